@@ -1,0 +1,36 @@
+package io.crosswind.planner.cost;
+
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.WorkEstimate;
+import java.util.List;
+
+/** An immutable view of the cluster and its models at one instant, from one coordinator. */
+public interface CostModel {
+  String getCoordinatorNode();
+
+  /** Returns the live nodes, in a deterministic order. */
+  List<String> listNodes();
+
+  String getRegion(String node);
+
+  /** Returns the usable copies of a source at generation 0; empty if none is reachable. */
+  List<Site.Server> listServers(String source);
+
+  /**
+   * Returns the expected work of a stage of {@code shape}, given the work that statistics imply.
+   */
+  WorkEstimate.Work correctWork(long shape, WorkEstimate.Work prior);
+
+  /** Returns the time to run a stage at {@code site} now, with its queue and its round trips. */
+  double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount);
+
+  /**
+   * Returns the one-way time to move {@code byteCount} bytes of uncompressed text between nodes.
+   */
+  double predictTransferSeconds(String fromNode, String toNode, double byteCount);
+
+  /** Simulates what is left of a bound plan, including the dispatch of stages that are new. */
+  Prediction predictPlan(Plan plan, ExecutionProgress progress);
+}

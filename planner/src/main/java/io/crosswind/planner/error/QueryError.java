@@ -1,0 +1,64 @@
+package io.crosswind.planner.error;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A serializable error.
+ *
+ * @param position 1-based character index in the client's SQL text, or 0 if there is none
+ * @param retryAfterMillis when the client should resubmit a refused query, or 0
+ */
+public record QueryError(
+    String sqlState,
+    String message,
+    @Nullable String detail,
+    @Nullable String hint,
+    int position,
+    long retryAfterMillis,
+    Kind kind) {
+  /** What the coordinator can do about an error. */
+  public enum Kind {
+    /** The query fails. */
+    PERMANENT,
+    /**
+     * The site lost its connection, snapshot or process; the stage may succeed if it runs again.
+     */
+    TRANSIENT,
+    /** A source table no longer matches the catalog; the query must be analyzed again. */
+    SCHEMA_CHANGED
+  }
+
+  public static QueryError of(String sqlState, String message) {
+    return new QueryError(sqlState, message, null, null, 0, 0, Kind.PERMANENT);
+  }
+
+  /** Returns a refusal that tells the client to resubmit after {@code retryAfterMillis}. */
+  public static QueryError ofRefusal(String sqlState, String message, long retryAfterMillis) {
+    return new QueryError(
+        sqlState,
+        message,
+        null,
+        "retry_after_ms=" + retryAfterMillis,
+        0,
+        retryAfterMillis,
+        Kind.PERMANENT);
+  }
+
+  /** Returns the error of a {@link QueryException}, or an internal error for any other failure. */
+  public static QueryError fromThrowable(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof QueryException queryException) {
+        return queryException.getError();
+      }
+    }
+    return of(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+  }
+
+  public QueryError withKind(Kind newKind) {
+    return new QueryError(sqlState, message, detail, hint, position, retryAfterMillis, newKind);
+  }
+
+  public QueryError withMessage(String newMessage) {
+    return new QueryError(sqlState, newMessage, detail, hint, position, retryAfterMillis, kind);
+  }
+}

@@ -1,0 +1,2 @@
+/** Errors that reach clients, identified by SQLSTATE. This package has no dependencies. */
+package io.crosswind.planner.error;

@@ -1,0 +1,62 @@
+package io.crosswind.planner.plan;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The state of an attempt, as replanning sees it.
+ *
+ * @param stages the stages whose rows are or will be available, from any plan of this attempt
+ * @param generations the current generation of each site, keyed by the site at generation 0
+ * @param closedSites server sites whose snapshot can serve no stage beyond those in {@code stages}
+ * @param excludedServers servers that failed in this attempt; a plan uses another copy if it can
+ */
+public record ExecutionProgress(
+    Map<Long, DispatchedStage> stages,
+    Map<Site, Integer> generations,
+    Set<Site> closedSites,
+    Set<String> excludedServers) {
+  public static final ExecutionProgress NOT_STARTED =
+      new ExecutionProgress(Map.of(), Map.of(), Set.of(), Set.of());
+
+  /**
+   * A stage that a node has been told to run.
+   *
+   * @param transfers the transfers of its output that have been requested
+   */
+  public record DispatchedStage(Stage stage, StageProgress progress, List<Transfer> transfers) {}
+
+  /** {@code deliveredByteCount} counts uncompressed text that has reached {@code targetNode}. */
+  public record Transfer(
+      Projection projection, String targetNode, long deliveredByteCount, boolean isComplete) {}
+
+  /**
+   * Assigns generations to the sites of a candidate plan. A candidate that needs a new stage on a
+   * closed site moves to the next generation there, which is a new snapshot, and so reuses nothing
+   * derived from the old one. Only bound plans are costed and executed.
+   */
+  public Plan bindPlan(Plan candidate) {
+    if (generations.isEmpty() && closedSites.isEmpty()) {
+      return candidate;
+    }
+    Map<Site, Integer> boundGenerations = new HashMap<>(generations);
+    while (true) {
+      Plan bound =
+          candidate.mapSites(site ->
+              site.withGeneration(boundGenerations.getOrDefault(site.withGeneration(0), 0)));
+      List<Site> reopenedSites =
+          bound.stages().stream()
+              .filter(
+                  stage -> closedSites.contains(stage.site()) && !stages.containsKey(stage.id()))
+              .map(Stage::site)
+              .toList();
+      if (reopenedSites.isEmpty()) {
+        return bound;
+      }
+      reopenedSites.forEach(
+          site -> boundGenerations.put(site.withGeneration(0), site.generation() + 1));
+    }
+  }
+}

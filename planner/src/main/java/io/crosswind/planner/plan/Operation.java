@@ -1,0 +1,66 @@
+package io.crosswind.planner.plan;
+
+import io.crosswind.planner.schema.TableName;
+import java.util.List;
+
+/**
+ * What a stage computes. Java operators compare keys as bytes, so the optimizer uses them only for
+ * types whose equality is equality of their text. A null key equals nothing, except in grouping.
+ */
+public sealed interface Operation {
+  /**
+   * A SELECT at a source server, under {@code search_path = pg_catalog}. Each column of each input,
+   * in order, is one parameter from {@code $1} on: a one-dimensional array literal that the SQL
+   * must cast, as in {@code $1::bigint[]}.
+   *
+   * @param tables the source tables that {@code sql} reads
+   */
+  record SourceSql(String sql, List<TableName> tables) implements Operation {}
+
+  /**
+   * A SELECT in a node's private PostgreSQL, under {@code search_path = pg_catalog}. The executor
+   * replaces each {@link #formatInputPlaceholder placeholder} with a FROM item whose columns are
+   * {@code c0}, {@code c1} and so on; the SQL must follow the placeholder with an alias.
+   */
+  record LocalSql(String sql) implements Operation {
+    /** Returns the placeholder of an input. It contains NUL, which no SQL text can contain. */
+    public static String formatInputPlaceholder(int inputIndex) {
+      return "\0" + inputIndex + "\0";
+    }
+  }
+
+  /** The rows of input 0 whose {@code keyColumns} equal a row of input 1. */
+  record KeyFilter(List<Integer> keyColumns) implements Operation {}
+
+  /**
+   * An equijoin that streams input 0 against a hash table of input 1.
+   *
+   * @param outputColumns indexes into the columns of input 0 followed by those of input 1
+   */
+  record HashJoin(
+      JoinType type, List<Integer> probeKeys, List<Integer> buildKeys, List<Integer> outputColumns)
+      implements Operation {}
+
+  /** Groups input 0. The output has the group columns, then one column for each call. */
+  record Aggregate(List<Integer> groupColumns, List<AggregateCall> calls) implements Operation {}
+
+  /** All but {@code INNER} preserve input 0. {@code ANTI} is NOT EXISTS. */
+  enum JoinType {
+    INNER,
+    LEFT,
+    SEMI,
+    ANTI
+  }
+
+  /** {@code SUM}, {@code MIN} and {@code MAX} take integer and numeric columns and are exact. */
+  enum AggregateFunction {
+    COUNT_ROWS,
+    COUNT,
+    SUM,
+    MIN,
+    MAX
+  }
+
+  /** {@code column} is ignored by {@code COUNT_ROWS}. */
+  record AggregateCall(AggregateFunction function, int column) {}
+}

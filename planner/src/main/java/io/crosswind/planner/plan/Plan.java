@@ -1,0 +1,35 @@
+package io.crosswind.planner.plan;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * A stage graph.
+ *
+ * @param stages each stage once, after its producers
+ * @param result the rows that the coordinator returns to the client
+ */
+public record Plan(List<Stage> stages, Input result) {
+  /**
+   * Returns this plan with each site replaced, and new IDs for moved stages and their descendants.
+   */
+  public Plan mapSites(UnaryOperator<Site> siteMapper) {
+    Map<Long, Long> newIds = new HashMap<>();
+    List<Stage> mappedStages = new ArrayList<>(stages.size());
+    for (Stage stage : stages) {
+      Site site = siteMapper.apply(stage.site());
+      List<Input> inputs =
+          stage.inputs().stream().map(input -> input.mapProducerIds(newIds)).toList();
+      Stage mapped = stage;
+      if (!site.equals(stage.site()) || !inputs.equals(stage.inputs())) {
+        mapped = Stage.create(site, stage.operation(), inputs, stage.columnCount(), stage.work());
+        newIds.put(stage.id(), mapped.id());
+      }
+      mappedStages.add(mapped);
+    }
+    return new Plan(mappedStages, result.mapProducerIds(newIds));
+  }
+}

@@ -1,0 +1,30 @@
+package io.crosswind.planner.plan;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.List;
+
+/** One unit of execution, retry and reuse. A chunk of a large scan is a stage of its own. */
+public record Stage(
+    long id,
+    Site site,
+    Operation operation,
+    List<Input> inputs,
+    int columnCount,
+    WorkEstimate work) {
+  /** Creates a stage with the ID that its definition determines. */
+  public static Stage create(
+      Site site, Operation operation, List<Input> inputs, int columnCount, WorkEstimate work) {
+    Hasher hasher =
+        Hashing.sipHash24()
+            .newHasher()
+            .putUnencodedChars(site.toString())
+            .putUnencodedChars(operation.toString());
+    for (Input input : inputs) {
+      hasher.putInt(input.producerIds().size());
+      input.producerIds().forEach(hasher::putLong);
+      hasher.putUnencodedChars(input.projection().toString());
+    }
+    return new Stage(hasher.hash().asLong(), site, operation, inputs, columnCount, work);
+  }
+}

@@ -1,0 +1,31 @@
+package io.crosswind.planner.plan;
+
+/**
+ * What a stage has done so far. Each duration is measured on the clock of the stage's node.
+ *
+ * @param byteCount the size of the output so far as uncompressed text
+ * @param inputWaitSeconds from dispatch until the inputs were complete
+ * @param queueSeconds waiting for a slot or a snapshot
+ * @param executionSeconds from sending the statement until the last row, or until now
+ * @param networkSeconds the part of {@code executionSeconds} spent between gateway and server
+ */
+public record StageProgress(
+    State state,
+    long rowCount,
+    long byteCount,
+    double inputWaitSeconds,
+    double queueSeconds,
+    double executionSeconds,
+    double networkSeconds) {
+  public static final StageProgress DISPATCHED = new StageProgress(State.WAITING, 0, 0, 0, 0, 0, 0);
+
+  /** {@code WAITING} is for inputs and {@code QUEUED} is for a slot. */
+  public enum State {
+    WAITING,
+    QUEUED,
+    RUNNING,
+    FINISHED,
+    FAILED,
+    CANCELLED
+  }
+}

@@ -1,0 +1,4 @@
+package io.crosswind.planner.schema;
+
+/** A table column. {@code name} is unquoted. */
+public record Column(String name, ValueType type, boolean isNotNull) {}

@@ -1,0 +1,4 @@
+package io.crosswind.planner.schema;
+
+/** An unquoted schema and table name. */
+public record TableName(String schema, String name) {}

@@ -1,0 +1,79 @@
+package io.crosswind.server.concurrent;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells running work to stop. Threads are never interrupted, because an interrupt closes the socket
+ * that a virtual thread is reading.
+ */
+public final class CancellationToken {
+  private final Set<Runnable> callbacks = new LinkedHashSet<>();
+  private volatile @Nullable QueryError reason;
+
+  /** Removes a callback. */
+  public interface Registration extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** Runs the registered callbacks on this thread. Only the first call has an effect. */
+  public void cancel(QueryError newReason) {
+    List<Runnable> pendingCallbacks;
+    synchronized (this) {
+      if (reason != null) {
+        return;
+      }
+      reason = newReason;
+      pendingCallbacks = List.copyOf(callbacks);
+      callbacks.clear();
+    }
+    pendingCallbacks.forEach(Runnable::run);
+  }
+
+  public boolean isCancelled() {
+    return reason != null;
+  }
+
+  public void throwIfCancelled() {
+    QueryError error = reason;
+    if (error != null) {
+      throw new QueryException(error);
+    }
+  }
+
+  /**
+   * Runs {@code callback}, which must not block, on cancellation, or now if already cancelled. A
+   * concurrent cancellation may still run it after the registration is closed.
+   */
+  public Registration onCancel(Runnable callback) {
+    synchronized (this) {
+      if (reason == null) {
+        callbacks.add(callback);
+        return () -> removeCallback(callback);
+      }
+    }
+    callback.run();
+    return () -> {};
+  }
+
+  /** Waits for {@code future}, and throws its failure or the cancellation as a QueryException. */
+  public <T> T await(CompletableFuture<T> future) {
+    CompletableFuture<T> cancellable = future.copy();
+    try (var _ = onCancel(() -> cancellable.cancel(false))) {
+      return cancellable.join();
+    } catch (RuntimeException failure) {
+      throwIfCancelled();
+      throw new QueryException(QueryError.fromThrowable(failure), failure);
+    }
+  }
+
+  private synchronized void removeCallback(Runnable callback) {
+    callbacks.remove(callback);
+  }
+}

@@ -1,0 +1,24 @@
+package io.crosswind.server.query;
+
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One read-only SELECT, with names and types resolved by the private PostgreSQL.
+ *
+ * @param sql the client's text
+ * @param canonicalSql see {@link io.crosswind.planner.optimizer.PlanningRequest}
+ * @param tables the logical tables that it reads; if empty, the query needs no source
+ * @param catalog the catalog version that it was analyzed against
+ */
+public record AnalyzedQuery(
+    String sql,
+    String canonicalSql,
+    List<ResultColumn> columns,
+    List<Integer> parameterTypeOids,
+    List<ValueType> parameterTypes,
+    Set<TableName> tables,
+    Catalog catalog) {}

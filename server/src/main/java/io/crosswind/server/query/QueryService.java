@@ -1,0 +1,39 @@
+package io.crosswind.server.query;
+
+import io.crosswind.server.concurrent.CancellationToken;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs queries and reports on those of every node. Methods block and throw QueryException: SQLSTATE
+ * 53000 for overload and 57P03 for no quorum, both with {@code retryAfterMillis}.
+ */
+public interface QueryService {
+  /** Plans, admits, starts and saves a query whose rows the caller reads. */
+  RunningQuery startQuery(QueryRequest request, CancellationToken cancellation);
+
+  /**
+   * Plans, admits, starts and saves a query whose result is stored. If the user has already
+   * submitted {@code idempotencyKey}, returns that query.
+   */
+  QueryReport submitQuery(QueryRequest request, @Nullable String idempotencyKey);
+
+  /** Returns the lines of EXPLAIN, or of EXPLAIN ANALYZE after running the query. */
+  List<String> explainQuery(QueryRequest request, boolean analyze, CancellationToken cancellation);
+
+  /** Returns a query's report, after waiting up to {@code waitMillis} for a final state. */
+  Optional<QueryReport> findReport(String id, long waitMillis);
+
+  /** Returns the most recent queries of the cluster, newest first, without their stages. */
+  List<QueryReport> listReports(int maxCount);
+
+  /** Returns a page of a succeeded query; empty if the result is lost, expired or was streamed. */
+  Optional<ResultPage> readResultPage(String id, @Nullable String cursor);
+
+  /** Cancels a query unless its state is final. */
+  void cancelQuery(String id);
+
+  /** Returns why this node cannot accept queries now; empty if it can. */
+  Optional<String> findUnavailabilityReason();
+}

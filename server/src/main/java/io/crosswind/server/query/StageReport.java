@@ -1,0 +1,28 @@
+package io.crosswind.server.query;
+
+import java.util.List;
+
+/**
+ * One stage of a query, estimated against actual. Times are milliseconds.
+ *
+ * @param startMs when its inputs were complete, from the query's submission
+ * @param bytes the compressed bytes of its output that were sent to other nodes
+ * @param isInFinalPlan false if a plan switch abandoned the stage
+ */
+public record StageReport(
+    int id,
+    String site,
+    String node,
+    String sql,
+    List<Integer> inputs,
+    String state,
+    long estimatedRows,
+    long actualRows,
+    double estimatedMs,
+    double actualMs,
+    double startMs,
+    double queueMs,
+    double sourceMs,
+    double networkMs,
+    long bytes,
+    boolean isInFinalPlan) {}
