@@ -1,0 +1,37 @@
+package io.crosswind.testbed.cli;
+
+import io.crosswind.testbed.process.TestbedException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/crosswind-testbed}. */
+@Command(
+    name = "crosswind-testbed",
+    description = "Runs Crosswind against real PostgreSQL servers on a simulated WAN.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(new Main()).execute(arguments));
+  }
+
+  /** Returns a command line that prints expected failures as one message, without a stack trace. */
+  static CommandLine createCommandLine(Object command) {
+    return new CommandLine(command)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler((exception, commandLine, _) -> {
+          if (exception instanceof TestbedException
+              || exception instanceof IllegalArgumentException) {
+            commandLine.getErr().println("error: " + exception.getMessage());
+            return 1;
+          }
+          throw exception;
+        });
+  }
+}

@@ -1,0 +1,84 @@
+package io.crosswind.testbed.fleet;
+
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.collect.ImmutableMap;
+import io.crosswind.testbed.process.TestbedException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Writes the configuration file that a fleet's nodes share. */
+final class ConfigurationFile {
+  static final String PASSWORD_VARIABLE = "SOURCE_PASSWORD";
+
+  private ConfigurationFile() {}
+
+  static void writeFile(Path file, Fleet fleet, ClusterSpec cluster, List<CrosswindNode> nodes) {
+    var root = new LinkedHashMap<String, Object>();
+    root.put("nodes", nodes.stream().map(CrosswindNode::buildConfigurationEntry).toList());
+    root.put(
+        "sources",
+        fleet.getSpec().sources().stream().map(source -> buildSource(fleet, source)).toList());
+    root.put("tables", cluster.tables().stream().map(ConfigurationFile::buildTable).toList());
+    root.put("security", Map.of("mode", "insecure"));
+    root.putAll(cluster.extraConfiguration());
+    try {
+      new YAMLMapper().writeValue(file.toFile(), root);
+    } catch (IOException e) {
+      throw new TestbedException("cannot write " + file, e);
+    }
+  }
+
+  private static Map<String, Object> buildSource(Fleet fleet, SourceSpec source) {
+    Map<String, Object> entry = buildServer(fleet.getServer(source.name()));
+    entry.put("password_env", PASSWORD_VARIABLE);
+    if (!source.replicas().isEmpty()) {
+      entry.put(
+          "replicas",
+          source.replicas().stream()
+              .map(replica -> buildServer(fleet.getServer(replica.name())))
+              .toList());
+    }
+    return entry;
+  }
+
+  private static Map<String, Object> buildServer(PostgresServer server) {
+    var entry = new LinkedHashMap<String, Object>();
+    entry.put("name", server.getName());
+    entry.put("region", server.getSite().region());
+    entry.put(
+        "url",
+        "postgresql://%s@%s:%d/%s"
+            .formatted(
+                PostgresServer.READER_USER,
+                server.getAddress(),
+                server.getPort(),
+                PostgresServer.DATABASE));
+    return entry;
+  }
+
+  private static Map<String, Object> buildTable(TablePlacement table) {
+    var entry = new LinkedHashMap<String, Object>();
+    entry.put("name", table.name());
+    switch (table) {
+      case TablePlacement.Single single -> entry.put("source", single.source());
+      case TablePlacement.Partitioned partitioned -> {
+        if (partitioned.partitionColumn() != null) {
+          entry.put("partition_column", partitioned.partitionColumn());
+        }
+        entry.put(
+            "partitions",
+            partitioned.partitions().stream().map(ConfigurationFile::buildPartition).toList());
+      }
+    }
+    return entry;
+  }
+
+  private static Map<String, Object> buildPartition(TablePlacement.Partition partition) {
+    return partition.values().isEmpty()
+        ? ImmutableMap.of("source", partition.source())
+        : ImmutableMap.of("source", partition.source(), "values", partition.values());
+  }
+}

@@ -1,0 +1,34 @@
+package io.crosswind.testbed.fleet;
+
+import io.crosswind.testbed.process.Commands;
+import io.crosswind.testbed.process.TestbedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A cgroup with a CPU quota, a set of cores, or both. */
+record CpuLimit(@Nullable Path cgroup, List<Integer> cores) {
+  /** Limits a process and its current descendants. Later descendants inherit the limit. */
+  void applyTo(ProcessHandle root) {
+    limitProcess(root);
+    root.descendants().forEach(this::limitProcess);
+  }
+
+  private void limitProcess(ProcessHandle process) {
+    String processId = String.valueOf(process.pid());
+    try {
+      if (cgroup != null) {
+        Files.writeString(cgroup.resolve("cgroup.procs"), processId);
+      }
+      if (!cores.isEmpty()) {
+        Commands.runCommand("taskset", "--cpu-list", "--pid", CoreList.format(cores), processId);
+      }
+    } catch (IOException | TestbedException e) {
+      if (Files.exists(Path.of("/proc", processId, "cwd"))) {
+        throw new TestbedException("cannot limit the CPU of process " + processId, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.crosswind.testbed.fleet;
+
+import io.crosswind.testbed.process.Commands;
+import io.crosswind.testbed.process.ManagedProcess;
+import io.crosswind.testbed.process.Parallel;
+import io.crosswind.testbed.process.PortAllocator;
+import io.crosswind.testbed.process.ProcessScope;
+import io.crosswind.testbed.wan.LoopbackNetwork;
+import io.crosswind.testbed.wan.Network;
+import io.crosswind.testbed.wan.Site;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A running testbed. Start it, load data through {@link #getServer} and {@link #getReference}, then
+ * call {@link #startCluster}. Closing it removes all its processes and files.
+ */
+public final class Fleet implements AutoCloseable {
+  private static final double REFERENCE_CPU_SHARE = 1;
+
+  private final FleetContext context;
+  private final PostgresServer reference;
+  private final Map<String, PostgresServer> servers = new LinkedHashMap<>();
+  private final Map<Site, CrosswindNode> nodesBySite = new HashMap<>();
+  private volatile List<CrosswindNode> nodes = List.of();
+  private boolean isLoadingFinished;
+
+  private Fleet(FleetSpec spec, ProcessScope scope, PortAllocator ports) {
+    Path logDirectory =
+        Objects.requireNonNullElse(spec.logDirectory(), scope.getDirectory().resolve("logs"))
+            .toAbsolutePath();
+    Commands.runCommand("mkdir", "-p", logDirectory.toString());
+    context = new FleetContext(spec, scope, ports, startNetwork(spec), logDirectory);
+    var installation = new PostgresInstallation(scope.getDirectory().resolve("postgres"));
+    reference =
+        new PostgresServer(
+            context,
+            installation,
+            FleetSpec.REFERENCE_NAME,
+            spec.topology().getHomeRegion(),
+            REFERENCE_CPU_SHARE,
+            /* usesReplication= */ false);
+    var primaries = new ArrayList<>(List.of(reference));
+    for (SourceSpec source : spec.sources()) {
+      primaries.add(addServer(installation, source, source.name(), source.region()));
+      source
+          .replicas()
+          .forEach(replica -> addServer(installation, source, replica.name(), replica.region()));
+    }
+    Parallel.runForEach(primaries, PostgresServer::createPrimary);
+  }
+
+  /** Starts the network, the reference and each source's primary, all empty. */
+  public static Fleet start(FleetSpec spec) {
+    var scope = new ProcessScope();
+    var ports = new PortAllocator();
+    try {
+      return new Fleet(spec, scope, ports);
+    } catch (RuntimeException e) {
+      scope.close();
+      ports.close();
+      throw e;
+    }
+  }
+
+  private static Network startNetwork(FleetSpec spec) {
+    var sites = new LinkedHashSet<Site>();
+    for (String region : spec.topology().regions()) {
+      sites.add(Site.ofDatabases(region));
+      sites.add(Site.ofClients(region));
+    }
+    for (Layout layout : Layout.values()) {
+      sites.addAll(layout.listNodeSites(spec.topology()));
+    }
+    return new LoopbackNetwork(spec.topology(), List.copyOf(sites));
+  }
+
+  private PostgresServer addServer(
+      PostgresInstallation installation, SourceSpec source, String name, String region) {
+    var server =
+        new PostgresServer(
+            context, installation, name, region, source.cpuShare(), !source.replicas().isEmpty());
+    servers.put(name, server);
+    return server;
+  }
+
+  /** Clones the replicas and applies the CPU shares. Later calls do nothing. */
+  public synchronized void finishLoading() {
+    if (isLoadingFinished) {
+      return;
+    }
+    Parallel.runForEach(
+        getSpec().sources(),
+        source -> {
+          for (SourceSpec.Replica replica : source.replicas()) {
+            getServer(replica.name()).createReplicaOf(getServer(source.name()));
+          }
+        });
+    var limiter = new CpuLimiter(context.scope(), getSpec().sourceCores());
+    servers.values().forEach(server -> server.limitCpu(limiter));
+    isLoadingFinished = true;
+  }
+
+  /**
+   * Calls {@link #finishLoading}, replaces any running cluster with a new one on empty data
+   * directories, and waits until every node is healthy.
+   */
+  public synchronized void startCluster(ClusterSpec cluster) {
+    finishLoading();
+    stopCluster();
+    nodes =
+        cluster.layout().listNodeSites(getSpec().topology()).stream()
+            .map(site -> nodesBySite.computeIfAbsent(site, _ -> new CrosswindNode(context, site)))
+            .toList();
+    ConfigurationFile.writeFile(getConfigurationFile(), this, cluster, nodes);
+    for (CrosswindNode node : nodes) {
+      node.configure(cluster, getConfigurationFile());
+      node.start();
+    }
+    Parallel.runForEach(nodes, CrosswindNode::waitUntilHealthy);
+  }
+
+  /** Kills all nodes and deletes their data directories. The databases keep running. */
+  public synchronized void stopCluster() {
+    Parallel.runForEach(nodes, CrosswindNode::destroy);
+    nodes = List.of();
+  }
+
+  /**
+   * Starts another program, such as an engine to compare with, among the clients of {@code region}.
+   * It ends with the fleet. {@link Network#exposePort} makes its port reachable from the host.
+   */
+  public ManagedProcess startProcess(
+      String name, String region, List<String> command, Map<String, String> environment) {
+    return context.startProcess(name, Site.ofClients(region), command, environment);
+  }
+
+  /** Returns a port for a program that {@link #startProcess} runs. */
+  public int allocatePort() {
+    return context.ports().allocatePorts(1);
+  }
+
+  public FleetSpec getSpec() {
+    return context.spec();
+  }
+
+  public Network getNetwork() {
+    return context.network();
+  }
+
+  /** Returns the temporary directory that is deleted with the fleet. */
+  public Path getDirectory() {
+    return context.scope().getDirectory();
+  }
+
+  public Path getLogDirectory() {
+    return context.logDirectory();
+  }
+
+  public Path getConfigurationFile() {
+    return getDirectory().resolve("crosswind.yaml");
+  }
+
+  /** Returns the server for all the data. It has no CPU limit and no node knows it. */
+  public PostgresServer getReference() {
+    return reference;
+  }
+
+  /** Returns a source's primary or a replica. */
+  public PostgresServer getServer(String name) {
+    PostgresServer server = servers.get(name);
+    if (server == null) {
+      throw new IllegalArgumentException(
+          "unknown server '%s'; the servers are %s".formatted(name, servers.keySet()));
+    }
+    return server;
+  }
+
+  /** Returns all primaries and replicas. Replicas run only after {@link #finishLoading}. */
+  public List<PostgresServer> getServers() {
+    return List.copyOf(servers.values());
+  }
+
+  /** Returns the nodes of the current cluster. The first is in the home region. */
+  public List<CrosswindNode> getNodes() {
+    return nodes;
+  }
+
+  public CrosswindNode getNode(String id) {
+    return nodes.stream()
+        .filter(node -> node.getId().equals(id))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "unknown node '%s'; the nodes are %s"
+                    .formatted(id, nodes.stream().map(CrosswindNode::getId).toList())));
+  }
+
+  @Override
+  public void close() {
+    reference.stopBackgroundClients();
+    servers.values().forEach(PostgresServer::stopBackgroundClients);
+    context.scope().close();
+    context.ports().close();
+  }
+}

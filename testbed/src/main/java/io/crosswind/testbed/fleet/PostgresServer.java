@@ -1,0 +1,218 @@
+package io.crosswind.testbed.fleet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.crosswind.testbed.process.ManagedProcess;
+import io.crosswind.testbed.process.TestbedException;
+import io.crosswind.testbed.wan.Site;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One PostgreSQL server of a fleet: a source's primary, a replica, or the reference. */
+public final class PostgresServer {
+  public static final String DATABASE = "postgres";
+  public static final String READER_USER = "reader";
+  public static final String READER_PASSWORD = "reader";
+  static final String ADMIN_USER = "postgres";
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  private final FleetContext context;
+  private final PostgresInstallation installation;
+  private final String name;
+  private final Site site;
+  private final double cpuShare;
+  private final int port;
+  private final int hostPort;
+  private final Path dataDirectory;
+  private final Map<String, String> settings = new LinkedHashMap<>();
+  private final List<BackgroundClient> slowdownClients = new ArrayList<>();
+  private final List<BackgroundClient> writers = new ArrayList<>();
+  private @Nullable ManagedProcess postmaster;
+  private @Nullable CpuLimit cpuLimit;
+
+  PostgresServer(
+      FleetContext context,
+      PostgresInstallation installation,
+      String name,
+      String region,
+      double cpuShare,
+      boolean usesReplication) {
+    this.context = context;
+    this.installation = installation;
+    this.name = name;
+    this.cpuShare = cpuShare;
+    site = Site.ofDatabases(region);
+    port = context.ports().allocatePorts(1);
+    hostPort = context.network().exposePort(site, site, port);
+    dataDirectory = installation.getRootDirectory().resolve(name);
+    settings.put("port", String.valueOf(port));
+    settings.put("listen_addresses", getAddress());
+    settings.put("unix_socket_directories", installation.getRootDirectory().toString());
+    settings.put("cluster_name", name);
+    settings.put("timezone", "UTC");
+    settings.put("max_connections", "200");
+    settings.put("max_parallel_workers_per_gather", cpuShare > 1 ? "2" : "0");
+    // Unlike POSIX shared memory, these files are deleted with the data directory.
+    settings.put("dynamic_shared_memory_type", "mmap");
+    settings.put("fsync", "off");
+    settings.put("max_wal_size", "256MB");
+    settings.put("log_checkpoints", "off");
+    settings.putAll(
+        usesReplication
+            ? Map.of("wal_keep_size", "256MB")
+            : Map.of("wal_level", "minimal", "max_wal_senders", "0"));
+    settings.putAll(context.spec().postgresSettings());
+  }
+
+  void createPrimary() {
+    installation.copyTemplate(dataDirectory);
+    start();
+  }
+
+  /** Copies {@code primary} over its Unix socket, then streams from it across the network. */
+  void createReplicaOf(PostgresServer primary) {
+    installation.runProgram(
+        "pg_basebackup",
+        "--pgdata=" + dataDirectory,
+        "--host=" + installation.getRootDirectory(),
+        "--port=" + primary.port,
+        "--username=" + ADMIN_USER,
+        "--checkpoint=fast",
+        "--no-manifest",
+        "--no-sync",
+        "--write-recovery-conf");
+    settings.put("primary_conninfo", primary.formatAdminUrl(primary.getAddress(), primary.port));
+    start();
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public Site getSite() {
+    return site;
+  }
+
+  /** Returns the address inside the fleet's network, for nodes and other engines. */
+  public String getAddress() {
+    return context.network().getAddress(site);
+  }
+
+  /** Returns the port inside the fleet's network. */
+  public int getPort() {
+    return port;
+  }
+
+  /** Returns a superuser URL for psql on the host. Its traffic crosses no link. */
+  public String getAdminUrl() {
+    return formatAdminUrl("127.0.0.1", hostPort);
+  }
+
+  private String formatAdminUrl(String host, int urlPort) {
+    return "postgresql://%s:%s@%s:%d/%s"
+        .formatted(ADMIN_USER, installation.getAdminPassword(), host, urlPort, DATABASE);
+  }
+
+  /** Opens a superuser connection whose traffic crosses no link. */
+  public Connection openAdminConnection() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable".formatted(hostPort, DATABASE),
+        ADMIN_USER,
+        installation.getAdminPassword());
+  }
+
+  /** Executes one or more statements as the superuser. */
+  public void executeSql(String sql) {
+    try (Connection connection = openAdminConnection();
+        var statement = connection.createStatement()) {
+      statement.execute(sql);
+    } catch (SQLException e) {
+      throw new TestbedException("statement failed on " + name, e);
+    }
+  }
+
+  /** Starts the server unless it runs, and waits until it accepts connections. */
+  public synchronized void start() {
+    if (postmaster != null && postmaster.process().isAlive()) {
+      return;
+    }
+    var command =
+        new ArrayList<>(installation.buildCommand("postgres", "-D", dataDirectory.toString()));
+    settings.forEach((key, value) -> command.add("--" + key + "=" + value));
+    postmaster = context.startProcess(name, site, command, Map.of());
+    postmaster.waitUntilReady(this::acceptsConnections, START_TIMEOUT);
+    if (cpuLimit != null) {
+      cpuLimit.applyTo(postmaster.process().toHandle());
+    }
+  }
+
+  /** Performs a fast shutdown. */
+  public synchronized void stop() {
+    getPostmaster().stopWithSignal("INT");
+  }
+
+  /** Performs an immediate shutdown, so that the next start runs crash recovery. */
+  public synchronized void crash() {
+    getPostmaster().stopWithSignal("QUIT");
+  }
+
+  /** Returns the CPU time of the server and all its past and present backends since its start. */
+  public synchronized double readCpuSeconds() {
+    return ProcessTimes.readTreeCpuSeconds(getPostmaster().process().toHandle());
+  }
+
+  /**
+   * Runs enough background queries that another query takes {@code factor} times as long. Factor 1
+   * stops them. It depends on the CPU share, which {@link Fleet#finishLoading} applies.
+   */
+  public synchronized void setSlowdown(double factor) {
+    checkArgument(factor >= 1 && factor <= 50, "slowdown must be 1 to 50, got %s", factor);
+    slowdownClients.forEach(BackgroundClient::close);
+    slowdownClients.clear();
+    double busyClientCount = factor == 1 ? 0 : factor * Math.max(1, cpuShare) - 1;
+    for (double remaining = busyClientCount; remaining > 0; remaining--) {
+      slowdownClients.add(BackgroundClient.startBusyClient(this, Math.min(1, remaining)));
+    }
+  }
+
+  /** Runs {@code action} at a fixed rate until the writer or the fleet is closed. */
+  public synchronized BackgroundClient startWriter(
+      double actionsPerSecond, BackgroundClient.Action action) {
+    var writer = BackgroundClient.startAtRate(this, actionsPerSecond, action);
+    writers.add(writer);
+    return writer;
+  }
+
+  synchronized void limitCpu(CpuLimiter limiter) {
+    cpuLimit = limiter.createLimit(name, cpuShare);
+    cpuLimit.applyTo(getPostmaster().process().toHandle());
+  }
+
+  synchronized void stopBackgroundClients() {
+    slowdownClients.forEach(BackgroundClient::close);
+    writers.forEach(BackgroundClient::close);
+  }
+
+  private ManagedProcess getPostmaster() {
+    if (postmaster == null) {
+      throw new IllegalStateException(name + " has never been started");
+    }
+    return postmaster;
+  }
+
+  private boolean acceptsConnections() {
+    try (var _ = openAdminConnection()) {
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+}

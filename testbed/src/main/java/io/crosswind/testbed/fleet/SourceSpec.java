@@ -1,0 +1,36 @@
+package io.crosswind.testbed.fleet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One source database.
+ *
+ * @param cpuShare the cores that the primary, and each replica, may use once the cluster runs
+ */
+public record SourceSpec(String name, String region, double cpuShare, List<Replica> replicas) {
+  /** A streaming replica. */
+  public record Replica(String name, String region) {}
+
+  public SourceSpec {
+    checkArgument(cpuShare >= 0.1, "cpuShare of %s must be at least 0.1, got %s", name, cpuShare);
+    replicas = List.copyOf(replicas);
+  }
+
+  /** Creates a source with one core and no replica. */
+  public SourceSpec(String name, String region) {
+    this(name, region, 1, List.of());
+  }
+
+  public SourceSpec withCpuShare(double value) {
+    return new SourceSpec(name, region, value, replicas);
+  }
+
+  public SourceSpec withReplica(String replicaName, String replicaRegion) {
+    var added = new Replica(replicaName, replicaRegion);
+    return new SourceSpec(
+        name, region, cpuShare, Stream.concat(replicas.stream(), Stream.of(added)).toList());
+  }
+}
