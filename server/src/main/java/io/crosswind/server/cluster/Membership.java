@@ -1,0 +1,30 @@
+package io.crosswind.server.cluster;
+
+import io.crosswind.server.config.NodeConfig;
+import java.util.List;
+import java.util.Optional;
+
+/** This node's view of the cluster. No method blocks. */
+public interface Membership {
+  String getLocalNode();
+
+  /** Returns a number that changes at each process start of {@code node}; 0 if never heard. */
+  long getIncarnation(String node);
+
+  boolean isAlive(String node);
+
+  /** Returns whether {@code node} is shutting down: it finishes its work and should get no more. */
+  boolean isDraining(String node);
+
+  /** Returns the configured nodes, alive or not. */
+  List<NodeConfig> listNodes();
+
+  /** Returns the gateway of a primary or replica; empty while it has no live one. */
+  Optional<String> findGateway(String server);
+
+  /** Returns a number that increases whenever the server's gateway changes. */
+  long getGatewayEpoch(String server);
+
+  /** {@code listener} runs after any of the above changes, and must not block. */
+  void addListener(Runnable listener);
+}

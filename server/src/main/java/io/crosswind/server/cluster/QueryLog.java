@@ -1,0 +1,40 @@
+package io.crosswind.server.cluster;
+
+import io.crosswind.server.query.QueryReport;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The replicated record of every acknowledged query. Refusals are QueryExceptions with 57P03. */
+public interface QueryLog {
+  /**
+   * Completes once a majority of voters has synced the query. If the user has already saved the
+   * idempotency key, completes with that earlier query instead. After a refusal the query may still
+   * be saved; the log then marks it failed and frees its key.
+   */
+  CompletableFuture<SavedQuery> saveQuery(SavedQuery query);
+
+  /**
+   * Records the final state, retrying until it is committed or the node stops. Completes with false
+   * if another attempt owns the query or another final state came first. May be called while the
+   * save is still in flight.
+   */
+  CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes);
+
+  /** Blocks. Never empty for an acknowledged ID within the retention time: throws if unsure. */
+  Optional<SavedQuery> findQuery(String id);
+
+  /** Blocks. Returns the newest queries first, without their stages; may be slightly stale. */
+  List<SavedQuery> listRecentQueries(int maxCount);
+
+  /** Returns whether a leader is known, so that a save is expected to succeed. */
+  boolean hasQuorum();
+
+  /**
+   * {@code listener} runs on a new virtual thread, once, on the node that now owns an unfinished
+   * query of a dead or restarted node. The report has this node and the next attempt number. The
+   * listener must eventually call {@link #finishQuery}.
+   */
+  void onTakeover(Consumer<SavedQuery> listener);
+}

@@ -1,0 +1,36 @@
+package io.crosswind.server.config;
+
+import java.util.List;
+import java.util.Optional;
+
+/** The configuration file, which is the same on every node. */
+public record ClusterConfig(
+    List<NodeConfig> nodes,
+    List<SourceConfig> sources,
+    List<TableConfig> tables,
+    List<ViewConfig> views,
+    PlannerConfig planner,
+    LimitsConfig limits,
+    PostgresConfig postgres,
+    SecurityConfig security) {
+  public Optional<NodeConfig> findNode(String id) {
+    return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
+  }
+
+  public NodeConfig getNode(String id) {
+    return findNode(id).orElseThrow(() -> new IllegalArgumentException("unknown node " + id));
+  }
+
+  public Optional<SourceConfig> findSource(String name) {
+    return sources.stream().filter(source -> source.name().equals(name)).findFirst();
+  }
+
+  /** Returns every primary and replica. */
+  public List<ServerConfig> listServers() {
+    return sources.stream().flatMap(source -> source.servers().stream()).toList();
+  }
+
+  public Optional<ServerConfig> findServer(String name) {
+    return listServers().stream().filter(server -> server.name().equals(name)).findFirst();
+  }
+}

@@ -1,0 +1,275 @@
+package io.crosswind.server.config;
+
+import com.google.common.net.InetAddresses;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and validates the configuration file. */
+public final class ConfigLoader {
+  private static final int DEFAULT_VOTER_COUNT = 3;
+  private static final int DEFAULT_MAX_CONNECTIONS = 20;
+  private static final int MAX_IDENTIFIER_BYTE_COUNT = 63;
+  private static final long MAX_DURATION = Integer.MAX_VALUE;
+  private static final Pattern LABEL_PATTERN = Pattern.compile("\\w[\\w.-]{0,62}");
+  private static final Pattern RESERVED_SCHEMA_PATTERN =
+      Pattern.compile("public|crosswind|information_schema|pg_.*");
+
+  private final Set<String> nodeIds = new HashSet<>();
+  private final Set<String> addresses = new HashSet<>();
+  private final Set<String> serverNames = new HashSet<>();
+  private final Set<String> sourceNames = new HashSet<>();
+  private final Set<String> relationNames = new HashSet<>();
+
+  private ConfigLoader() {}
+
+  /** Throws {@link ConfigException} with the file, line and key of the first problem. */
+  public static ClusterConfig loadConfig(Path file) {
+    return new ConfigLoader().parseCluster(YamlValue.readFile(file));
+  }
+
+  private ClusterConfig parseCluster(YamlValue root) {
+    root.checkKeys(
+        "nodes", "sources", "tables", "views", "planner", "limits", "postgres", "security");
+    List<NodeConfig> nodes = parseNodes(root.getValue("nodes"));
+    return new ClusterConfig(
+        nodes,
+        root.getValue("sources").asList().stream().map(this::parseSource).toList(),
+        root.listItems("tables").stream().map(this::parseTable).toList(),
+        root.listItems("views").stream().map(this::parseView).toList(),
+        parsePlanner(root),
+        parseLimits(root),
+        parsePostgres(root),
+        parseSecurity(root, nodes));
+  }
+
+  private List<NodeConfig> parseNodes(YamlValue list) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (YamlValue node : list.asList()) {
+      node.checkKeys(
+          "id",
+          "region",
+          "host",
+          "listen_host",
+          "sql_port",
+          "http_port",
+          "cluster_port",
+          "voter",
+          "memory_mb");
+      String host = node.getValue("host").asString();
+      nodes.add(
+          new NodeConfig(
+              addUnique(nodeIds, node.getValue("id"), parseLabel(node.getValue("id"))),
+              node.getValue("region").asString(),
+              host,
+              node.findValue("listen_host").map(YamlValue::asString).orElse(host),
+              parsePort(node.getValue("sql_port"), host),
+              parsePort(node.getValue("http_port"), host),
+              parsePort(node.getValue("cluster_port"), host),
+              node.findValue("voter")
+                  .map(YamlValue::asBoolean)
+                  .orElse(nodes.size() < DEFAULT_VOTER_COUNT),
+              node.findValue("memory_mb").map(value -> value.asInt(16, 1 << 24)).orElse(null)));
+    }
+    if (nodes.stream().noneMatch(NodeConfig::isVoter)) {
+      throw list.createError("expected at least one node that is a voter");
+    }
+    return List.copyOf(nodes);
+  }
+
+  private int parsePort(YamlValue value, String host) {
+    int port = value.asInt(1, 65_535);
+    addUnique(addresses, value, host + ":" + port);
+    return port;
+  }
+
+  private SourceConfig parseSource(YamlValue source) {
+    source.checkKeys("name", "region", "url", "password_env", "max_connections", "replicas");
+    ServerConfig primary = parseServer(source, null);
+    if (RESERVED_SCHEMA_PATTERN.matcher(primary.name()).matches()) {
+      throw source
+          .getValue("name")
+          .createError("\"%s\" is a reserved schema name".formatted(primary.name()));
+    }
+    sourceNames.add(primary.name());
+    List<ServerConfig> servers = new ArrayList<>(List.of(primary));
+    for (YamlValue replica : source.listItems("replicas")) {
+      replica.checkKeys("name", "region", "url", "password_env", "max_connections");
+      servers.add(parseServer(replica, primary));
+    }
+    return new SourceConfig(primary.name(), List.copyOf(servers));
+  }
+
+  private ServerConfig parseServer(YamlValue server, @Nullable ServerConfig primary) {
+    String name =
+        addUnique(serverNames, server.getValue("name"), parseLabel(server.getValue("name")));
+    return new ServerConfig(
+        name,
+        primary == null ? name : primary.name(),
+        server.getValue("region").asString(),
+        primary != null,
+        server.getValue("url").parseWith(SourceUrl::parseUrl),
+        server
+            .findValue("password_env")
+            .map(YamlValue::asString)
+            .orElse(primary == null ? null : primary.passwordEnv()),
+        server
+            .findValue("max_connections")
+            .map(value -> value.asInt(2, 10_000))
+            .orElse(primary == null ? DEFAULT_MAX_CONNECTIONS : primary.maxConnections()));
+  }
+
+  private TableConfig parseTable(YamlValue table) {
+    table.checkKeys("name", "source", "partition_column", "partitions");
+    Optional<YamlValue> source = table.findValue("source");
+    if (source.isPresent() == !table.listItems("partitions").isEmpty()) {
+      throw table.createError("expected exactly one of the keys source and partitions");
+    }
+    String column = table.findValue("partition_column").map(YamlValue::asString).orElse(null);
+    Set<String> usedSources = new HashSet<>();
+    List<TableConfig.Partition> partitions = new ArrayList<>();
+    source.ifPresent(
+        value -> partitions.add(new TableConfig.Partition(parseSourceReference(value), List.of())));
+    for (YamlValue partition : table.listItems("partitions")) {
+      partition.checkKeys("source", "values");
+      List<String> values = partition.listItems("values").stream().map(YamlValue::asText).toList();
+      if (column == null && !values.isEmpty()) {
+        throw partition.getValue("values").createError("values require the key partition_column");
+      }
+      YamlValue reference = partition.getValue("source");
+      partitions.add(
+          new TableConfig.Partition(
+              addUnique(usedSources, reference, parseSourceReference(reference)), values));
+    }
+    return new TableConfig(
+        parseRelationName(table.getValue("name")), column, List.copyOf(partitions));
+  }
+
+  private ViewConfig parseView(YamlValue view) {
+    view.checkKeys("name", "sql");
+    return new ViewConfig(
+        parseRelationName(view.getValue("name")), view.getValue("sql").asString());
+  }
+
+  private static PlannerConfig parsePlanner(YamlValue root) {
+    YamlValue planner = root.getSection("planner", "live_costs", "reoptimization");
+    return new PlannerConfig(
+        planner.findValue("live_costs").map(YamlValue::asBoolean).orElse(true),
+        planner.findValue("reoptimization").map(YamlValue::asBoolean).orElse(true));
+  }
+
+  private static LimitsConfig parseLimits(YamlValue root) {
+    YamlValue limits =
+        root.getSection(
+            "limits",
+            "max_queue_ms",
+            "query_timeout_ms",
+            "result_retention_s",
+            "max_replica_lag_ms");
+    return new LimitsConfig(
+        parseDuration(limits, "max_queue_ms", 0, 10_000),
+        parseDuration(limits, "query_timeout_ms", 1, 3_600_000),
+        parseDuration(limits, "result_retention_s", 1, 3_600),
+        parseDuration(limits, "max_replica_lag_ms", 0, 10_000));
+  }
+
+  private static long parseDuration(
+      YamlValue section, String key, long minValue, long defaultValue) {
+    return section
+        .findValue(key)
+        .map(value -> value.asLong(minValue, MAX_DURATION))
+        .orElse(defaultValue);
+  }
+
+  private static PostgresConfig parsePostgres(YamlValue root) {
+    YamlValue postgres = root.getSection("postgres", "bin_dir", "locale", "time_zone");
+    return new PostgresConfig(
+        postgres.findValue("bin_dir").map(YamlValue::asPath).orElse(null),
+        postgres.findValue("locale").map(YamlValue::asString).orElse(null),
+        postgres.findValue("time_zone").map(ConfigLoader::parseTimeZone).orElse("UTC"));
+  }
+
+  private static String parseTimeZone(YamlValue value) {
+    String name = value.asString();
+    return ZoneId.getAvailableZoneIds().stream()
+        .filter(name::equalsIgnoreCase)
+        .findFirst()
+        .orElseThrow(() ->
+            value.createError(
+                "expected an IANA time zone such as Europe/London, got \"%s\"".formatted(name)));
+  }
+
+  private static SecurityConfig parseSecurity(YamlValue root, List<NodeConfig> nodes) {
+    YamlValue security = root.getSection("security", "mode", "certificate_dir", "users_file");
+    Path certificates = security.findValue("certificate_dir").map(YamlValue::asPath).orElse(null);
+    Path usersFile = security.findValue("users_file").map(YamlValue::asPath).orElse(null);
+    String mode = security.findValue("mode").map(YamlValue::asString).orElse("secure");
+    if (mode.equalsIgnoreCase("insecure")) {
+      if (certificates != null || usersFile != null) {
+        throw security
+            .getValue("mode")
+            .createError("insecure cannot be combined with certificate_dir or users_file");
+      }
+      return new SecurityConfig(true, null, null);
+    }
+    if (!mode.equalsIgnoreCase("secure")) {
+      throw security
+          .getValue("mode")
+          .createError("expected secure or insecure, got \"%s\"".formatted(mode));
+    }
+    for (NodeConfig node : nodes) {
+      if (!isLoopback(node.listenHost()) && (certificates == null || usersFile == null)) {
+        throw security.createError(
+            ("node %s listens on %s, beyond loopback, which requires security.certificate_dir and"
+                    + " security.users_file, or \"mode: insecure\"")
+                .formatted(node.id(), node.listenHost()));
+      }
+    }
+    return new SecurityConfig(false, certificates, usersFile);
+  }
+
+  private static boolean isLoopback(String host) {
+    return host.equalsIgnoreCase("localhost")
+        || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
+  }
+
+  private String parseSourceReference(YamlValue value) {
+    if (!sourceNames.contains(value.asString())) {
+      throw value.createError("\"%s\" is not listed under sources".formatted(value.asString()));
+    }
+    return value.asString();
+  }
+
+  private String parseRelationName(YamlValue value) {
+    String name = value.asString();
+    if (name.getBytes(StandardCharsets.UTF_8).length > MAX_IDENTIFIER_BYTE_COUNT) {
+      throw value.createError(
+          "a name must be at most %d bytes long".formatted(MAX_IDENTIFIER_BYTE_COUNT));
+    }
+    return addUnique(relationNames, value, name);
+  }
+
+  /** Labels become file names and schema names. */
+  private static String parseLabel(YamlValue value) {
+    if (!LABEL_PATTERN.matcher(value.asString()).matches()) {
+      throw value.createError(
+          "expected at most 63 ASCII letters, digits, '_', '-' or '.', got \"%s\""
+              .formatted(value.asString()));
+    }
+    return value.asString();
+  }
+
+  private static String addUnique(Set<String> usedNames, YamlValue location, String name) {
+    if (!usedNames.add(name)) {
+      throw location.createError("\"%s\" is used twice".formatted(name));
+    }
+    return name;
+  }
+}

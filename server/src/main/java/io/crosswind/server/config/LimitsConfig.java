@@ -1,0 +1,10 @@
+package io.crosswind.server.config;
+
+/**
+ * Cluster-wide limits.
+ *
+ * @param resultRetentionSeconds how long a finished query's report and stored result are kept
+ * @param maxReplicaLagMs a replica that lags further is not read
+ */
+public record LimitsConfig(
+    long maxQueueMs, long queryTimeoutMs, long resultRetentionSeconds, long maxReplicaLagMs) {}

@@ -1,0 +1,82 @@
+package io.crosswind.server.config;
+
+import com.google.common.base.Splitter;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed {@code postgresql://USER@HOST:PORT/DATABASE?sslmode=MODE&sslrootcert=FILE} URL.
+ *
+ * @param sslMode a libpq mode, or null if the URL has none
+ */
+public record SourceUrl(
+    String host,
+    int port,
+    String database,
+    String user,
+    @Nullable String sslMode,
+    @Nullable String sslRootCert) {
+  private static final int DEFAULT_PORT = 5432;
+  private static final Pattern URL_PATTERN =
+      Pattern.compile(
+          "postgres(?:ql)?://(?<user>[^/?]+)@(?:\\[(?<ipv6>[0-9a-f:.]+)]|(?<host>[\\w.-]+))"
+              + "(?::(?<port>\\d{1,5}))?/(?<database>[^/?]+)(?:\\?(?<parameters>.*))?",
+          Pattern.CASE_INSENSITIVE);
+  private static final List<String> SSL_MODES =
+      List.of("disable", "prefer", "require", "verify-ca", "verify-full");
+
+  /** Throws IllegalArgumentException with a message that never quotes the URL's credentials. */
+  public static SourceUrl parseUrl(String text) {
+    Matcher matcher = URL_PATTERN.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("expected postgresql://USER@HOST[:PORT]/DATABASE");
+    }
+    if (matcher.group("user").contains(":")) {
+      throw new IllegalArgumentException(
+          "the URL must not contain a password; name an environment variable in password_env");
+    }
+    int port =
+        matcher.group("port") == null ? DEFAULT_PORT : Integer.parseInt(matcher.group("port"));
+    if (port < 1 || port > 65_535) {
+      throw new IllegalArgumentException("the port must be from 1 to 65535, got " + port);
+    }
+    Map<String, String> parameters = parseParameters(matcher.group("parameters"));
+    String sslMode = parameters.get("sslmode");
+    if (sslMode != null && !SSL_MODES.contains(sslMode)) {
+      throw new IllegalArgumentException(
+          "sslmode must be one of %s, got \"%s\"".formatted(SSL_MODES, sslMode));
+    }
+    return new SourceUrl(
+        Objects.requireNonNullElse(matcher.group("ipv6"), matcher.group("host")),
+        port,
+        decodeComponent(matcher.group("database")),
+        decodeComponent(matcher.group("user")),
+        sslMode,
+        parameters.get("sslrootcert"));
+  }
+
+  private static Map<String, String> parseParameters(@Nullable String text) {
+    Map<String, String> parameters = new HashMap<>();
+    for (String pair : Splitter.on('&').omitEmptyStrings().split(text == null ? "" : text)) {
+      List<String> parts = Splitter.on('=').limit(2).splitToList(pair);
+      if (parts.size() < 2 || !List.of("sslmode", "sslrootcert").contains(parts.getFirst())) {
+        throw new IllegalArgumentException(
+            "unsupported URL parameter \"%s\"; expected sslmode=MODE or sslrootcert=FILE"
+                .formatted(parts.getFirst()));
+      }
+      parameters.put(parts.getFirst(), decodeComponent(parts.getLast()));
+    }
+    return parameters;
+  }
+
+  private static String decodeComponent(String text) {
+    return URLDecoder.decode(text.replace("+", "%2B"), StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,19 @@
+package io.crosswind.server.results;
+
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.query.ResultPage;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Stores results until the retention time ends. Methods block and throw QueryException. */
+public interface ResultStore {
+  ResultWriter createResult(String queryId, int attempt, List<ResultColumn> columns);
+
+  /**
+   * Returns a page from any of {@code holders}; empty if the result is lost or expired. Throws
+   * 22023 for an invalid cursor, and 57P03 if the only nodes that may hold it are unreachable.
+   */
+  Optional<ResultPage> readPage(
+      String queryId, int attempt, List<String> holders, @Nullable String cursor);
+}
