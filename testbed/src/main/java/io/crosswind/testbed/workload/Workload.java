@@ -1,0 +1,41 @@
+package io.crosswind.testbed.workload;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** A data set, its placement on sources, and the query templates that run against it. */
+public record Workload(
+    String name, List<Source> sources, List<Table> tables, List<QueryTemplate> templates) {
+
+  /** A source database and the region that hosts it. */
+  public record Source(String name, String region) {}
+
+  /** Returns the template with the given name. */
+  public QueryTemplate getTemplate(String templateName) {
+    return templates.stream()
+        .filter(template -> template.name().equals(templateName))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "workload %s has no template %s".formatted(name, templateName)));
+  }
+
+  /** Returns one query of every template, including templates with weight 0. */
+  public List<Query> createOneQueryPerTemplate(long seed) {
+    var random = new SplittableRandom(seed);
+    return templates.stream().map(template -> template.createQuery(random)).toList();
+  }
+
+  /** Returns a query of a template that is drawn with probability proportional to its weight. */
+  public Query drawQuery(RandomGenerator random) {
+    int remainingWeight = random.nextInt(templates.stream().mapToInt(QueryTemplate::weight).sum());
+    for (QueryTemplate template : templates) {
+      remainingWeight -= template.weight();
+      if (remainingWeight < 0) {
+        return template.createQuery(random);
+      }
+    }
+    throw new AssertionError("the drawn weight exceeds the sum of the template weights");
+  }
+}
