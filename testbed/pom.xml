@@ -39,6 +39,12 @@
       <artifactId>tpch</artifactId>
       <version>1.4</version>
     </dependency>
+    <!-- javac needs the annotations of pgjdbc's public API. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+    </dependency>
   </dependencies>
 
   <build>
