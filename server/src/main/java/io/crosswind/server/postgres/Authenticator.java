@@ -1,0 +1,109 @@
+package io.crosswind.server.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.ongres.scram.client.ScramClient;
+import com.ongres.scram.common.exception.ScramException;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.io.IOException;
+import java.util.List;
+
+/** Answers the server's authentication requests: trust, cleartext, MD5 and SCRAM-SHA-256. */
+record Authenticator(ConnectionOptions options, MessageReader reader, MessageWriter writer) {
+  private static final int OK = 0;
+  private static final int CLEARTEXT = 3;
+  private static final int MD5 = 5;
+  private static final int SASL = 10;
+  private static final int SASL_CONTINUE = 11;
+  private static final int SASL_FINAL = 12;
+  private static final String SCRAM_MECHANISM = "SCRAM-SHA-256";
+  private static final String INVALID_PASSWORD = "28P01";
+
+  /** Returns once the server has sent AuthenticationOk. */
+  void authenticateUser() throws IOException {
+    int method = readRequest();
+    switch (method) {
+      case OK -> {
+        return;
+      }
+      case CLEARTEXT -> sendResponse(writer.startMessage('p').writeString(getPassword()));
+      case MD5 -> {
+        String secret = hashMd5((getPassword() + options.user()).getBytes(UTF_8));
+        String digest = hashMd5(Bytes.concat(secret.getBytes(UTF_8), reader.readRemainingBytes()));
+        sendResponse(writer.startMessage('p').writeString("md5" + digest));
+      }
+      case SASL -> exchangeScramMessages();
+      default ->
+          throw new QueryException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "authentication method %d is not supported; use scram-sha-256".formatted(method));
+    }
+    expectRequest(OK);
+  }
+
+  private void exchangeScramMessages() throws IOException {
+    ScramClient client =
+        ScramClient.builder()
+            .advertisedMechanisms(List.of(SCRAM_MECHANISM))
+            .username("*")
+            .password(getPassword().toCharArray())
+            .build();
+    try {
+      byte[] first = client.clientFirstMessage().toString().getBytes(UTF_8);
+      sendResponse(
+          writer
+              .startMessage('p')
+              .writeString(SCRAM_MECHANISM)
+              .writeInt(first.length)
+              .writeBytes(first));
+      expectRequest(SASL_CONTINUE);
+      client.serverFirstMessage(new String(reader.readRemainingBytes(), UTF_8));
+      byte[] proof = client.clientFinalMessage().toString().getBytes(UTF_8);
+      sendResponse(writer.startMessage('p').writeBytes(proof));
+      expectRequest(SASL_FINAL);
+      client.serverFinalMessage(new String(reader.readRemainingBytes(), UTF_8));
+    } catch (ScramException failure) {
+      throw new IOException("SCRAM authentication failed: " + failure.getMessage(), failure);
+    }
+  }
+
+  private String getPassword() {
+    String password = options.password();
+    if (password == null || password.isEmpty()) {
+      throw new QueryException(
+          INVALID_PASSWORD,
+          "the server requires a password for user \"%s\", and none is configured"
+              .formatted(options.user()));
+    }
+    return password;
+  }
+
+  private int readRequest() throws IOException {
+    return switch (reader.readMessage()) {
+      case 'R' -> reader.readInt();
+      case 'E' -> throw new QueryException(reader.readError());
+      default -> throw new IOException("the peer does not speak the PostgreSQL protocol");
+    };
+  }
+
+  private void expectRequest(int expectedCode) throws IOException {
+    int code = readRequest();
+    if (code != expectedCode) {
+      throw new IOException(
+          "expected authentication message %d, got %d".formatted(expectedCode, code));
+    }
+  }
+
+  private static void sendResponse(MessageWriter message) throws IOException {
+    message.finishMessage();
+    message.flush();
+  }
+
+  @SuppressWarnings("deprecation") // The protocol prescribes MD5.
+  private static String hashMd5(byte[] bytes) {
+    return Hashing.md5().hashBytes(bytes).toString();
+  }
+}

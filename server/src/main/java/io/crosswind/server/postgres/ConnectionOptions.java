@@ -1,0 +1,28 @@
+package io.crosswind.server.postgres;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where and as whom to connect.
+ *
+ * @param parameters run-time parameters for the startup message; {@code client_encoding} is always
+ *     UTF8
+ */
+public record ConnectionOptions(
+    Endpoint endpoint,
+    String database,
+    String user,
+    @Nullable String password,
+    Map<String, String> parameters) {
+
+  public ConnectionOptions withParameters(Map<String, String> newParameters) {
+    return new ConnectionOptions(endpoint, database, user, password, newParameters);
+  }
+
+  /** Omits the password. */
+  @Override
+  public String toString() {
+    return user + "@" + endpoint + "/" + database;
+  }
+}

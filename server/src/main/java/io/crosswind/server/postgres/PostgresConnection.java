@@ -1,0 +1,382 @@
+package io.crosswind.server.postgres;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchBuilder;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One session. Every failure is a {@link QueryException}: the server's error with its SQLSTATE, or
+ * a transient {@code 08006}. If {@link #isOpen} is still true afterwards, the session is usable,
+ * though an explicit transaction needs ROLLBACK. An exception from a callback closes the session.
+ */
+public final class PostgresConnection implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(PostgresConnection.class);
+  private static final int PROTOCOL_VERSION = 3 << 16;
+  private static final int CANCEL_REQUEST_CODE = 80_877_102;
+  private static final int COPY_FLUSH_BYTE_COUNT = 64 * 1024;
+  private static final int MAX_PARAMETER_COUNT = 65_535;
+
+  private final ConnectionOptions options;
+  private final Transport transport;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private final Map<String, String> serverParameters = new ConcurrentHashMap<>();
+  private final Map<String, CachedStatement> cachedStatements = new ConcurrentHashMap<>();
+  private int processId;
+  private int secretKey;
+  private volatile boolean isInTransaction;
+  private volatile boolean isOpen = true;
+
+  /** {@code isParsed} turns true on ParseComplete, because an earlier error skips the Parse. */
+  private record CachedStatement(String name, boolean isParsed) {}
+
+  private PostgresConnection(ConnectionOptions options, Transport transport) {
+    this.options = options;
+    this.transport = transport;
+    reader = new MessageReader(transport.input());
+    writer = new MessageWriter(transport.output());
+  }
+
+  /** Connects and authenticates. */
+  public static PostgresConnection open(ConnectionOptions options) {
+    try {
+      PostgresConnection connection =
+          new PostgresConnection(options, Transport.open(options.endpoint()));
+      try {
+        connection.startSession();
+        return connection;
+      } catch (IOException | RuntimeException failure) {
+        connection.close();
+        throw failure;
+      }
+    } catch (IOException failure) {
+      throw createConnectionFailure("cannot connect to " + options.endpoint(), failure);
+    }
+  }
+
+  /** Runs one statement with text parameters and collects its rows. */
+  public CommandResult execute(String sql, @Nullable String... parameters) {
+    return executePipeline(List.of(Command.of(sql, parameters))).getFirst();
+  }
+
+  /**
+   * Runs commands in one round trip and, unless they say otherwise, in one implicit transaction.
+   * The first error skips the rest. Everything is written before anything is read, so a command
+   * with large input must not follow one with large output.
+   */
+  public List<CommandResult> executePipeline(List<Command> commands) {
+    sendPipeline(commands);
+    return receivePipeline(commands);
+  }
+
+  /** Like {@link #executePipeline(List)}; cancellation stops the backend and closes the session. */
+  public List<CommandResult> executePipeline(List<Command> commands, CancellationToken token) {
+    token.throwIfCancelled();
+    try (var _ = token.onCancel(this::abortSession)) {
+      return executePipeline(commands);
+    } catch (QueryException failure) {
+      token.throwIfCancelled();
+      throw failure;
+    } finally {
+      if (token.isCancelled()) {
+        // The callback may still be running, and must not hit the caller's next statement.
+        close();
+      }
+    }
+  }
+
+  /** Runs semicolon-separated statements with the simple query protocol, and discards rows. */
+  public void executeScript(String script) {
+    try {
+      writer.startMessage('Q').writeString(script).finishMessage();
+      writer.flush();
+    } catch (IOException | RuntimeException failure) {
+      throw closeAfterFailure(failure);
+    }
+    receivePipeline(List.of());
+  }
+
+  /** Writes commands and a Sync. Each call needs one {@link #receivePipeline}, in order. */
+  public void sendPipeline(List<Command> commands) {
+    try {
+      for (Command command : commands) {
+        writeCommand(command);
+      }
+      writer.startMessage('S').finishMessage();
+      writer.flush();
+    } catch (IOException | RuntimeException failure) {
+      throw closeAfterFailure(failure);
+    }
+  }
+
+  /** Reads the results of the oldest pipeline that was sent and not yet received. */
+  public List<CommandResult> receivePipeline(List<Command> commands) {
+    List<CommandResult> results = new ArrayList<>(commands.size());
+    QueryError error;
+    try {
+      error = readResults(commands, results);
+    } catch (IOException | RuntimeException failure) {
+      throw closeAfterFailure(failure);
+    }
+    if (error != null) {
+      throw new QueryException(error);
+    }
+    return results;
+  }
+
+  /** Closes a TCP session once the server has been silent for {@code timeout} during a read. */
+  public void setReadTimeout(Duration timeout) {
+    try {
+      transport.setReadTimeout(Math.toIntExact(timeout.toMillis()));
+    } catch (IOException failure) {
+      throw closeAfterFailure(failure);
+    }
+  }
+
+  /** Returns a value that the server reported, such as {@code server_version}. */
+  public @Nullable String getServerParameter(String name) {
+    return serverParameters.get(name);
+  }
+
+  public int getProcessId() {
+    return processId;
+  }
+
+  /** Returns whether the last pipeline left a transaction block open, failed or not. */
+  public boolean isInTransaction() {
+    return isInTransaction;
+  }
+
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  /**
+   * Closes the socket without blocking, which fails a concurrent call. A running statement stops
+   * only if {@code client_connection_check_interval} is set, or when it next writes.
+   */
+  @Override
+  public void close() {
+    isOpen = false;
+    try {
+      transport.socket().close();
+    } catch (IOException failure) {
+      logger.debug("cannot close the connection to {}", options.endpoint(), failure);
+    }
+  }
+
+  private void abortSession() {
+    close();
+    Thread.startVirtualThread(this::sendCancelRequest);
+  }
+
+  private void sendCancelRequest() {
+    try {
+      Transport cancelTransport = Transport.open(options.endpoint());
+      try (var _ = cancelTransport.socket()) {
+        MessageWriter request = new MessageWriter(cancelTransport.output()).startUntypedMessage();
+        request.writeInt(CANCEL_REQUEST_CODE).writeInt(processId).writeInt(secretKey);
+        request.finishMessage();
+        request.flush();
+      }
+    } catch (IOException failure) {
+      logger.debug("cannot send a cancel request to {}", options.endpoint(), failure);
+    }
+  }
+
+  private void startSession() throws IOException {
+    writer.startUntypedMessage().writeInt(PROTOCOL_VERSION);
+    writer.writeString("user").writeString(options.user());
+    writer.writeString("database").writeString(options.database());
+    options.parameters().forEach((name, value) -> writer.writeString(name).writeString(value));
+    writer.writeString("client_encoding").writeString("UTF8").writeByte(0).finishMessage();
+    writer.flush();
+    new Authenticator(options, reader, writer).authenticateUser();
+    receivePipeline(List.of());
+    transport.setReadTimeout(0);
+  }
+
+  private void writeCommand(Command command) throws IOException {
+    if (command.parameters.size() > MAX_PARAMETER_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a statement has %d parameters; the limit is %d"
+              .formatted(command.parameters.size(), MAX_PARAMETER_COUNT));
+    }
+    String statementName = writeParse(command);
+    if (command.isDescribeOnly) {
+      writer.startMessage('D').writeByte('S').writeString(statementName).finishMessage();
+      return;
+    }
+    writer.startMessage('B').writeString("").writeString(statementName);
+    writer.writeShort(1).writeShort(command.hasBinaryParameters ? 1 : 0);
+    writer.writeShort(command.parameters.size());
+    for (byte[] value : command.parameters) {
+      if (value == null) {
+        writer.writeInt(-1);
+      } else {
+        writer.writeInt(value.length).writeBytes(value);
+      }
+    }
+    writer.writeShort(1).writeShort(command.hasBinaryResults ? 1 : 0).finishMessage();
+    writer.startMessage('D').writeByte('P').writeString("").finishMessage();
+    writer.startMessage('E').writeString("").writeInt(0).finishMessage();
+    if (command.copyInput != null) {
+      command.copyInput.accept(this::writeCopyData);
+      writer.startMessage('c').finishMessage();
+    }
+  }
+
+  /** Writes Parse unless the statement is already prepared, and returns the statement's name. */
+  private String writeParse(Command command) {
+    String name = "";
+    if (command.isCached) {
+      CachedStatement unparsed = new CachedStatement("s" + cachedStatements.size(), false);
+      CachedStatement statement = cachedStatements.computeIfAbsent(command.sql, _ -> unparsed);
+      name = statement.name();
+      if (statement.isParsed()) {
+        return name;
+      }
+      writer.startMessage('C').writeByte('S').writeString(name).finishMessage();
+    }
+    writer.startMessage('P').writeString(name).writeString(command.sql);
+    writer.writeShort(command.parameterTypeOids.size());
+    command.parameterTypeOids.forEach(writer::writeInt);
+    writer.finishMessage();
+    return name;
+  }
+
+  private void writeCopyData(byte[] bytes, int offset, int length) {
+    writer.startMessage('d').writeBytes(bytes, offset, length).finishMessage();
+    if (writer.getBufferedByteCount() >= COPY_FLUSH_BYTE_COUNT) {
+      try {
+        writer.flush();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  /** Reads up to ReadyForQuery, and returns the server's error if there was one. */
+  private @Nullable QueryError readResults(List<Command> commands, List<CommandResult> results)
+      throws IOException {
+    QueryError error = null;
+    char type = readMessage();
+    for (Command command : commands) {
+      type = readResult(type, command, results);
+      if (type == 'E') {
+        break;
+      }
+    }
+    for (; type != 'Z'; type = readMessage()) {
+      if (type == 'E') {
+        error = reader.readError();
+        if (error.kind() == QueryError.Kind.TRANSIENT) {
+          throw new QueryException(error);
+        }
+      }
+    }
+    isInTransaction = reader.readByte() != 'I';
+    reader.shrinkBuffer();
+    return error;
+  }
+
+  /** Consumes one command's messages, and returns the type of the first message that it did not. */
+  private char readResult(char firstType, Command command, List<CommandResult> results)
+      throws IOException {
+    char type = firstType;
+    List<Integer> parameterTypeOids = new ArrayList<>();
+    for (; type != 'T' && type != 'n'; type = readMessage()) {
+      if (type == 'E') {
+        return type;
+      } else if (type == '1' && command.isCached) {
+        cachedStatements.computeIfPresent(
+            command.sql, (_, statement) -> new CachedStatement(statement.name(), true));
+      } else if (type == 't') {
+        for (int count = Short.toUnsignedInt(reader.readShort()); count > 0; count--) {
+          parameterTypeOids.add(reader.readInt());
+        }
+      }
+    }
+    List<CommandResult.Field> fields = type == 'T' ? readFields() : List.of();
+    List<Batch> batches = new ArrayList<>();
+    String tag = "";
+    if (!command.isDescribeOnly) {
+      BatchBuilder builder =
+          new BatchBuilder(fields.size(), command.output != null ? command.output : batches::add);
+      for (type = readMessage(); type != 'C' && type != 'I'; type = readMessage()) {
+        if (type == 'D') {
+          reader.readRow(builder);
+        } else if (type == 'E') {
+          return type;
+        }
+      }
+      tag = type == 'C' ? reader.readString() : "";
+      builder.flush();
+    }
+    CommandResult result = new CommandResult(fields, parameterTypeOids, batches, tag);
+    results.add(result);
+    if (command.resultListener != null) {
+      command.resultListener.accept(result);
+    }
+    return readMessage();
+  }
+
+  private List<CommandResult.Field> readFields() {
+    List<CommandResult.Field> fields = new ArrayList<>();
+    for (int count = reader.readShort(); count > 0; count--) {
+      String name = reader.readString();
+      reader.readInt(); // The table's OID.
+      reader.readShort(); // The column's attribute number.
+      fields.add(
+          new CommandResult.Field(name, reader.readInt(), reader.readShort(), reader.readInt()));
+      reader.readShort(); // The format code.
+    }
+    return fields;
+  }
+
+  /** Reads the next message, and records ParameterStatus and BackendKeyData. */
+  private char readMessage() throws IOException {
+    char type = reader.readMessage();
+    if (type == 'S') {
+      serverParameters.put(reader.readString(), reader.readString());
+    } else if (type == 'K') {
+      processId = reader.readInt();
+      secretKey = reader.readInt();
+    }
+    return type;
+  }
+
+  private RuntimeException closeAfterFailure(Exception failure) {
+    close();
+    String context = "lost the connection to " + options.endpoint();
+    return switch (failure) {
+      case UncheckedIOException unchecked -> createConnectionFailure(context, unchecked);
+      case RuntimeException runtime -> runtime;
+      default -> createConnectionFailure(context, failure);
+    };
+  }
+
+  private static QueryException createConnectionFailure(String context, Exception failure) {
+    String cause =
+        failure instanceof UnknownHostException
+            ? "unknown host"
+            : failure.getMessage() != null ? failure.getMessage() : "the socket is closed";
+    QueryError error = QueryError.of(SqlState.CONNECTION_FAILURE, context + ": " + cause);
+    return new QueryException(error.withKind(QueryError.Kind.TRANSIENT), failure);
+  }
+}
