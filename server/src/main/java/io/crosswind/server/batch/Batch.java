@@ -12,4 +12,14 @@ public record Batch(int rowCount, List<TextColumn> columns) {
     }
     return byteCount;
   }
+
+  /** Returns the approximate heap size, including offsets and object headers. */
+  public long getHeapByteCount() {
+    return 64 + getByteCount() + (3L * rowCount + 128) * columns.size();
+  }
+
+  /** Returns the given columns, without copying values. */
+  public Batch selectColumns(List<Integer> columnIndexes) {
+    return new Batch(rowCount, columnIndexes.stream().map(columns::get).toList());
+  }
 }

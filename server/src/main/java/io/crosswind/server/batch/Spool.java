@@ -1,0 +1,157 @@
+package io.crosswind.server.batch;
+
+import com.google.common.base.Preconditions;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence of batches that one writer appends to and any number of readers follow. The writer
+ * never waits for a reader: batches beyond the memory budget go to disk. Thread-safe.
+ */
+public final class Spool implements AutoCloseable {
+  static final QueryError CLOSED_ERROR =
+      QueryError.of(SqlState.QUERY_CANCELED, "the intermediate result was discarded");
+
+  /** One spool takes at most this fraction of the budget, so that small queries stay in memory. */
+  private static final double MAX_BUDGET_SHARE = 0.25;
+
+  private final ByteBudget memoryBudget;
+  private final SpillFile spillFile;
+  private final List<Supplier<Batch>> entries = new ArrayList<>();
+  private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+  private long reservedByteCount;
+  private long rowCount;
+  private long byteCount;
+  private boolean isFinished;
+  private @Nullable QueryError error;
+
+  Spool(ByteBudget memoryBudget, SpillFile spillFile) {
+    this.memoryBudget = memoryBudget;
+    this.spillFile = spillFile;
+  }
+
+  /** Appends a batch. Throws the spool's error if it has failed or is closed. */
+  public void append(Batch batch) {
+    Supplier<Batch> entry = () -> batch;
+    if (!tryReserveMemory(batch.getHeapByteCount())) {
+      SpillFile.Extent extent = spillFile.writeBatch(batch);
+      entry = () -> spillFile.readBatch(extent);
+    }
+    synchronized (this) {
+      throwIfFailed();
+      Preconditions.checkState(!isFinished, "append after finish");
+      entries.add(entry);
+      rowCount += batch.rowCount();
+      byteCount += batch.getByteCount();
+      signalChange();
+    }
+  }
+
+  public synchronized void finish() {
+    isFinished = true;
+    signalChange();
+  }
+
+  /** Makes readers and the writer throw {@code newError}, unless the spool has already ended. */
+  public synchronized void fail(QueryError newError) {
+    if (!isFinished && error == null) {
+      error = newError;
+      signalChange();
+    }
+  }
+
+  /** Returns a reader that starts at the first batch. It holds no resources. */
+  public BatchSource openReader(CancellationToken cancellation) {
+    return new BatchSource() {
+      private int nextIndex;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        Supplier<Batch> entry = awaitEntry(nextIndex, cancellation);
+        if (entry == null) {
+          return null;
+        }
+        nextIndex++;
+        return entry.get();
+      }
+    };
+  }
+
+  /** Waits for {@link #finish}, and throws the spool's error or the cancellation. */
+  public void awaitFinished(CancellationToken cancellation) {
+    awaitEntry(Integer.MAX_VALUE, cancellation);
+  }
+
+  /** Returns whether the spool holds its complete contents. */
+  public synchronized boolean isFinished() {
+    return isFinished && error == null;
+  }
+
+  public synchronized long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the sum of {@link Batch#getByteCount} so far. */
+  public synchronized long getByteCount() {
+    return byteCount;
+  }
+
+  /** Releases memory and disk. Readers and the writer get an error, never a truncated result. */
+  @Override
+  public synchronized void close() {
+    if (error == null) {
+      error = CLOSED_ERROR;
+    }
+    entries.clear();
+    memoryBudget.release(reservedByteCount);
+    reservedByteCount = 0;
+    signalChange();
+    spillFile.close();
+  }
+
+  private synchronized boolean tryReserveMemory(long heapByteCount) {
+    throwIfFailed();
+    if (reservedByteCount + heapByteCount > MAX_BUDGET_SHARE * memoryBudget.getMaxByteCount()
+        || !memoryBudget.tryReserve(heapByteCount)) {
+      return false;
+    }
+    reservedByteCount += heapByteCount;
+    return true;
+  }
+
+  private @Nullable Supplier<Batch> awaitEntry(int index, CancellationToken cancellation) {
+    while (true) {
+      cancellation.throwIfCancelled();
+      CompletableFuture<Boolean> change;
+      synchronized (this) {
+        throwIfFailed();
+        if (index < entries.size()) {
+          return entries.get(index);
+        }
+        if (isFinished) {
+          return null;
+        }
+        change = nextChange;
+      }
+      cancellation.await(change);
+    }
+  }
+
+  private void signalChange() {
+    nextChange.complete(true);
+    nextChange = new CompletableFuture<>();
+  }
+
+  private void throwIfFailed() {
+    if (error != null) {
+      throw new QueryException(error);
+    }
+  }
+}

@@ -1,0 +1,12 @@
+/**
+ * The node's private PostgreSQL, which defines what SQL means: it resolves names and types, answers
+ * catalog queries and evaluates the SQL that is left after pushdown.
+ *
+ * <p>Invariants: the database is disposable and stores no source data. Its tables are empty and are
+ * never read as data. Analysts' SQL runs under an unprivileged login.
+ *
+ * <p>Thread safety: public classes are thread-safe.
+ *
+ * <p>Dependencies: {@code batch}, {@code postgres}, {@code query} and the planner's values.
+ */
+package io.crosswind.server.local;

@@ -1,0 +1,73 @@
+package io.crosswind.server.batch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpoolTest {
+  private final CancellationToken cancellation = new CancellationToken();
+
+  @TempDir Path directory;
+
+  private static Batch createBatch(int value) {
+    return TestBatches.createBatches(2, List.of(Arrays.asList("v" + value, null))).getFirst();
+  }
+
+  @Test
+  void readersFollowWriterAcrossMemoryAndDisk() {
+    var factory = new SpoolFactory(directory, 40_000, 1_000_000);
+    List<Batch> batches = IntStream.range(0, 500).mapToObj(SpoolTest::createBatch).toList();
+    try (Spool spool = factory.createSpool()) {
+      var earlyRows =
+          CompletableFuture.supplyAsync(() -> TestBatches.readRows(spool.openReader(cancellation)));
+      batches.forEach(spool::append);
+      spool.finish();
+      assertThat(earlyRows.join()).isEqualTo(TestBatches.listRows(batches));
+      assertThat(TestBatches.readRows(spool.openReader(cancellation))).isEqualTo(earlyRows.join());
+      assertThat(factory.getMemoryBudget().getUsedByteCount()).isBetween(1L, 10_000L);
+      assertThat(factory.getDiskBudget().getUsedByteCount()).isPositive();
+    }
+    assertThat(factory.getMemoryBudget().getUsedByteCount()).isZero();
+    assertThat(factory.getDiskBudget().getUsedByteCount()).isZero();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void neverReturnsTruncatedResult() {
+    var factory = new SpoolFactory(directory, 40_000, 0);
+    Spool failed = factory.createSpool();
+    failed.fail(QueryError.of("22012", "division by zero"));
+    failed.finish();
+    assertThatThrownBy(failed.openReader(cancellation)::readBatch).hasMessage("division by zero");
+
+    Spool closed = factory.createSpool();
+    closed.append(createBatch(1));
+    closed.finish();
+    closed.close();
+    assertThatThrownBy(closed.openReader(cancellation)::readBatch).hasMessageContaining("discard");
+  }
+
+  @Test
+  void cancellationEndsWait() {
+    Spool spool = new SpoolFactory(directory, 0, 0).createSpool();
+    var wait = CompletableFuture.runAsync(() -> spool.awaitFinished(cancellation));
+    cancellation.cancel(QueryError.of(SqlState.QUERY_CANCELED, "cancelled by test"));
+    assertThatThrownBy(wait::join).hasMessageContaining("cancelled by test");
+  }
+
+  @Test
+  void refusesBatchBeyondDiskBudget() {
+    Spool spool = new SpoolFactory(directory, 0, 0).createSpool();
+    assertThatThrownBy(() -> spool.append(createBatch(1))).hasMessageContaining("spill limit");
+  }
+}
