@@ -1,0 +1,131 @@
+package io.crosswind.planner.cost;
+
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.WorkEstimate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The cost model of one coordinator over a {@link ClusterState} and a {@link WorkModel}. */
+public final class ClusterCostModel implements CostModel {
+  /** The rate at which one core encodes, compresses and decodes text. */
+  static final double CODEC_BYTES_PER_SECOND = 150e6;
+
+  /** The bytes of a message or statement apart from its rows. */
+  static final double MESSAGE_BYTE_COUNT = 400;
+
+  private static final LoadState UNKNOWN_LOAD = LoadState.of(1, 1, 30);
+
+  private final String coordinatorNode;
+  private final ClusterState state;
+  private final WorkModel workModel;
+  private final List<String> nodes;
+  private final Map<String, List<Site.Server>> serversBySource = new HashMap<>();
+
+  public ClusterCostModel(String coordinatorNode, ClusterState state, WorkModel workModel) {
+    this.coordinatorNode = coordinatorNode;
+    this.state = state;
+    this.workModel = workModel;
+    nodes = List.copyOf(state.nodes().keySet());
+    for (ClusterState.ServerState server : state.servers().values()) {
+      serversBySource
+          .computeIfAbsent(server.site().source(), _ -> new ArrayList<>())
+          .add(server.site());
+    }
+  }
+
+  public ClusterState getState() {
+    return state;
+  }
+
+  @Override
+  public String getCoordinatorNode() {
+    return coordinatorNode;
+  }
+
+  @Override
+  public List<String> listNodes() {
+    return nodes;
+  }
+
+  @Override
+  public String getRegion(String node) {
+    ClusterState.NodeState nodeState = state.nodes().get(node);
+    return nodeState == null ? node : nodeState.region();
+  }
+
+  @Override
+  public List<Site.Server> listServers(String source) {
+    return Collections.unmodifiableList(serversBySource.getOrDefault(source, List.of()));
+  }
+
+  @Override
+  public WorkEstimate.Work correctWork(long shape, WorkEstimate.Work prior) {
+    return workModel.correctWork(shape, prior);
+  }
+
+  @Override
+  public double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount) {
+    double executionSeconds = getLoad(site).predictSeconds(work.idleSeconds());
+    if (!(site instanceof Site.Server server)) {
+      return executionSeconds;
+    }
+    LinkState path = getServer(server).path();
+    return executionSeconds
+        + path.predictSeconds(MESSAGE_BYTE_COUNT + inputByteCount)
+        + path.predictSeconds(computeProtocolByteCount(work.byteCount()));
+  }
+
+  @Override
+  public double predictTransferSeconds(String fromNode, String toNode, double byteCount) {
+    if (fromNode.equals(toNode)) {
+      return 0;
+    }
+    double wireByteCount = computeWireByteCount(byteCount);
+    return byteCount / CODEC_BYTES_PER_SECOND
+        + Route.chooseRoute(state, fromNode, toNode, wireByteCount)
+            .link()
+            .predictSeconds(wireByteCount);
+  }
+
+  @Override
+  public Prediction predictPlan(Plan plan, ExecutionProgress progress) {
+    return new PlanSimulator(this, progress).simulatePlan(plan);
+  }
+
+  /** Returns a site's load. A site that has left the cluster is so slow that plans avoid it. */
+  public LoadState getLoad(Site site) {
+    return switch (site) {
+      case Site.Server server -> getServer(server).load();
+      case Site.Node node -> {
+        ClusterState.NodeState nodeState = state.nodes().get(node.node());
+        yield nodeState == null ? UNKNOWN_LOAD : nodeState.load();
+      }
+    };
+  }
+
+  ClusterState.ServerState getServer(Site.Server site) {
+    ClusterState.ServerState server = state.servers().get(site.server());
+    return server != null
+        ? server
+        : new ClusterState.ServerState(site, site.server(), UNKNOWN_LOAD, LinkState.UNMEASURED);
+  }
+
+  double getWorkLogDeviation(long shape) {
+    return workModel.getLogDeviation(shape);
+  }
+
+  /** Returns the size of text after it is encoded and compressed for another node. */
+  double computeWireByteCount(double textByteCount) {
+    return MESSAGE_BYTE_COUNT + textByteCount * state.compressionRatio();
+  }
+
+  /** Returns the size of text in DataRow messages, which add a length to each row and value. */
+  public static double computeProtocolByteCount(double textByteCount) {
+    return MESSAGE_BYTE_COUNT + textByteCount * 1.5;
+  }
+}

@@ -1,0 +1,79 @@
+package io.crosswind.planner.cost;
+
+import io.crosswind.planner.plan.Site;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The live nodes, the reachable source servers and the links at one instant.
+ *
+ * @param nodes by name, in a deterministic order
+ * @param servers by server name, in a deterministic order
+ * @param links by sending node, then by receiving node; a missing link is unmeasured
+ * @param compressionRatio bytes on the wire between nodes per byte of text
+ */
+public record ClusterState(
+    Map<String, NodeState> nodes,
+    Map<String, ServerState> servers,
+    Map<String, Map<String, LinkState>> links,
+    double compressionRatio) {
+  /** The ratio assumed until batches have been compressed. */
+  public static final double DEFAULT_COMPRESSION_RATIO = 0.35;
+
+  /** A live node. */
+  public record NodeState(String region, LoadState load) {}
+
+  /** {@code path} leads from the server to its gateway and carries uncompressed rows. */
+  public record ServerState(Site.Server site, String region, LoadState load, LinkState path) {}
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  public LinkState getLink(String fromNode, String toNode) {
+    return links.getOrDefault(fromNode, Map.of()).getOrDefault(toNode, LinkState.UNMEASURED);
+  }
+
+  /** Collects a state. A later call for the same node, server or link replaces the earlier one. */
+  public static final class Builder {
+    private final Map<String, NodeState> nodes = new LinkedHashMap<>();
+    private final Map<String, ServerState> servers = new LinkedHashMap<>();
+    private final Map<String, Map<String, LinkState>> links = new HashMap<>();
+    private double compressionRatio = DEFAULT_COMPRESSION_RATIO;
+
+    private Builder() {}
+
+    public Builder addNode(String node, String region, LoadState load) {
+      nodes.put(node, new NodeState(region, load));
+      return this;
+    }
+
+    public Builder addServer(Site.Server site, String region, LoadState load, LinkState path) {
+      servers.put(site.server(), new ServerState(site, region, load, path));
+      return this;
+    }
+
+    public Builder addLink(String fromNode, String toNode, LinkState link) {
+      links.computeIfAbsent(fromNode, _ -> new HashMap<>()).put(toNode, link);
+      return this;
+    }
+
+    public Builder addSymmetricLink(String firstNode, String secondNode, LinkState link) {
+      return addLink(firstNode, secondNode, link).addLink(secondNode, firstNode, link);
+    }
+
+    public Builder setCompressionRatio(double newCompressionRatio) {
+      compressionRatio = newCompressionRatio;
+      return this;
+    }
+
+    /** Returns a state that is independent of later calls. */
+    public ClusterState build() {
+      Map<String, Map<String, LinkState>> linkCopies = new HashMap<>();
+      links.forEach((node, outgoingLinks) -> linkCopies.put(node, Map.copyOf(outgoingLinks)));
+      return new ClusterState(
+          new LinkedHashMap<>(nodes), new LinkedHashMap<>(servers), linkCopies, compressionRatio);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.crosswind.planner.cost;
+
+/**
+ * One direction of a network path, as currently estimated. Rates count bytes on the wire.
+ *
+ * @param bytesPerSecond the rate that a long transfer reaches
+ * @param initialBytesPerSecond the rate at which TCP starts a transfer; it doubles each round trip
+ * @param lossRate the fraction of segments that are retransmitted
+ * @param queuedByteCount bytes that other queries have sent and that are not delivered yet
+ * @param logDeviation the standard deviation of the logarithm of {@code bytesPerSecond}
+ */
+public record LinkState(
+    boolean isUp,
+    double roundTripSeconds,
+    double bytesPerSecond,
+    double initialBytesPerSecond,
+    double lossRate,
+    double queuedByteCount,
+    double logDeviation) {
+  /** The state assumed for a path that has no measurement yet. */
+  public static final LinkState UNMEASURED = new LinkState(true, 0.05, 12e6, 12e6, 0, 0, 1);
+
+  private static final double SEGMENT_BYTE_COUNT = 1400;
+
+  /** Returns an idle path without loss, on which TCP has already reached the full rate. */
+  public static LinkState of(double roundTripSeconds, double bytesPerSecond) {
+    return new LinkState(true, roundTripSeconds, bytesPerSecond, bytesPerSecond, 0, 0, 0.1);
+  }
+
+  /** Returns the one-way time of a transfer that starts now. */
+  public double predictSeconds(double byteCount) {
+    return predictLatencySeconds(byteCount) + (queuedByteCount + byteCount) / bytesPerSecond;
+  }
+
+  /** Returns the part of a transfer's time that does not occupy the link. */
+  public double predictLatencySeconds(double byteCount) {
+    // A lost segment holds back the stream for about one round trip. Losses in one window overlap.
+    double lossProbability = 1 - Math.exp(-lossRate * Math.ceil(byteCount / SEGMENT_BYTE_COUNT));
+    return roundTripSeconds * (0.5 + lossProbability) + predictRampUpSeconds(byteCount);
+  }
+
+  /** Returns the time lost while the sender's rate is below {@code bytesPerSecond}. */
+  public double predictRampUpSeconds(double byteCount) {
+    double lostSeconds = 0;
+    double remainingByteCount = byteCount;
+    for (double rate = initialBytesPerSecond;
+        rate < bytesPerSecond && remainingByteCount > 0;
+        rate *= 2) {
+      double sentByteCount = Math.min(remainingByteCount, rate * roundTripSeconds);
+      lostSeconds += sentByteCount / rate - sentByteCount / bytesPerSecond;
+      remainingByteCount -= sentByteCount;
+    }
+    return lostSeconds;
+  }
+}

@@ -1,0 +1,54 @@
+package io.crosswind.planner.cost;
+
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.WorkEstimate;
+
+/** Estimates what is left of a stage that has started. */
+public final class RemainingWork {
+  /** The fraction of the attained work that is assumed to be left even when a stage is on time. */
+  private static final double MIN_REMAINING_RATIO = 0.15;
+
+  private RemainingWork() {}
+
+  /**
+   * Returns the idle seconds that a running stage still needs. Estimation errors are heavy-tailed,
+   * so a stage that has exceeded {@code expectedSeconds} is expected to exceed it by as much again.
+   */
+  public static double estimateIdleSeconds(double expectedSeconds, double attainedSeconds) {
+    return Math.max(
+        Math.abs(expectedSeconds - attainedSeconds), MIN_REMAINING_RATIO * attainedSeconds);
+  }
+
+  /**
+   * Returns the total output and the remaining idle seconds of a stage.
+   *
+   * @param slowdown the elapsed seconds per idle second that the stage has experienced
+   */
+  static WorkEstimate.Work estimateWork(
+      WorkEstimate.Work expected, StageProgress progress, double slowdown) {
+    if (progress.state() == StageProgress.State.FINISHED) {
+      return new WorkEstimate.Work((double) progress.rowCount(), (double) progress.byteCount(), 0);
+    }
+    if (progress.state() != StageProgress.State.RUNNING) {
+      return expected;
+    }
+    double attainedSeconds =
+        Math.max(0, progress.executionSeconds() - progress.networkSeconds()) / slowdown;
+    double remainingSeconds = estimateIdleSeconds(expected.idleSeconds(), attainedSeconds);
+    if (progress.rowCount() == 0) {
+      return new WorkEstimate.Work(expected.rowCount(), expected.byteCount(), remainingSeconds);
+    }
+    double producedRowCount = (double) progress.rowCount();
+    double rowCount = expected.rowCount();
+    if (producedRowCount < rowCount) {
+      // Time and rows each measure progress with an independent error: take their geometric mean.
+      double secondsAtCurrentRate = attainedSeconds * (rowCount / producedRowCount - 1);
+      remainingSeconds = Math.sqrt(remainingSeconds * secondsAtCurrentRate);
+    } else {
+      rowCount =
+          producedRowCount * Math.min(1000, 1 + remainingSeconds / Math.max(attainedSeconds, 1e-3));
+    }
+    return new WorkEstimate.Work(
+        rowCount, rowCount * (double) progress.byteCount() / producedRowCount, remainingSeconds);
+  }
+}

@@ -1,0 +1,71 @@
+package io.crosswind.planner.cost;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way from one node to another: the direct link, or two links through {@code relayNode}.
+ *
+ * @param link the end-to-end state; a relay forwards frames as they arrive, so delays add up and
+ *     the slower hop sets the rate
+ */
+public record Route(@Nullable String relayNode, LinkState link) {
+  /** The time charged for a transfer between nodes that no route connects. */
+  private static final double UNREACHABLE_SECONDS = 30;
+
+  /** A relay doubles the bytes on the WAN, so it must save this fraction and this many seconds. */
+  private static final double MIN_RELAY_GAIN_RATIO = 0.25;
+
+  private static final double MIN_RELAY_GAIN_SECONDS = 0.02;
+
+  /** Returns the fastest route for a transfer of {@code byteCount} bytes on the wire. */
+  public static Route chooseRoute(
+      ClusterState state, String fromNode, String toNode, double byteCount) {
+    LinkState direct = state.getLink(fromNode, toNode);
+    Route best =
+        new Route(
+            null,
+            direct.isUp()
+                ? direct
+                : LinkState.of(2 * UNREACHABLE_SECONDS, direct.bytesPerSecond()));
+    double maxSeconds =
+        best.link.predictSeconds(byteCount) * (1 - MIN_RELAY_GAIN_RATIO) - MIN_RELAY_GAIN_SECONDS;
+    for (String relayNode : state.nodes().keySet()) {
+      if (relayNode.equals(fromNode) || relayNode.equals(toNode)) {
+        continue;
+      }
+      LinkState first = state.getLink(fromNode, relayNode);
+      if (!first.isUp() || first.roundTripSeconds() / 2 >= maxSeconds) {
+        continue;
+      }
+      LinkState second = state.getLink(relayNode, toNode);
+      if (!second.isUp()
+          || first.equals(LinkState.UNMEASURED)
+          || second.equals(LinkState.UNMEASURED)) {
+        continue;
+      }
+      LinkState relayed = concatenateLinks(first, second);
+      double seconds = relayed.predictSeconds(byteCount);
+      if (seconds < maxSeconds) {
+        maxSeconds = seconds;
+        best = new Route(relayNode, relayed);
+      }
+    }
+    return best;
+  }
+
+  private static LinkState concatenateLinks(LinkState first, LinkState second) {
+    double bytesPerSecond = Math.min(first.bytesPerSecond(), second.bytesPerSecond());
+    double queuedSeconds =
+        Math.max(
+            first.queuedByteCount() / first.bytesPerSecond(),
+            second.queuedByteCount() / second.bytesPerSecond());
+    return new LinkState(
+        true,
+        first.roundTripSeconds() + second.roundTripSeconds(),
+        bytesPerSecond,
+        Math.min(first.initialBytesPerSecond(), second.initialBytesPerSecond()),
+        Math.max(first.lossRate(), second.lossRate()),
+        queuedSeconds * bytesPerSecond,
+        Math.max(first.logDeviation(), second.logDeviation()));
+  }
+}

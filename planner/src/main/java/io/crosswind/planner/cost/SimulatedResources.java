@@ -1,0 +1,124 @@
+package io.crosswind.planner.cost;
+
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.StageProgress;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The sites and links of one plan simulation, loaded with the work of other queries. */
+final class SimulatedResources {
+  /** The delay that one second of work is expected to impose on traffic that arrives later. */
+  private static final double SOURCE_SECOND_PRICE = 0.15;
+
+  private static final double NODE_SECOND_PRICE = 0.05;
+  private static final double LINK_SECOND_PRICE = 0.15;
+
+  /** {@code load} excludes the simulated query's own stages. */
+  record SiteResource(SharedResource processor, LoadState load) {}
+
+  /** Nodes and servers of one region share the link to another region. */
+  private record RegionPair(String fromRegion, String toRegion, @Nullable String relayNode) {}
+
+  private final ClusterCostModel model;
+  private final ExecutionProgress progress;
+  private final EventQueue events;
+  private final Map<Site, SiteResource> sites = new HashMap<>();
+  private final Map<RegionPair, SharedResource> pipes = new HashMap<>();
+  private double imposedDelaySeconds;
+
+  SimulatedResources(ClusterCostModel model, ExecutionProgress progress, EventQueue events) {
+    this.model = model;
+    this.progress = progress;
+    this.events = events;
+  }
+
+  SiteResource getSite(Site site) {
+    return sites.computeIfAbsent(site, this::createSite);
+  }
+
+  /** Starts a stage on its site and charges the delay that it imposes on other queries. */
+  void runStage(Site site, double idleSeconds, Runnable onFinish) {
+    SiteResource resource = getSite(site);
+    LoadState load = resource.load();
+    double unsharedSeconds = idleSeconds * load.computeSlowdown(1);
+    // Under processor sharing, a stage delays the backlog by as much as the backlog delays it.
+    imposedDelaySeconds +=
+        load.predictSeconds(idleSeconds)
+            - unsharedSeconds
+            + unsharedSeconds
+                * (site instanceof Site.Server ? SOURCE_SECOND_PRICE : NODE_SECOND_PRICE);
+    resource.processor().addTask(idleSeconds, 1, onFinish);
+  }
+
+  SimulatedFlow createNodeFlow(
+      String fromNode, String toNode, Route route, double textByteCount, Runnable onDelivery) {
+    return createFlow(
+        new RegionPair(model.getRegion(fromNode), model.getRegion(toNode), route.relayNode()),
+        route.link(),
+        model.computeWireByteCount(textByteCount),
+        Math.min(textByteCount, 1e6) / ClusterCostModel.CODEC_BYTES_PER_SECOND,
+        onDelivery);
+  }
+
+  /** Returns the flow of a statement's rows from a server to its gateway. */
+  SimulatedFlow createServerFlow(Site.Server site, double textByteCount, Runnable onDelivery) {
+    ClusterState.ServerState server = model.getServer(site);
+    return createFlow(
+        new RegionPair(server.region(), model.getRegion(site.node()), null),
+        server.path(),
+        ClusterCostModel.computeProtocolByteCount(textByteCount),
+        0,
+        onDelivery);
+  }
+
+  double getImposedDelaySeconds() {
+    return imposedDelaySeconds;
+  }
+
+  private SimulatedFlow createFlow(
+      RegionPair regions,
+      LinkState link,
+      double byteCount,
+      double codecSeconds,
+      Runnable onDelivery) {
+    SharedResource pipe = pipes.computeIfAbsent(regions, _ -> createPipe(link));
+    imposedDelaySeconds +=
+        (LINK_SECOND_PRICE * byteCount + Math.min(byteCount, link.queuedByteCount()))
+            / link.bytesPerSecond();
+    return new SimulatedFlow(
+        events,
+        pipe,
+        link,
+        byteCount,
+        codecSeconds + link.predictLatencySeconds(byteCount),
+        onDelivery);
+  }
+
+  private SharedResource createPipe(LinkState link) {
+    var pipe = new SharedResource(events, taskCount -> taskCount);
+    if (link.queuedByteCount() > 0) {
+      // Queued bytes leave first. Many short tasks take almost the whole link until they finish.
+      double taskCount = 1000;
+      pipe.addTask(link.queuedByteCount() / link.bytesPerSecond() / taskCount, taskCount, () -> {});
+    }
+    return pipe;
+  }
+
+  private SiteResource createSite(Site site) {
+    LoadState load = model.getLoad(site);
+    Backlog backlog = load.backlog();
+    for (ExecutionProgress.DispatchedStage dispatched : progress.stages().values()) {
+      if (dispatched.stage().site().equals(site)
+          && dispatched.progress().state() != StageProgress.State.FINISHED) {
+        backlog = backlog.removeStage(dispatched.stage().work().expected().idleSeconds());
+      }
+    }
+    var processor = new SharedResource(events, load::computeSlowdown);
+    for (Backlog.Group group : backlog.groups()) {
+      processor.addTask(group.idleSeconds(), group.stageCount(), () -> {});
+    }
+    return new SiteResource(processor, load.withBacklog(backlog));
+  }
+}

@@ -1,0 +1,142 @@
+package io.crosswind.planner.cost;
+
+import io.crosswind.planner.schema.ColumnStatistics;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.ValueType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The idle-server seconds of the parts of a stage. A stage's prior is the sum of its parts.
+ *
+ * <p>The constants describe PostgreSQL and the Java operators on one core with cached data. The
+ * work model corrects them for each stage shape, and the load model for each server.
+ */
+public final class WorkFormulas {
+  /** Parsing, planning and the transaction around one statement. */
+  public static final double STATEMENT_SECONDS = 0.0008;
+
+  private static final double PAGE_SECONDS = 1.5e-6;
+  private static final double SCANNED_ROW_SECONDS = 45e-9;
+  private static final double EXPRESSION_SECONDS = 20e-9;
+  private static final double INDEX_DESCENT_SECONDS = 1.5e-6;
+  private static final double INDEXED_ROW_SECONDS = 200e-9;
+  private static final double RANDOM_PAGE_SECONDS = 2e-6;
+  private static final double HASH_BUILD_ROW_SECONDS = 180e-9;
+  private static final double HASH_PROBE_ROW_SECONDS = 90e-9;
+  private static final double JOINED_ROW_SECONDS = 50e-9;
+  private static final double GROUPED_ROW_SECONDS = 90e-9;
+  private static final double AGGREGATE_CALL_SECONDS = 30e-9;
+  private static final double GROUP_SECONDS = 400e-9;
+  private static final double COMPARISON_SECONDS = 20e-9;
+  private static final double OUTPUT_ROW_SECONDS = 150e-9;
+  private static final double OUTPUT_VALUE_SECONDS = 70e-9;
+  private static final double INPUT_VALUE_SECONDS = 130e-9;
+  private static final double OPERATOR_SECONDS = 0.0002;
+  private static final double OPERATOR_BUILD_ROW_SECONDS = 60e-9;
+  private static final double OPERATOR_PROBE_ROW_SECONDS = 35e-9;
+  private static final double OPERATOR_VALUE_SECONDS = 12e-9;
+
+  private WorkFormulas() {}
+
+  /** A sequential scan that evaluates {@code predicateCount} conditions. */
+  public static double estimateScanSeconds(double rowCount, double pageCount, int predicateCount) {
+    return pageCount * PAGE_SECONDS
+        + rowCount * (SCANNED_ROW_SECONDS + predicateCount * EXPRESSION_SECONDS);
+  }
+
+  /**
+   * {@code keyCount} index descents (1 for a range) that fetch {@code matchedRowCount} rows in all.
+   *
+   * @param correlation {@link ColumnStatistics#correlation} of the index's first column
+   */
+  public static double estimateIndexLookupSeconds(
+      SourceTable table, double keyCount, double matchedRowCount, double correlation) {
+    double pageCount = Math.max(1, (double) table.pageCount());
+    double scatteredPageCount = pageCount * -Math.expm1(-matchedRowCount / pageCount);
+    double clusteredPageCount =
+        Math.min(
+            scatteredPageCount,
+            keyCount + matchedRowCount * pageCount / Math.max(1, table.rowCount()));
+    double fetchedPageCount =
+        scatteredPageCount + correlation * correlation * (clusteredPageCount - scatteredPageCount);
+    return keyCount * INDEX_DESCENT_SECONDS
+        + matchedRowCount * INDEXED_ROW_SECONDS
+        + fetchedPageCount * RANDOM_PAGE_SECONDS;
+  }
+
+  /** {@code expressionCount} conditions or computed columns over {@code rowCount} rows. */
+  public static double estimateExpressionSeconds(double rowCount, int expressionCount) {
+    return rowCount * expressionCount * EXPRESSION_SECONDS;
+  }
+
+  /** A hash join in PostgreSQL, which builds on the smaller side. */
+  public static double estimateJoinSeconds(
+      double leftRowCount, double rightRowCount, double outputRowCount) {
+    return Math.min(leftRowCount, rightRowCount) * HASH_BUILD_ROW_SECONDS
+        + Math.max(leftRowCount, rightRowCount) * HASH_PROBE_ROW_SECONDS
+        + outputRowCount * JOINED_ROW_SECONDS;
+  }
+
+  /** GROUP BY or DISTINCT in PostgreSQL. */
+  public static double estimateAggregateSeconds(
+      double inputRowCount, double groupCount, int aggregateCount) {
+    return inputRowCount
+            * ((groupCount > 1 ? GROUPED_ROW_SECONDS : 0) + aggregateCount * AGGREGATE_CALL_SECONDS)
+        + groupCount * GROUP_SECONDS;
+  }
+
+  /** A sort, also for a window, that keeps the first {@code keptRowCount} rows. */
+  public static double estimateSortSeconds(double rowCount, double keptRowCount) {
+    double comparisonCount = Math.log(2 + Math.min(rowCount, keptRowCount)) / Math.log(2);
+    return rowCount * comparisonCount * COMPARISON_SECONDS;
+  }
+
+  /** Formatting and sending the result of a statement in PostgreSQL. */
+  public static double estimateOutputSeconds(double rowCount, int columnCount) {
+    return rowCount * (OUTPUT_ROW_SECONDS + columnCount * OUTPUT_VALUE_SECONDS);
+  }
+
+  /** Passing rows into PostgreSQL: array parameters at a source, or the input of a node stage. */
+  public static double estimateInputSeconds(double rowCount, int columnCount) {
+    return rowCount * Math.max(1, columnCount) * INPUT_VALUE_SECONDS;
+  }
+
+  /**
+   * A whole Java stage. A key filter or hash join builds on input 1 and probes with input 0; an
+   * aggregate builds its groups and probes with its input.
+   */
+  public static double estimateOperatorSeconds(
+      double buildRowCount, double probeRowCount, double outputRowCount, int outputColumnCount) {
+    return OPERATOR_SECONDS
+        + buildRowCount * OPERATOR_BUILD_ROW_SECONDS
+        + probeRowCount * OPERATOR_PROBE_ROW_SECONDS
+        + outputRowCount * outputColumnCount * OPERATOR_VALUE_SECONDS;
+  }
+
+  /** Returns the mean size of a value as text, from sampled values if the statistics have any. */
+  public static double estimateTextWidth(ValueType type, @Nullable ColumnStatistics statistics) {
+    if (statistics != null) {
+      List<String> samples =
+          statistics.histogramBounds().isEmpty()
+              ? statistics.mostCommonValues()
+              : statistics.histogramBounds();
+      double width =
+          samples.isEmpty()
+              ? statistics.averageWidthBytes()
+              : (samples.get(samples.size() / 4).length()
+                      + samples.get(samples.size() / 2).length()
+                      + samples.get(samples.size() * 3 / 4).length())
+                  / 3.0;
+      return Math.max(1, width * (1 - statistics.nullFraction()));
+    }
+    return switch (type.name()) {
+      case "boolean" -> 1;
+      case "smallint", "integer", "bigint" -> 6;
+      case "date" -> 10;
+      case "timestamp with time zone", "timestamp without time zone" -> 22;
+      case "uuid" -> 36;
+      default -> type.name().startsWith("numeric") ? 9 : 16;
+    };
+  }
+}

@@ -1,0 +1,149 @@
+package io.crosswind.planner.cost;
+
+import static io.crosswind.planner.plan.ExecutionProgress.NOT_STARTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.ValueType;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PlanSimulatorTest {
+  private static final Site.Server EU_SERVER = new Site.Server("orders", "orders", "eu", 0);
+  private static final LinkState LAN = LinkState.of(0.001, 1e9);
+  private static final LoadState IDLE = LoadState.of(1, 4, 1);
+
+  private final ClusterState.Builder cluster =
+      ClusterState.builder()
+          .setCompressionRatio(1)
+          .addNode("us", "us", IDLE)
+          .addNode("eu", "eu", IDLE)
+          .addServer(EU_SERVER, "eu", IDLE, LAN)
+          .addSymmetricLink("us", "eu", LinkState.of(0.1, 1e7));
+
+  @Test
+  void predictsOneRoundTripPlusExecution() {
+    assertThat(predictSeconds(createScan(0, 100, 0.2))).isCloseTo(0.302, within(0.002));
+  }
+
+  @Test
+  void scalesOnlyExecutionWithSlowdown() {
+    cluster.addServer(EU_SERVER, "eu", LoadState.of(1, 4, 4), LAN);
+    assertThat(predictSeconds(createScan(0, 100, 0.2))).isCloseTo(0.902, within(0.002));
+  }
+
+  @Test
+  void sharesCoresBetweenChunks() {
+    Stage[] chunks = {createScan(0, 100, 0.2), createScan(1, 100, 0.2)};
+    assertThat(predictSeconds(chunks)).isCloseTo(0.503, within(0.003));
+    cluster.addServer(EU_SERVER, "eu", LoadState.of(2, 4, 1), LAN);
+    assertThat(predictSeconds(chunks)).isCloseTo(0.303, within(0.003));
+    cluster.addServer(EU_SERVER, "eu", LoadState.of(2, 1, 1), LAN);
+    assertThat(predictSeconds(chunks)).isCloseTo(0.503, within(0.003));
+  }
+
+  @Test
+  void overlapsTransfersWithExecutionAndSharesTheLink() {
+    assertThat(predictSeconds(createScan(0, 1e7, 0.5))).isCloseTo(1.1, within(0.02));
+    assertThat(predictSeconds(createScan(0, 1e7, 0.1), createScan(1, 1e7, 0.1)))
+        .isCloseTo(2.1, within(0.02));
+  }
+
+  @Test
+  void countsBacklogAsQueueTime() {
+    cluster.addServer(EU_SERVER, "eu", IDLE.withBacklog(Backlog.of(9, 1)), LAN);
+    Prediction prediction = predictPlan(NOT_STARTED, createScan(0, 100, 0.2));
+    assertThat(prediction.queueSeconds()).isCloseTo(1.8, within(0.01));
+    assertThat(prediction.objectiveSeconds()).isGreaterThan(prediction.seconds() + 1.8);
+  }
+
+  @Test
+  void countsRampUpOfColdConnection() {
+    cluster.addSymmetricLink("us", "eu", new LinkState(true, 0.18, 1.2e7, 8e4, 0, 0, 0.1));
+    // 1 MB from an initial window of 14 KB needs 6 doublings.
+    assertThat(predictSeconds(createScan(0, 1e6, 0))).isCloseTo(7 * 0.18, within(0.1));
+  }
+
+  @Test
+  void relaysAroundCollapsedLink() {
+    cluster.addSymmetricLink("us", "eu", LinkState.of(0.1, 2e5));
+    assertThat(predictSeconds(createScan(0, 1e6, 0))).isGreaterThan(5);
+    cluster
+        .addNode("sa", "sa", IDLE)
+        .addSymmetricLink("us", "sa", LinkState.of(0.1, 1e7))
+        .addSymmetricLink("eu", "sa", LinkState.of(0.1, 1e7));
+    assertThat(predictSeconds(createScan(0, 1e6, 0))).isCloseTo(0.26, within(0.02));
+    assertThat(Route.chooseRoute(cluster.build(), "eu", "us", 100).relayNode()).isNull();
+  }
+
+  @Test
+  void predictsLongRemainderForOverdueStage() {
+    Stage scan = createScan(0, 100, 0.2);
+    assertThat(predictPlan(createProgress(scan, 0.15), scan).seconds()).isLessThan(0.12);
+    assertThat(predictPlan(createProgress(scan, 2), scan).seconds()).isGreaterThan(1.5);
+  }
+
+  @Test
+  void chargesOnlyUndeliveredBytesOfFinishedStage() {
+    Stage scan = createScan(0, 1e7, 5);
+    var finished = new StageProgress(StageProgress.State.FINISHED, 10, 10_000_000, 0, 0, 5, 0);
+    var transfer =
+        new ExecutionProgress.Transfer(Projection.ofAllColumns(1), "us", 8_000_000, false);
+    assertThat(predictPlan(createProgress(scan, finished, List.of(transfer)), scan).seconds())
+        .isCloseTo(0.26, within(0.01));
+  }
+
+  private static ExecutionProgress createProgress(Stage stage, double executionSeconds) {
+    return createProgress(
+        stage,
+        new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, executionSeconds, 0),
+        List.of());
+  }
+
+  private static ExecutionProgress createProgress(
+      Stage stage, StageProgress progress, List<ExecutionProgress.Transfer> transfers) {
+    return new ExecutionProgress(
+        Map.of(stage.id(), new ExecutionProgress.DispatchedStage(stage, progress, transfers)),
+        Map.of(),
+        Set.of(),
+        Set.of());
+  }
+
+  private static Stage createScan(int chunkIndex, double byteCount, double idleSeconds) {
+    var work = new WorkEstimate.Work(10, byteCount, idleSeconds);
+    return Stage.create(
+        EU_SERVER,
+        new Operation.SourceSql("SELECT " + chunkIndex, List.of()),
+        List.of(),
+        1,
+        new WorkEstimate(1, chunkIndex, work, work));
+  }
+
+  private double predictSeconds(Stage... stages) {
+    return predictPlan(NOT_STARTED, stages).seconds();
+  }
+
+  private Prediction predictPlan(ExecutionProgress progress, Stage... stages) {
+    var result =
+        new Input(
+            Stream.of(stages).map(Stage::id).toList(),
+            Projection.ofAllColumns(1),
+            List.of(ValueType.of("text")),
+            false,
+            List.of());
+    return new ClusterCostModel("us", cluster.build(), new WorkModel())
+        .predictPlan(new Plan(List.of(stages), result), progress);
+  }
+}
