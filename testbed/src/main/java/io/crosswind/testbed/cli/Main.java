@@ -1,6 +1,7 @@
 package io.crosswind.testbed.cli;
 
 import io.crosswind.testbed.process.TestbedException;
+import io.crosswind.testbed.verification.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -13,6 +14,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       CommandLine.HelpCommand.class,
+      VerifyCommand.class,
     })
 public final class Main {
   private Main() {}

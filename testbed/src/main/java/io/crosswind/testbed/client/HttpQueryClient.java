@@ -1,0 +1,155 @@
+package io.crosswind.testbed.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crosswind.testbed.client.QueryOutcome.Failed;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A client of Crosswind's HTTP query API: submits, waits for the final state, reads all pages. */
+public final class HttpQueryClient implements QueryClient, AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Set<String> UNFINISHED_STATES = Set.of("queued", "running");
+
+  private final HttpClient httpClient =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+  private final URI baseUri;
+  private final Duration timeout;
+
+  public HttpQueryClient(URI baseUri, Duration timeout) {
+    this.baseUri = baseUri;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public QueryOutcome executeQuery(String sql) {
+    var rows = new ArrayList<List<@Nullable String>>();
+    return executeQuery(sql, rows::add, rows);
+  }
+
+  /** Passes each row to {@code rowConsumer}; the returned answer has no rows. */
+  public QueryOutcome streamQuery(String sql, Consumer<List<@Nullable String>> rowConsumer) {
+    return executeQuery(sql, rowConsumer, List.of());
+  }
+
+  private QueryOutcome executeQuery(
+      String sql,
+      Consumer<List<@Nullable String>> rowConsumer,
+      List<List<@Nullable String>> answerRows) {
+    try {
+      String queryId = submitQuery(sql);
+      JsonNode report = waitUntilFinished(queryId);
+      if (!report.path("state").asText().equals("succeeded")) {
+        return toFailure(report);
+      }
+      return new QueryOutcome.Succeeded(
+          new Answer(readPages(queryId, rowConsumer), List.of(), answerRows),
+          new QueryOutcome.Timing(
+              queryId,
+              report.path("estimated_ms").asDouble(),
+              report.path("actual_ms").asDouble(),
+              report.path("plan_switches").asInt()));
+    } catch (ErrorResponseException e) {
+      return toFailure(e.body);
+    } catch (IOException e) {
+      return new Failed(Failed.CONNECTION_FAILURE, e.toString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return new Failed(Failed.QUERY_CANCELED, e.toString());
+    }
+  }
+
+  private String submitQuery(String sql) throws IOException, InterruptedException {
+    String body = JSON.writeValueAsString(Map.of("sql", sql));
+    return sendRequest(
+            createRequest("")
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(body)))
+        .path("id")
+        .asText();
+  }
+
+  private JsonNode waitUntilFinished(String queryId) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      JsonNode report = sendRequest(createRequest("/" + queryId + "?wait_ms=1000"));
+      if (!UNFINISHED_STATES.contains(report.path("state").asText())) {
+        return report;
+      }
+    }
+    sendRequest(createRequest("/" + queryId).DELETE());
+    throw new IOException("query %s did not finish within %s".formatted(queryId, timeout));
+  }
+
+  /** Returns the column names. */
+  private List<String> readPages(String queryId, Consumer<List<@Nullable String>> rowConsumer)
+      throws IOException, InterruptedException {
+    String parameters = "";
+    while (true) {
+      JsonNode page = sendRequest(createRequest("/" + queryId + "/results" + parameters));
+      for (JsonNode row : page.path("rows")) {
+        var values = new ArrayList<@Nullable String>();
+        row.forEach(value -> values.add(value.textValue()));
+        rowConsumer.accept(values);
+      }
+      if (!page.hasNonNull("next_cursor")) {
+        return page.path("columns").findValuesAsText("name");
+      }
+      parameters = "?cursor=" + URLEncoder.encode(page.path("next_cursor").asText(), UTF_8);
+    }
+  }
+
+  private HttpRequest.Builder createRequest(String pathSuffix) {
+    return HttpRequest.newBuilder(baseUri.resolve("/v1/queries" + pathSuffix)).timeout(timeout);
+  }
+
+  private JsonNode sendRequest(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    HttpResponse<byte[]> response =
+        httpClient.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    JsonNode body = JSON.readTree(response.body());
+    if (response.statusCode() >= 300) {
+      throw new ErrorResponseException(body);
+    }
+    return body;
+  }
+
+  private static Failed toFailure(JsonNode body) {
+    JsonNode error = body.path("error");
+    return new Failed(
+        error.path("sqlstate").asText(Failed.CONNECTION_FAILURE),
+        error.path("message").asText(body.toString()));
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+  }
+
+  /** A response with an HTTP error status. */
+  private static final class ErrorResponseException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    private final transient JsonNode body;
+
+    ErrorResponseException(JsonNode body) {
+      this.body = body;
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.crosswind.testbed.deployment;
+
+import io.crosswind.testbed.fleet.ClusterSpec;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.FleetSpec;
+import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.SourceSpec;
+import io.crosswind.testbed.fleet.TablePlacement;
+import io.crosswind.testbed.process.TestbedException;
+import io.crosswind.testbed.workload.DatasetLoader;
+import io.crosswind.testbed.workload.Table;
+import io.crosswind.testbed.workload.Workload;
+import java.sql.SQLException;
+import java.util.List;
+
+/** A running fleet whose sources and reference hold a workload's data. */
+public record Deployment(Workload workload, Fleet fleet) implements AutoCloseable {
+
+  /** Returns one-core sources, each with one replica in its own region if {@code hasReplicas}. */
+  public static List<SourceSpec> listSourceSpecs(Workload workload, boolean hasReplicas) {
+    return workload.sources().stream()
+        .map(source -> new SourceSpec(source.name(), source.region()))
+        .map(spec -> hasReplicas ? spec.withReplica(spec.name() + "_r1", spec.region()) : spec)
+        .toList();
+  }
+
+  /** Starts the fleet and loads the data. It starts no Crosswind node. */
+  public static Deployment start(Workload workload, FleetSpec fleetSpec)
+      throws InterruptedException {
+    Fleet fleet = Fleet.start(fleetSpec);
+    boolean isLoaded = false;
+    try {
+      DatasetLoader.loadTables(
+          workload.tables(),
+          name ->
+              (name.equals(DatasetLoader.REFERENCE) ? fleet.getReference() : fleet.getServer(name))
+                  .openAdminConnection());
+      fleet.finishLoading();
+      isLoaded = true;
+      return new Deployment(workload, fleet);
+    } catch (SQLException e) {
+      throw new TestbedException("cannot deploy workload " + workload.name(), e);
+    } finally {
+      if (!isLoaded) {
+        fleet.close();
+      }
+    }
+  }
+
+  /** Returns a cluster that exposes every table of the workload. */
+  public ClusterSpec createClusterSpec(Layout layout) {
+    return new ClusterSpec(
+        layout, workload.tables().stream().map(Deployment::toPlacement).toList());
+  }
+
+  private static TablePlacement toPlacement(Table table) {
+    if (table.partitions().size() == 1 && table.partitionColumn() == null) {
+      return new TablePlacement.Single(table.getName(), table.partitions().getFirst().sourceName());
+    }
+    return new TablePlacement.Partitioned(
+        table.getName(),
+        table.partitionColumn(),
+        table.partitions().stream()
+            .map(part -> new TablePlacement.Partition(part.sourceName(), part.values()))
+            .toList());
+  }
+
+  @Override
+  public void close() {
+    fleet.close();
+  }
+}

@@ -1,0 +1,44 @@
+package io.crosswind.testbed.deployment;
+
+import io.crosswind.testbed.fleet.CoreList;
+import io.crosswind.testbed.fleet.FleetSpec;
+import io.crosswind.testbed.workload.Workload;
+import java.nio.file.Path;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** Command-line options that describe the fleet of a {@link Deployment}. */
+public final class DeploymentOptions {
+  /** The data is in memory, so random reads cost about as much as sequential reads. */
+  private static final Map<String, String> POSTGRES_SETTINGS =
+      Map.of("random_page_cost", "1.1", "shared_buffers", "256MB");
+
+  @Option(names = "--replicas", description = "Give each source one replica in its region.")
+  private boolean hasReplicas;
+
+  @Option(
+      names = "--congestion-control",
+      description = "TCP algorithm of sockets that select none (default: ${DEFAULT-VALUE}).")
+  private String congestionControl = "cubic";
+
+  @Option(names = "--source-cores", description = "Cores for the sources, such as 8-27.")
+  private String sourceCores = "";
+
+  @Option(names = "--engine-cores", description = "Cores that all nodes, or a peer, share.")
+  private String engineCores = "";
+
+  /** Starts a fleet and loads {@code workload}. Logs are kept in {@code logDirectory}. */
+  public Deployment startDeployment(Workload workload, boolean simulatesWan, Path logDirectory)
+      throws InterruptedException {
+    return Deployment.start(
+        workload,
+        FleetSpec.builder(Deployment.listSourceSpecs(workload, hasReplicas))
+            .setSimulatesWan(simulatesWan)
+            .setCongestionControl(congestionControl)
+            .setPostgresSettings(POSTGRES_SETTINGS)
+            .setSourceCores(CoreList.parse(sourceCores))
+            .setNodeCores(CoreList.parse(engineCores))
+            .setLogDirectory(logDirectory)
+            .build());
+  }
+}

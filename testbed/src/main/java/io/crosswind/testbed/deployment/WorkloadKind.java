@@ -1,0 +1,24 @@
+package io.crosswind.testbed.deployment;
+
+import io.crosswind.testbed.wan.Topology;
+import io.crosswind.testbed.workload.FreightWorkload;
+import io.crosswind.testbed.workload.TpchWorkload;
+import io.crosswind.testbed.workload.Workload;
+import java.util.List;
+
+/** The workloads that can be selected by name. */
+public enum WorkloadKind {
+  FREIGHT,
+  TPCH;
+
+  private static final long DATA_SEED = 1;
+
+  /** Returns the workload, placed in the regions of {@link Topology#createFiveRegions}. */
+  public Workload createWorkload(int sourceCount, double scale) {
+    List<String> regions = Topology.createFiveRegions().regions();
+    return switch (this) {
+      case FREIGHT -> FreightWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);
+      case TPCH -> TpchWorkload.createWorkload(regions, sourceCount, scale);
+    };
+  }
+}
