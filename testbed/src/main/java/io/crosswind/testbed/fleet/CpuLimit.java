@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A cgroup with a CPU quota, a set of cores, or both. */
+/** A set of cores and, optionally, a cgroup with a CPU quota. */
 record CpuLimit(@Nullable Path cgroup, List<Integer> cores) {
   /** Limits a process and its current descendants. Later descendants inherit the limit. */
   void applyTo(ProcessHandle root) {
@@ -22,9 +22,7 @@ record CpuLimit(@Nullable Path cgroup, List<Integer> cores) {
       if (cgroup != null) {
         Files.writeString(cgroup.resolve("cgroup.procs"), processId);
       }
-      if (!cores.isEmpty()) {
-        Commands.runCommand("taskset", "--cpu-list", "--pid", CoreList.format(cores), processId);
-      }
+      Commands.runCommand("taskset", "--cpu-list", "--pid", CoreList.format(cores), processId);
     } catch (IOException | TestbedException e) {
       if (Files.exists(Path.of("/proc", processId, "cwd"))) {
         throw new TestbedException("cannot limit the CPU of process " + processId, e);

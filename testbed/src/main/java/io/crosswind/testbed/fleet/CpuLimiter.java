@@ -7,11 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each source server its CPU share: a cgroup quota where cgroups are writable, and cores
- * assigned in rotation where the spec lists cores or cgroups are not writable.
+ * Gives each source server its CPU share: cores assigned in rotation and, where cgroups are
+ * writable, a quota. A quota alone is divided unevenly among backends that run on different cores.
  */
 final class CpuLimiter {
   private static final Path CGROUP_V1_ROOT = Path.of("/sys/fs/cgroup/cpu");
@@ -30,10 +31,12 @@ final class CpuLimiter {
     this.scope = scope;
     try {
       cgroupRoot = findCgroupRoot();
-      cores = sourceCores.isEmpty() && cgroupRoot == null ? readAllowedCores() : sourceCores;
+      cores = sourceCores.isEmpty() ? readAllowedCores() : sourceCores;
     } catch (IOException e) {
       throw new TestbedException("cannot read the machine's CPU configuration", e);
     }
+    // Concurrent fleets should not all start at the same core.
+    nextCoreIndex = ThreadLocalRandom.current().nextInt(cores.size());
   }
 
   synchronized CpuLimit createLimit(String serverName, double cpuShare) {

@@ -7,6 +7,7 @@ import io.crosswind.testbed.process.PortAllocator;
 import io.crosswind.testbed.process.ProcessScope;
 import io.crosswind.testbed.wan.LoopbackNetwork;
 import io.crosswind.testbed.wan.Network;
+import io.crosswind.testbed.wan.SimulatedNetwork;
 import io.crosswind.testbed.wan.Site;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * A running testbed. Start it, load data through {@link #getServer} and {@link #getReference}, then
@@ -36,7 +38,7 @@ public final class Fleet implements AutoCloseable {
         Objects.requireNonNullElse(spec.logDirectory(), scope.getDirectory().resolve("logs"))
             .toAbsolutePath();
     Commands.runCommand("mkdir", "-p", logDirectory.toString());
-    context = new FleetContext(spec, scope, ports, startNetwork(spec), logDirectory);
+    context = new FleetContext(spec, scope, ports, startNetwork(spec, scope), logDirectory);
     var installation = new PostgresInstallation(scope.getDirectory().resolve("postgres"));
     reference =
         new PostgresServer(
@@ -69,7 +71,7 @@ public final class Fleet implements AutoCloseable {
     }
   }
 
-  private static Network startNetwork(FleetSpec spec) {
+  private static Network startNetwork(FleetSpec spec, ProcessScope scope) {
     var sites = new LinkedHashSet<Site>();
     for (String region : spec.topology().regions()) {
       sites.add(Site.ofDatabases(region));
@@ -77,6 +79,14 @@ public final class Fleet implements AutoCloseable {
     }
     for (Layout layout : Layout.values()) {
       sites.addAll(layout.listNodeSites(spec.topology()));
+    }
+    if (spec.simulatesWan()) {
+      Optional<String> reason = SimulatedNetwork.findUnavailabilityReason();
+      if (reason.isEmpty()) {
+        return new SimulatedNetwork(
+            scope, spec.topology(), List.copyOf(sites), spec.congestionControl());
+      }
+      System.err.println("Running WITHOUT the simulated WAN, because " + reason.get());
     }
     return new LoopbackNetwork(spec.topology(), List.copyOf(sites));
   }

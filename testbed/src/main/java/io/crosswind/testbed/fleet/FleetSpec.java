@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param congestionControl the TCP algorithm of all sockets that do not select their own
  * @param postgresSettings overrides for every source, replica and the reference
- * @param sourceCores the cores that source servers are pinned to, in rotation; empty for no pinning
+ * @param sourceCores the cores that source servers are pinned to, in rotation; empty for all cores
  * @param nodeCores the cores that all nodes share; empty for no pinning
  * @param logDirectory where logs are kept; if null, they are deleted with the fleet
  */

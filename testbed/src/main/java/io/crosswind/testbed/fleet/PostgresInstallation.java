@@ -107,12 +107,19 @@ final class PostgresInstallation {
             .flatMap(Arrays::stream)
             .sorted(Comparator.reverseOrder())
             .map(version -> version.toPath().resolve("bin"));
-    return Stream.concat(pathDirectories, debianDirectories)
-        .filter(directory -> Files.isExecutable(directory.resolve("initdb")))
-        .findFirst()
-        .orElseThrow(() ->
-            new TestbedException(
-                "initdb is in neither PATH nor /usr/lib/postgresql; install PostgreSQL 15+"))
-        .toAbsolutePath();
+    Path initdb =
+        Stream.concat(pathDirectories, debianDirectories)
+            .map(directory -> directory.resolve("initdb"))
+            .filter(Files::isExecutable)
+            .findFirst()
+            .orElseThrow(() ->
+                new TestbedException(
+                    "initdb is in neither PATH nor /usr/lib/postgresql; run 'make setup'"));
+    try {
+      // PATH may hold links to only some of the programs.
+      return initdb.toRealPath().resolveSibling("");
+    } catch (IOException e) {
+      throw new TestbedException("cannot resolve " + initdb, e);
+    }
   }
 }
