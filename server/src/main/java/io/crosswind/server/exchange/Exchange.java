@@ -1,27 +1,24 @@
 package io.crosswind.server.exchange;
 
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-
 /**
- * Sends records to other nodes. Components may be primitives, strings, enums, byte arrays,
- * collections, Optionals, records and sealed interfaces of records; no annotation is needed. A
- * handler is chosen by the message's exact class, or by a sealed interface that permits it.
+ * Sends records to other nodes. {@link RecordCodec} lists the supported component types. A handler
+ * is chosen by the message's exact class, or by a sealed interface that permits it.
  */
 public interface Exchange {
   /** Which connections carry a message. */
   enum Priority {
-    /** Small and latency-sensitive; compressed if large. */
+    /** Latency-sensitive and compressed here. Above 64 KiB it travels as bulk. */
     CONTROL,
     /** Data that the caller has already compressed. */
     BULK
   }
 
-  /** Chooses the path of bulk messages. */
+  /** Chooses the path of bulk messages. Any message bypasses a silent link without a router. */
   interface Router {
     /** Returns the node to relay through, or null for the direct link. Must not block. */
     @Nullable String chooseRelay(String targetNode, long byteCount);
@@ -36,6 +33,9 @@ public interface Exchange {
    */
   void send(String node, Object message, Priority priority);
 
+  /** Like {@link #send}, but never through a relay. */
+  void sendDirect(String node, Object message, Priority priority);
+
   /**
    * {@code handler} gets the sender and the request on a new virtual thread and returns a non-null
    * record or scalar. Its exception reaches the caller as a QueryException.
@@ -43,13 +43,15 @@ public interface Exchange {
   <Q, R> void registerCallHandler(Class<Q> type, BiFunction<String, Q, R> handler);
 
   /**
-   * Sends a request once. On timeout the future fails with a transient QueryException (08006). A
-   * request or response above 64 KiB after compression travels as bulk.
+   * Sends a request once. On timeout, or once the node is unreachable, the future fails with a
+   * transient QueryException (08006). The future completes on a virtual thread.
    */
   <R> CompletableFuture<R> call(String node, Object request, Class<R> type, Duration timeout);
 
   void setRouter(Router router);
 
-  /** Returns the state of the direct link to each other node. */
-  List<LinkSample> listLinkSamples();
+  void setLinkObserver(LinkObserver observer);
+
+  /** Returns the state of the direct link to {@code node}, at most one heartbeat interval old. */
+  LinkCounters getLinkCounters(String node);
 }

@@ -1,0 +1,110 @@
+package io.crosswind.server.exchange;
+
+import java.util.concurrent.ConcurrentHashMap;
+import io.crosswind.server.config.ConfigException;
+import java.net.InetSocketAddress;
+import io.crosswind.server.config.NodeCertificate;
+import io.crosswind.server.config.NodeConfig;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Set;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+
+/** Listens and dials. Of two nodes, the one with the smaller ID dials. */
+final class Connector {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 30_000;
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
+
+  private record DialKey(String node, int laneIndex) {}
+
+  private final Transport transport;
+  private final EventLoopGroup eventLoop;
+  private final @Nullable SslContext clientTls;
+  private final @Nullable SslContext serverTls;
+  private final Set<DialKey> openDials = ConcurrentHashMap.newKeySet();
+
+  Connector(Transport transport, EventLoopGroup eventLoop, Optional<NodeCertificate> certificate) {
+    this.transport = transport;
+    this.eventLoop = eventLoop;
+    clientTls = certificate.map(files -> files.createPeerContext(true)).orElse(null);
+    serverTls = certificate.map(files -> files.createPeerContext(false)).orElse(null);
+  }
+
+  void bindListener(NodeConfig node) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(createInitializer(serverTls, null, 0))
+            .bind(node.listenHost(), node.clusterPort())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new ConfigException(
+          "cannot listen on cluster_port %s:%d: %s"
+              .formatted(node.listenHost(), node.clusterPort(), binding.cause()),
+          binding.cause());
+    }
+  }
+
+  /** Dials the control connection and, once that is established, the others. */
+  void dialMissingLanes(Link link) {
+    NodeConfig peer = link.getPeer();
+    if (transport.getLocalNode().compareTo(peer.id()) > 0) {
+      return;
+    }
+    int laneCount = link.hasLane(Lane.CONTROL) ? Lane.COUNT : 1;
+    for (int index = 0; index < laneCount; index++) {
+      DialKey key = new DialKey(peer.id(), index);
+      if (!link.hasLane(index) && openDials.add(key)) {
+        // Name resolution blocks, so it must not run on the event loop.
+        Thread.startVirtualThread(() -> dialLane(peer, key));
+      }
+    }
+  }
+
+  private void dialLane(NodeConfig peer, DialKey key) {
+    InetSocketAddress address = new InetSocketAddress(peer.host(), peer.clusterPort());
+    if (address.isUnresolved() || eventLoop.isShuttingDown()) {
+      openDials.remove(key);
+      return;
+    }
+    new Bootstrap()
+        .group(eventLoop)
+        .channel(EpollSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(createInitializer(clientTls, peer.id(), key.laneIndex()))
+        .connect(address)
+        .channel()
+        .closeFuture()
+        .addListener(_ -> openDials.remove(key));
+  }
+
+  private ChannelInitializer<Channel> createInitializer(
+      @Nullable SslContext tls, @Nullable String dialedNode, int laneIndex) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+        if (tls != null) {
+          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(new LaneHandler(transport, dialedNode, laneIndex));
+      }
+    };
+  }
+}

@@ -1,0 +1,29 @@
+package io.crosswind.server.exchange;
+
+import java.util.List;
+/** The unit of transmission on one connection. */
+sealed interface Frame {
+  /** The first frame in each direction. {@code incarnation} changes at each process start. */
+  record Hello(int protocolVersion, String node, long incarnation, int laneIndex)
+      implements Frame {}
+
+  /**
+   * Proves liveness and measures the round trip without a reply of its own.
+   *
+   * @param sendMicros the sender's clock
+   * @param echoMicros the last {@code sendMicros} received plus the time that it was held, or 0
+   * @param unheardNodes the nodes that the sender does not hear on a direct link
+   * @param isLossy whether the sender has recently retransmitted on this link
+   */
+  record Heartbeat(long sendMicros, long echoMicros, List<String> unheardNodes, boolean isLossy)
+      implements Frame {}
+
+  /** A whole envelope. A nonzero {@code copyId} is shared with a copy on another connection. */
+  record Whole(long copyId, long ackId, byte[] envelope) implements Frame {}
+
+  /** Part of an envelope. The parts may arrive on different connections, in any order. */
+  record Fragment(long ackId, int totalByteCount, int offset, byte[] bytes) implements Frame {}
+
+  /** Confirms that the envelope with this nonzero {@code ackId} arrived. */
+  record Ack(long ackId) implements Frame {}
+}

@@ -1,0 +1,65 @@
+package io.crosswind.server.exchange;
+
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+
+/** One established connection of a link. Its index decides what it carries. */
+final class Lane {
+  static final int CONTROL = 0;
+  /** Second copies of control messages, while the link loses packets. */
+  static final int CONTROL_COPY = 1;
+  /** Bulk messages of a few packets, which must not wait behind large transfers. */
+  static final int SMALL = 2;
+  static final int SMALL_COPY = 3;
+  static final int FIRST_BULK = 4;
+  static final int COUNT = 16;
+
+  private final Channel channel;
+  private final boolean usesBbr;
+  private TcpSocket.Statistics statistics = TcpSocket.Statistics.ZERO;
+
+  Lane(Channel channel) {
+    this.channel = channel;
+    usesBbr = TcpSocket.selectBbr(channel);
+  }
+
+  static boolean isControl(int laneIndex) {
+    return laneIndex < SMALL;
+  }
+
+  boolean usesBbr() {
+    return usesBbr;
+  }
+
+  /** Returns whether the connection's send queue is short. */
+  boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  void writeFrame(Frame frame) {
+    byte[] bytes = RecordCodec.encodeValue(Frame.class, frame);
+    ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + bytes.length);
+    var _ = channel.writeAndFlush(buffer.writeInt(bytes.length).writeBytes(bytes), channel.voidPromise());
+  }
+
+  /** Returns the increase of the totals since the last call, with the current rates. */
+  TcpSocket.Statistics pollStatistics() {
+    if (!channel.isActive()) {
+      return TcpSocket.Statistics.ZERO;
+    }
+    TcpSocket.Statistics previous = statistics;
+    statistics = TcpSocket.readStatistics(channel);
+    return new TcpSocket.Statistics(
+        Math.max(0, statistics.dataSegmentCount() - previous.dataSegmentCount()),
+        Math.max(0, statistics.retransmittedSegmentCount() - previous.retransmittedSegmentCount()),
+        statistics.ackedByteCount() - previous.ackedByteCount(),
+        Math.max(0, statistics.wireByteCount() - previous.wireByteCount()),
+        statistics.congestionWindowByteCount(),
+        statistics.pacingBytesPerSecond());
+  }
+
+  void close() {
+    var _ = channel.close();
+  }
+}

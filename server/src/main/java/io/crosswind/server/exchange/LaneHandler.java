@@ -1,0 +1,161 @@
+package io.crosswind.server.exchange;
+
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandler;
+import java.net.ProtocolException;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.security.auth.x500.X500Principal;
+
+/** Exchanges greetings on a new connection, then passes its frames to the link. */
+final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(LaneHandler.class);
+  private static final int PROTOCOL_VERSION = 1;
+  private static final int MAX_FRAME_BYTE_COUNT = 128 << 10;
+  private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
+  private static final long UNSENT_BULK_BYTE_COUNT = 32 << 10;
+  private static final WriteBufferWaterMark CONTROL_WATER_MARK =
+      new WriteBufferWaterMark(8 << 20, 16 << 20);
+  private static final WriteBufferWaterMark SMALL_WATER_MARK =
+      new WriteBufferWaterMark(32 << 10, 64 << 10);
+  private static final WriteBufferWaterMark BULK_WATER_MARK =
+      new WriteBufferWaterMark(4 << 10, 16 << 10);
+
+  private final Transport transport;
+  private final @Nullable String dialedNode;
+  private int laneIndex;
+  private @Nullable Lane lane;
+  private @Nullable Link link;
+
+  /** {@code dialedNode} is null, and {@code laneIndex} unused, on an accepted connection. */
+  LaneHandler(Transport transport, @Nullable String dialedNode, int laneIndex) {
+    this.transport = transport;
+    this.dialedNode = dialedNode;
+    this.laneIndex = laneIndex;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.pipeline().addBefore(context.name(), "frames", createFrameDecoder());
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    lane = new Lane(context.channel());
+    if (dialedNode != null) {
+      sendHello(lane);
+    }
+    Runnable timeout =
+        () -> {
+          if (link == null) {
+            var _ = context.close();
+          }
+        };
+    var _ = context.executor().schedule(timeout, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws IOException {
+    Frame frame = RecordCodec.decodeValue(Frame.class, ByteBufUtil.getBytes(buffer));
+    if (link != null) {
+      link.receiveFrame(frame);
+    } else if (frame instanceof Frame.Hello hello) {
+      acceptHello(context, hello);
+    } else {
+      throw new ProtocolException("the first frame is not a greeting");
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (link != null && context.channel().isWritable()) {
+      context.executor().execute(link::sendQueuedBulk);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (link != null && lane != null) {
+      link.removeLane(laneIndex, lane);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    boolean isDisconnect =
+        failure instanceof IOException
+            && !(failure instanceof SSLException || failure instanceof ProtocolException);
+    if (!isDisconnect && transport.shouldLogRejection()) {
+      LOG.warn(
+          "closing the cluster connection with {}: {}",
+          context.channel().remoteAddress(),
+          failure.toString());
+    }
+    var _ = context.close();
+  }
+
+  private void acceptHello(ChannelHandlerContext context, Frame.Hello hello) throws IOException {
+    if (hello.protocolVersion() != PROTOCOL_VERSION) {
+      throw new ProtocolException(
+          "expected protocol version %d, got %d".formatted(PROTOCOL_VERSION, hello.protocolVersion()));
+    }
+    Link greetedLink = transport.findLink(hello.node());
+    if (greetedLink == null || (dialedNode != null && !dialedNode.equals(hello.node()))) {
+      throw new ProtocolException(
+          "node %s is not configured at that address".formatted(hello.node()));
+    }
+    verifyCertificate(context, hello.node());
+    Lane greetedLane = Objects.requireNonNull(lane);
+    if (dialedNode == null) {
+      laneIndex = Objects.checkIndex(hello.laneIndex(), Lane.COUNT);
+      sendHello(greetedLane);
+    }
+    configureLane(context);
+    link = greetedLink;
+    link.addLane(laneIndex, greetedLane, hello.incarnation());
+  }
+
+  private void configureLane(ChannelHandlerContext context) {
+    if (Lane.isControl(laneIndex)) {
+      context.channel().config().setWriteBufferWaterMark(CONTROL_WATER_MARK);
+      // Removing the decoder passes the bytes that followed the greeting on to the decompressor.
+      context.pipeline().addBefore(context.name(), null, new StreamCompressionCodec());
+      context.pipeline().addBefore(context.name(), null, createFrameDecoder());
+      context.pipeline().remove("frames");
+    } else {
+      context.channel().config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BULK_BYTE_COUNT);
+      context.channel().config()
+          .setWriteBufferWaterMark(laneIndex < Lane.FIRST_BULK ? SMALL_WATER_MARK : BULK_WATER_MARK);
+    }
+  }
+
+  private static void verifyCertificate(ChannelHandlerContext context, String node)
+      throws SSLPeerUnverifiedException {
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    if (tls != null
+        && !tls.engine().getSession().getPeerPrincipal().equals(new X500Principal("CN=" + node))) {
+      throw new SSLPeerUnverifiedException("the certificate's subject is not CN=" + node);
+    }
+  }
+
+  private void sendHello(Lane target) {
+    target.writeFrame(
+        new Frame.Hello(PROTOCOL_VERSION, transport.getLocalNode(), transport.getIncarnation(), laneIndex));
+  }
+
+  private static LengthFieldBasedFrameDecoder createFrameDecoder() {
+    return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTE_COUNT, 0, Integer.BYTES, 0, Integer.BYTES);
+  }
+}

@@ -1,0 +1,245 @@
+package io.crosswind.server.exchange;
+
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.crosswind.server.config.NodeConfig;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+/**
+ * The connections to one other node. Confined to the event loop, except for the volatile fields.
+ *
+ * <p>Silence is counted in heartbeat ticks of this process, not in elapsed time, so a node that
+ * resumes from a pause does not conclude that the others have failed.
+ */
+final class Link {
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+  private static final int BYPASS_TICK_COUNT = 4;
+  private static final int UNHEARD_TICK_COUNT = 10;
+  private static final int RECONNECT_TICK_COUNT = 24;
+  private static final int MIN_ACKED_BYTE_COUNT = 4 << 10;
+  private static final int BULK_LANE_COUNT = Lane.COUNT - Lane.FIRST_BULK;
+  /** Linux's default maximum send buffer, which limits one connection on a long, fast path. */
+  private static final long BACKLOG_BYTES_PER_BBR_LANE = 4 << 20;
+  /** Below this round trip TCP repairs a loss too quickly for a second copy to matter. */
+  private static final long MIN_COPIED_RTT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final Transport transport;
+  private final NodeConfig peer;
+  private final @Nullable Lane[] lanes = new Lane[Lane.COUNT];
+  private final BulkQueue bulkQueue = new BulkQueue();
+  private final LinkMeter meter;
+  private Reassembler reassembler = new Reassembler();
+  private long peerIncarnation;
+  private Frame.Heartbeat lastHeartbeat = new Frame.Heartbeat(0, 0, List.of(), false);
+  private long lastHeartbeatMicros;
+  private long lastEchoedMicros;
+  private long lastReceiveNanos = System.nanoTime();
+  private int silentTickCount;
+  private long rttNanos;
+  private long lastCopyId;
+  private int nextStripeIndex;
+  private volatile LinkCounters counters = LinkCounters.DISCONNECTED;
+
+  Link(Transport transport, NodeConfig peer) {
+    this.transport = transport;
+    this.peer = peer;
+    meter = new LinkMeter(peer.id());
+  }
+
+  NodeConfig getPeer() {
+    return peer;
+  }
+
+  LinkCounters getCounters() {
+    return counters;
+  }
+
+  long getRttNanos() {
+    return rttNanos;
+  }
+
+  boolean hasLane(int index) {
+    return lanes[index] != null;
+  }
+
+  /** Returns whether the link shows that the peer is alive. */
+  boolean isHeard() {
+    return hasLane(Lane.CONTROL) && silentTickCount < UNHEARD_TICK_COUNT;
+  }
+
+  /** Returns whether messages should take this link rather than a relay. */
+  boolean isResponsive() {
+    return hasLane(Lane.CONTROL)
+        && silentTickCount < BYPASS_TICK_COUNT
+        && hearsNode(transport.getLocalNode());
+  }
+
+  /** Returns whether the peer's last heartbeat said that it hears {@code node}. */
+  boolean hearsNode(String node) {
+    return !lastHeartbeat.unheardNodes().contains(node);
+  }
+
+  void addLane(int index, Lane lane, long incarnation) {
+    if (incarnation != peerIncarnation) {
+      closeLanes();
+      peerIncarnation = incarnation;
+      reassembler = new Reassembler();
+    }
+    Lane previous = lanes[index];
+    lanes[index] = lane;
+    if (previous != null) {
+      previous.close();
+      meter.clearPendingAcks();
+    }
+    if (index == Lane.CONTROL) {
+      LOG.info("connected to node {} ({})", peer.id(), lane.usesBbr() ? "BBR" : "striped, because BBR is not allowed");
+      silentTickCount = 0;
+      lastHeartbeat = new Frame.Heartbeat(0, 0, transport.listOtherNodes(), false);
+      transport.handleConnected(this);
+    }
+    sendQueuedBulk();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void removeLane(int index, Lane lane) {
+    if (lanes[index] != lane) {
+      return;
+    }
+    lanes[index] = null;
+    meter.clearPendingAcks();
+    if (index == Lane.CONTROL) {
+      LOG.info("disconnected from node {}", peer.id());
+      closeLanes();
+      transport.handleDisconnected();
+    }
+  }
+
+  void closeLanes() {
+    List<Lane> openLanes = Stream.of(lanes).filter(Objects::nonNull).toList();
+    Arrays.fill(lanes, null);
+    openLanes.forEach(Lane::close);
+    bulkQueue.clear();
+    meter.clearPendingAcks();
+  }
+
+  void handleTick() {
+    // A new connection is faster than TCP's exponential backoff after a partition.
+    if (++silentTickCount >= RECONNECT_TICK_COUNT && hasLane(Lane.CONTROL)) {
+      LOG.warn("reconnecting to node {}, which has been silent", peer.id());
+      closeLanes();
+    }
+    long nowNanos = System.nanoTime();
+    reassembler.removeExpired(nowNanos);
+    counters = meter.pollCounters(lanes, countBulkLanes(), nowNanos - lastReceiveNanos);
+  }
+
+  void sendHeartbeat(List<String> unheardNodes) {
+    long nowMicros = transport.readClockMicros();
+    boolean isEchoDue = lastHeartbeat.sendMicros() > lastEchoedMicros;
+    long echoMicros = isEchoDue ? lastHeartbeat.sendMicros() + nowMicros - lastHeartbeatMicros : 0;
+    lastEchoedMicros = lastHeartbeat.sendMicros();
+    writeFrame(Lane.CONTROL, new Frame.Heartbeat(nowMicros, echoMicros, unheardNodes, meter.isLossy()));
+  }
+
+  void sendEnvelope(Envelope envelope) {
+    byte[] bytes = RecordCodec.encodeValue(Envelope.class, envelope);
+    Lane smallLane = lanes[Lane.SMALL];
+    if (!envelope.payload().isBulk()) {
+      sendWhole(Lane.CONTROL, Lane.CONTROL_COPY, 0, bytes);
+    } else if (bytes.length <= BulkQueue.FRAGMENT_BYTE_COUNT && smallLane != null && smallLane.isWritable()) {
+      long ackId = bytes.length < MIN_ACKED_BYTE_COUNT ? 0 : meter.recordSend(bytes.length);
+      sendWhole(Lane.SMALL, Lane.SMALL_COPY, ackId, bytes);
+    } else if (!bulkQueue.isFull()) {
+      bulkQueue.addEnvelope(meter.recordSend(bytes.length), bytes);
+      sendQueuedBulk();
+    }
+  }
+
+  /** Moves fragments to the bulk connections, in turn, until their send queues are full. */
+  void sendQueuedBulk() {
+    int blockedLaneCount = 0;
+    while (bulkQueue.getQueuedByteCount() > 0 && blockedLaneCount < countBulkLanes()) {
+      nextStripeIndex = (nextStripeIndex + 1) % countBulkLanes();
+      Lane lane = lanes[Lane.FIRST_BULK + nextStripeIndex];
+      if (lane != null && lane.isWritable()) {
+        lane.writeFrame(bulkQueue.removeFragment());
+        blockedLaneCount = 0;
+      } else {
+        blockedLaneCount++;
+      }
+    }
+  }
+
+  void receiveFrame(Frame frame) {
+    silentTickCount = 0;
+    lastReceiveNanos = System.nanoTime();
+    switch (frame) {
+      case Frame.Hello _ -> throw new IllegalStateException("received a second greeting");
+      case Frame.Heartbeat heartbeat -> receiveHeartbeat(heartbeat);
+      case Frame.Ack ack -> meter.recordAck(ack.ackId(), transport.getObserver());
+      case Frame.Whole whole -> {
+        if (reassembler.acceptCopy(whole.copyId())) {
+          receiveEnvelope(whole.ackId(), whole.envelope());
+        }
+      }
+      case Frame.Fragment fragment -> {
+        byte[] bytes = reassembler.addFragment(fragment, lastReceiveNanos);
+        if (bytes != null) {
+          receiveEnvelope(fragment.ackId(), bytes);
+        }
+      }
+    }
+  }
+
+  private void receiveHeartbeat(Frame.Heartbeat heartbeat) {
+    boolean isChanged = !heartbeat.unheardNodes().equals(lastHeartbeat.unheardNodes());
+    lastHeartbeat = heartbeat;
+    lastHeartbeatMicros = transport.readClockMicros();
+    if (heartbeat.echoMicros() != 0) {
+      rttNanos = TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));
+      transport.getObserver().recordRoundTrip(peer.id(), rttNanos);
+    }
+    if (isChanged) {
+      transport.updateReachability();
+    }
+  }
+
+  private void receiveEnvelope(long ackId, byte[] bytes) {
+    if (ackId != 0) {
+      writeFrame(Lane.CONTROL, new Frame.Ack(ackId));
+    }
+    transport.receiveEnvelope(peer.id(), RecordCodec.decodeValue(Envelope.class, bytes));
+  }
+
+  /**
+   * TCP needs two round trips and more to repair the loss of a message's last packet, so on a lossy
+   * link a small message is sent on two connections. See journal/exchange-transport.md.
+   */
+  private void sendWhole(int laneIndex, int copyLaneIndex, long ackId, byte[] bytes) {
+    boolean shouldCopy = (meter.isLossy() || lastHeartbeat.isLossy()) && rttNanos >= MIN_COPIED_RTT_NANOS;
+    Frame frame = new Frame.Whole(shouldCopy ? ++lastCopyId : 0, ackId, bytes);
+    writeFrame(laneIndex, frame);
+    if (shouldCopy) {
+      writeFrame(copyLaneIndex, frame);
+    }
+  }
+
+  private void writeFrame(int laneIndex, Frame frame) {
+    Lane lane = lanes[laneIndex];
+    if (lane != null && lane.isWritable()) {
+      lane.writeFrame(frame);
+    }
+  }
+
+  /** One warm BBR connection fills a lossy link. A loss-based connection does not, so all are used. */
+  private int countBulkLanes() {
+    Lane first = lanes[Lane.FIRST_BULK];
+    return first != null && first.usesBbr()
+        ? (int) Math.min(BULK_LANE_COUNT, 1 + bulkQueue.getQueuedByteCount() / BACKLOG_BYTES_PER_BBR_LANE)
+        : BULK_LANE_COUNT;
+  }
+}

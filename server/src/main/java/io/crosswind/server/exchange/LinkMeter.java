@@ -1,0 +1,94 @@
+package io.crosswind.server.exchange;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+/** Measures one link from acknowledgements and TCP's counters. Confined to the event loop. */
+final class LinkMeter {
+  private static final long LOSS_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(120);
+
+  private record PendingAck(long byteCount, long aheadByteCount, long sendNanos) {}
+
+  private final String node;
+  private final Map<Long, PendingAck> pendingAcks = new HashMap<>();
+  private long lastAckId;
+  private long unackedByteCount;
+  private long progressNanos;
+  private long lastLossNanos;
+  private long segmentCount;
+  private long retransmittedSegmentCount;
+  private long controlByteCount;
+  private long bulkByteCount;
+
+  LinkMeter(String node) {
+    this.node = node;
+  }
+
+  /** Returns the ID under which the peer will acknowledge the envelope. */
+  long recordSend(int byteCount) {
+    long nowNanos = System.nanoTime();
+    if (pendingAcks.isEmpty()) {
+      progressNanos = nowNanos;
+    }
+    pendingAcks.put(++lastAckId, new PendingAck(byteCount, unackedByteCount, nowNanos));
+    unackedByteCount += byteCount;
+    return lastAckId;
+  }
+
+  void recordAck(long ackId, LinkObserver observer) {
+    PendingAck pending = pendingAcks.remove(ackId);
+    if (pending != null) {
+      progressNanos = System.nanoTime();
+      unackedByteCount -= pending.byteCount();
+      observer.recordDelivery(
+          node, pending.byteCount(), pending.aheadByteCount(), progressNanos - pending.sendNanos());
+    }
+  }
+
+  /** Stops waiting for acknowledgements, because a connection that carried some has closed. */
+  void clearPendingAcks() {
+    pendingAcks.clear();
+    unackedByteCount = 0;
+  }
+
+  /** Returns whether a connection that carries only small messages has retransmitted recently. */
+  boolean isLossy() {
+    return lastLossNanos != 0 && System.nanoTime() - lastLossNanos < LOSS_MEMORY_NANOS;
+  }
+
+  LinkCounters pollCounters(@Nullable Lane[] lanes, int bulkLaneCount, long silentNanos) {
+    long congestionWindowByteCount = 0;
+    long pacingBytesPerSecond = 0;
+    for (int index = 0; index < lanes.length; index++) {
+      Lane lane = lanes[index];
+      TcpSocket.Statistics increase = lane == null ? TcpSocket.Statistics.ZERO : lane.pollStatistics();
+      segmentCount += increase.dataSegmentCount();
+      retransmittedSegmentCount += increase.retransmittedSegmentCount();
+      if (Lane.isControl(index)) {
+        controlByteCount += increase.wireByteCount();
+      } else {
+        bulkByteCount += increase.wireByteCount();
+      }
+      if (index < Lane.FIRST_BULK) {
+        lastLossNanos = increase.retransmittedSegmentCount() > 0 ? System.nanoTime() : lastLossNanos;
+      } else if (index < Lane.FIRST_BULK + bulkLaneCount) {
+        congestionWindowByteCount += increase.congestionWindowByteCount();
+        pacingBytesPerSecond += increase.pacingBytesPerSecond();
+      }
+    }
+    Lane control = lanes[Lane.CONTROL];
+    return new LinkCounters(
+        control != null,
+        control != null && control.usesBbr(),
+        silentNanos,
+        unackedByteCount,
+        pendingAcks.isEmpty() ? 0 : System.nanoTime() - progressNanos,
+        segmentCount,
+        retransmittedSegmentCount,
+        congestionWindowByteCount,
+        pacingBytesPerSecond,
+        controlByteCount,
+        bulkByteCount);
+  }
+}

@@ -1,0 +1,17 @@
+package io.crosswind.server.exchange;
+
+
+/** Receives raw measurements of direct links, on the event loop. Methods must not block. */
+public interface LinkObserver {
+  /** Reports a heartbeat's round trip, queueing and retransmission included. */
+  default void recordRoundTrip(String node, long rttNanos) {}
+
+  /**
+   * Reports the delivery of a bulk message of at least 4 KiB.
+   *
+   * @param aheadByteCount the bytes to {@code node} that were unacknowledged when it was sent
+   * @param elapsedNanos from sending it until the acknowledgement arrived
+   */
+  default void recordDelivery(
+      String node, long wireByteCount, long aheadByteCount, long elapsedNanos) {}
+}

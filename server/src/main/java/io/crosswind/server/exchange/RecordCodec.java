@@ -1,0 +1,308 @@
+package io.crosswind.server.exchange;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.function.Function;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import com.google.common.base.Defaults;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Primitives;
+import com.google.common.reflect.TypeToken;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+
+/**
+ * A compact positional encoding of records, directed by their declared types. It supports
+ * primitives, strings, enums, arrays, lists, sets, maps with any key, Optional, Instant, Duration,
+ * records and sealed interfaces; every reference may be null.
+ *
+ * <p>Old data stays readable if record components, enum constants and permitted subtypes are only
+ * appended: a missing component reads as null or zero.
+ */
+public final class RecordCodec {
+  private static final Map<Type, Codec> CODECS = new ConcurrentHashMap<>();
+
+  private interface Writer {
+    void writeValue(ByteArrayDataOutput output, Object value) throws ReflectiveOperationException;
+  }
+
+  private interface Reader {
+    Object readValue(ByteBuffer input, int header) throws ReflectiveOperationException;
+  }
+
+  /** A value is its header plus one as a varint, then its body. Null is the single byte 0. */
+  private record Codec(Function<Object, Integer> header, Writer writer, Reader reader) {}
+
+  private RecordCodec() {}
+
+  public static byte[] encodeValue(Class<?> type, Object value) {
+    ByteArrayDataOutput output = ByteStreams.newDataOutput(256);
+    try {
+      writeValue(output, type, value);
+    } catch (ReflectiveOperationException failure) {
+      throw new IllegalArgumentException("cannot encode " + type.getName(), failure);
+    }
+    return output.toByteArray();
+  }
+
+  public static <T> T decodeValue(Class<T> type, byte[] bytes) {
+    try {
+      return type.cast(Objects.requireNonNull(readValue(ByteBuffer.wrap(bytes), type)));
+    } catch (ReflectiveOperationException failure) {
+      throw new IllegalArgumentException("cannot decode " + type.getName(), failure);
+    }
+  }
+
+  private static void writeValue(ByteArrayDataOutput output, Type type, @Nullable Object value)
+      throws ReflectiveOperationException {
+    if (value == null) {
+      output.write(0);
+      return;
+    }
+    Codec codec = CODECS.computeIfAbsent(type, RecordCodec::createCodec);
+    writeVarint(output, codec.header().apply(value) + 1L);
+    codec.writer().writeValue(output, value);
+  }
+
+  private static @Nullable Object readValue(ByteBuffer input, Type type)
+      throws ReflectiveOperationException {
+    int header = Math.toIntExact(readVarint(input) - 1);
+    return header < 0
+        ? null
+        : CODECS.computeIfAbsent(type, RecordCodec::createCodec).reader().readValue(input, header);
+  }
+
+  private static Codec createCodec(Type type) {
+    TypeToken<?> token = TypeToken.of(type);
+    Class<?> raw = Primitives.wrap(token.getRawType());
+    if (raw == Boolean.class) {
+      return new Codec(value -> (Boolean) value ? 1 : 0, (_, _) -> {}, (_, header) -> header == 1);
+    } else if (raw.isEnum()) {
+      Object[] constants = raw.getEnumConstants();
+      return new Codec(List.of(constants)::indexOf, (_, _) -> {}, (_, header) -> constants[header]);
+    } else if (raw == Long.class) {
+      return createIntegerCodec(value -> value);
+    } else if (raw == Integer.class) {
+      return createIntegerCodec(Long::intValue);
+    } else if (raw == Short.class) {
+      return createIntegerCodec(Long::shortValue);
+    } else if (raw == Byte.class) {
+      return createIntegerCodec(Long::byteValue);
+    } else if (raw == Double.class) {
+      return new Codec(
+          _ -> 0,
+          (output, value) -> output.writeDouble((Double) value),
+          (input, _) -> input.getDouble());
+    } else if (raw == Float.class) {
+      return new Codec(
+          _ -> 0,
+          (output, value) -> output.writeFloat((Float) value),
+          (input, _) -> input.getFloat());
+    } else if (raw == byte[].class) {
+      return new Codec(
+          Array::getLength, (output, value) -> output.write((byte[]) value), RecordCodec::readBytes);
+    } else if (raw == String.class) {
+      return createTextCodec(text -> text);
+    } else if (raw == Instant.class) {
+      return createTextCodec(Instant::parse);
+    } else if (raw == Duration.class) {
+      return createTextCodec(Duration::parse);
+    } else if (raw.isRecord()) {
+      return createRecordCodec(token);
+    } else if (raw.isSealed()) {
+      return createSealedCodec(raw);
+    }
+    return createContainerCodec(token);
+  }
+
+  private static Codec createIntegerCodec(Function<Long, Object> converter) {
+    return new Codec(
+        _ -> 0,
+        (output, value) -> {
+          long number = ((Number) value).longValue();
+          writeVarint(output, (number << 1) ^ (number >> 63));
+        },
+        (input, _) -> {
+          long zigzag = readVarint(input);
+          return converter.apply((zigzag >>> 1) ^ -(zigzag & 1));
+        });
+  }
+
+  private static Codec createTextCodec(Function<String, Object> parser) {
+    return new Codec(
+        _ -> 0,
+        (output, value) -> {
+          byte[] bytes = value.toString().getBytes(StandardCharsets.UTF_8);
+          writeVarint(output, bytes.length);
+          output.write(bytes);
+        },
+        (input, _) -> {
+          byte[] bytes = readBytes(input, Math.toIntExact(readVarint(input)));
+          return parser.apply(new String(bytes, StandardCharsets.UTF_8));
+        });
+  }
+
+  private static Codec createRecordCodec(TypeToken<?> token) {
+    RecordComponent[] components = token.getRawType().getRecordComponents();
+    Class<?>[] classes = Stream.of(components).map(RecordComponent::getType).toArray(Class[]::new);
+    List<Method> accessors = Stream.of(components).map(RecordComponent::getAccessor).toList();
+    List<Type> types =
+        Stream.of(components).map(part -> token.resolveType(part.getGenericType()).getType()).toList();
+    Constructor<?> constructor =
+        Stream.of(token.getRawType().getDeclaredConstructors())
+            .filter(candidate -> Arrays.equals(candidate.getParameterTypes(), classes))
+            .findFirst()
+            .orElseThrow();
+    constructor.setAccessible(true);
+    accessors.forEach(accessor -> accessor.setAccessible(true));
+    return new Codec(
+        _ -> classes.length,
+        (output, value) -> {
+          for (int index = 0; index < classes.length; index++) {
+            writeValue(output, types.get(index), accessors.get(index).invoke(value));
+          }
+        },
+        (input, componentCount) -> {
+          @Nullable Object[] values = new Object[classes.length];
+          for (int index = 0; index < Math.max(componentCount, classes.length); index++) {
+            values[index] =
+                index < componentCount
+                    ? readValue(input, types.get(index))
+                    : Defaults.defaultValue(classes[index]);
+          }
+          return constructor.newInstance(values);
+        });
+  }
+
+  private static Codec createSealedCodec(Class<?> type) {
+    Class<?>[] subtypes = type.getPermittedSubclasses();
+    Function<Object, Integer> subtypeFinder =
+        value -> {
+          int index = 0;
+          while (!subtypes[index].isInstance(value)) {
+            index++;
+          }
+          return index;
+        };
+    return new Codec(
+        subtypeFinder,
+        (output, value) -> writeValue(output, subtypes[subtypeFinder.apply(value)], value),
+        (input, index) -> Objects.requireNonNull(readValue(input, subtypes[index])));
+  }
+
+  private static Codec createContainerCodec(TypeToken<?> token) {
+    Class<?> raw = token.getRawType();
+    List<Type> arguments =
+        Stream.of(raw.getTypeParameters()).map(name -> token.resolveType(name).getType()).toList();
+    if (raw == List.class || raw == Collection.class) {
+      return createSequenceCodec(arguments, value -> (Collection<?>) value, items -> items);
+    } else if (raw == Set.class) {
+      return createSequenceCodec(arguments, value -> (Set<?>) value, LinkedHashSet::new);
+    } else if (raw == Optional.class) {
+      return createSequenceCodec(
+          arguments,
+          value -> ((Optional<?>) value).stream().toList(),
+          items -> items.stream().findFirst());
+    } else if (raw == Map.class) {
+      return createSequenceCodec(arguments, RecordCodec::flattenMap, RecordCodec::buildMap);
+    } else if (raw.isArray()) {
+      return createSequenceCodec(
+          List.of(raw.getComponentType()),
+          array -> IntStream.range(0, Array.getLength(array)).mapToObj(index -> Array.get(array, index)).toList(),
+          items -> buildArray(raw.getComponentType(), items));
+    }
+    throw new IllegalArgumentException("RecordCodec does not support the type " + token);
+  }
+
+  /** Item i has the type {@code itemTypes[i % itemTypes.size()]}. */
+  private static Codec createSequenceCodec(
+      List<Type> itemTypes,
+      Function<Object, Collection<?>> flattener,
+      Function<List<@Nullable Object>, Object> builder) {
+    return new Codec(
+        _ -> 0,
+        (output, value) -> {
+          Object[] items = flattener.apply(value).toArray();
+          writeVarint(output, items.length);
+          for (int index = 0; index < items.length; index++) {
+            writeValue(output, itemTypes.get(index % itemTypes.size()), items[index]);
+          }
+        },
+        (input, _) -> {
+          long itemCount = readVarint(input);
+          List<@Nullable Object> items = new ArrayList<>();
+          for (int index = 0; index < itemCount; index++) {
+            items.add(readValue(input, itemTypes.get(index % itemTypes.size())));
+          }
+          return builder.apply(items);
+        });
+  }
+
+  private static Collection<?> flattenMap(Object map) {
+    List<Object> items = new ArrayList<>();
+    ((Map<?, ?>) map).forEach((key, value) -> Collections.addAll(items, key, value));
+    return items;
+  }
+
+  private static Object buildMap(List<@Nullable Object> items) {
+    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+    for (int index = 0; index < items.size(); index += 2) {
+      map.put(items.get(index), items.get(index + 1));
+    }
+    return map;
+  }
+
+  private static Object buildArray(Class<?> itemType, List<@Nullable Object> items) {
+    Object array = Array.newInstance(itemType, items.size());
+    for (int index = 0; index < items.size(); index++) {
+      Array.set(array, index, items.get(index));
+    }
+    return array;
+  }
+
+  private static byte[] readBytes(ByteBuffer input, int byteCount) {
+    Objects.checkFromIndexSize(0, byteCount, input.remaining());
+    byte[] bytes = new byte[byteCount];
+    input.get(bytes);
+    return bytes;
+  }
+
+  private static void writeVarint(ByteArrayDataOutput output, long value) {
+    long remainder = value;
+    for (; (remainder & ~0x7FL) != 0; remainder >>>= 7) {
+      output.write((int) (remainder & 0x7F) | 0x80);
+    }
+    output.write((int) remainder);
+  }
+
+  private static long readVarint(ByteBuffer input) {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = input.get();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+}

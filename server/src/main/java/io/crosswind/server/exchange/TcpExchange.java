@@ -1,0 +1,257 @@
+package io.crosswind.server.exchange;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import io.crosswind.server.config.ClusterConfig;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+/** The {@link Exchange} of a node: dispatches messages to handlers and matches calls to replies. */
+public final class TcpExchange implements Exchange, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TcpExchange.class);
+
+  private record Handler(Class<?> type, BiFunction<String, Object, Object> function) {}
+
+  private record PendingCall(String node, CompletableFuture<Envelope> response) {}
+
+  private final Transport transport;
+  private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
+  // A random start keeps a response to an earlier process from matching a new call.
+  private final AtomicLong lastCallId = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
+  private volatile Router router = (_, _) -> null;
+
+  public TcpExchange(ClusterConfig config, String nodeId) {
+    transport = new Transport(config, nodeId, this::receiveEnvelope);
+    transport.addReachabilityListener(this::failUnreachableCalls);
+  }
+
+  /** Listens on {@code cluster_port} and starts to connect to the other nodes. */
+  public void start() {
+    transport.start();
+  }
+
+  public void updateNodes(List<NodeConfig> nodes) {
+    transport.updateNodes(nodes);
+  }
+
+  /** Returns a random positive number that identifies this process. */
+  public long getIncarnation() {
+    return transport.getIncarnation();
+  }
+
+  /** Returns whether this node hears {@code node}, or hears another node that does. */
+  public boolean isReachable(String node) {
+    return transport.isReachable(node);
+  }
+
+  /** {@code listener} runs on the event loop after {@link #isReachable} changes for any node. */
+  public void addReachabilityListener(Runnable listener) {
+    transport.addReachabilityListener(listener);
+  }
+
+  @Override
+  public <M> void registerHandler(Class<M> type, BiConsumer<String, M> handler) {
+    registerCallHandler(
+        type,
+        (sender, message) -> {
+          handler.accept(sender, message);
+          return true;
+        });
+  }
+
+  @Override
+  public <Q, R> void registerCallHandler(Class<Q> type, BiFunction<String, Q, R> handler) {
+    for (Class<?> concreteType : listConcreteTypes(type)) {
+      Handler entry =
+          new Handler(concreteType, (sender, request) -> handler.apply(sender, type.cast(request)));
+      if (handlers.putIfAbsent(Envelope.getTypeId(concreteType), entry) != null) {
+        throw new IllegalStateException("a handler is already registered for " + concreteType);
+      }
+    }
+  }
+
+  @Override
+  public void send(String node, Object message, Priority priority) {
+    if (isLocal(node)) {
+      deliverLocally(message);
+    } else {
+      sendEnvelope(node, Envelope.wrapMessage(message, 0, priority));
+    }
+  }
+
+  @Override
+  public void sendDirect(String node, Object message, Priority priority) {
+    if (isLocal(node)) {
+      deliverLocally(message);
+    } else {
+      Envelope envelope = Envelope.wrapMessage(message, 0, priority);
+      transport.runOnEventLoop(() -> transport.sendDirect(node, envelope));
+    }
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(String node, Object request, Class<R> type, Duration timeout) {
+    CompletableFuture<R> result =
+        isLocal(node) ? callLocally(request, type) : callRemotely(node, request, type);
+    return result
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionallyAsync(
+            failure -> {
+              throw new QueryException(
+                  failure instanceof TimeoutException
+                      ? createNodeError(node, "did not answer within %d ms".formatted(timeout.toMillis()))
+                      : QueryError.fromThrowable(failure),
+                  failure);
+            },
+            Thread::startVirtualThread);
+  }
+
+  @Override
+  public void setRouter(Router newRouter) {
+    router = newRouter;
+  }
+
+  @Override
+  public void setLinkObserver(LinkObserver observer) {
+    transport.setObserver(observer);
+  }
+
+  @Override
+  public LinkCounters getLinkCounters(String node) {
+    Link link = transport.findLink(node);
+    return link == null ? LinkCounters.DISCONNECTED : link.getCounters();
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private boolean isLocal(String node) {
+    return node.equals(transport.getLocalNode());
+  }
+
+  private void deliverLocally(Object message) {
+    Handler handler = handlers.get(Envelope.getTypeId(message.getClass()));
+    if (handler != null) {
+      transport.runOnEventLoop(() -> handler.function().apply(transport.getLocalNode(), message));
+    }
+  }
+
+  private <R> CompletableFuture<R> callLocally(Object request, Class<R> type) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Handler handler = getCallHandler(Envelope.getTypeId(request.getClass()));
+          return type.cast(handler.function().apply(transport.getLocalNode(), request));
+        },
+        Thread::startVirtualThread);
+  }
+
+  private <R> CompletableFuture<R> callRemotely(String node, Object request, Class<R> type) {
+    long callId = lastCallId.incrementAndGet();
+    Envelope envelope = Envelope.wrapMessage(request, callId, Priority.CONTROL);
+    CompletableFuture<Envelope> response = new CompletableFuture<>();
+    pendingCalls.put(callId, new PendingCall(node, response));
+    CompletableFuture<R> result =
+        response.thenApplyAsync(reply -> decodeResponse(reply, type), Thread::startVirtualThread);
+    var _ = result.whenComplete((_, _) -> pendingCalls.remove(callId));
+    sendEnvelope(node, envelope);
+    return result;
+  }
+
+  private void sendEnvelope(String node, Envelope envelope) {
+    Envelope.Payload payload = envelope.payload();
+    String relay = payload.isBulk() ? router.chooseRelay(node, payload.bytes().length) : null;
+    transport.runOnEventLoop(() -> transport.routeEnvelope(node, relay, envelope, 0));
+  }
+
+  private void receiveEnvelope(String sender, Envelope envelope) {
+    if (envelope.callId() > 0) {
+      Thread.startVirtualThread(() -> sendEnvelope(sender, answerCall(sender, envelope)));
+    } else if (envelope.callId() < 0) {
+      PendingCall call = pendingCalls.get(-envelope.callId());
+      if (call != null) {
+        call.response().complete(envelope);
+      }
+    } else {
+      Handler handler = handlers.get(envelope.typeId());
+      if (handler != null) {
+        var _ = handler.function().apply(sender, envelope.unwrapMessage(handler.type()));
+      }
+    }
+  }
+
+  private Envelope answerCall(String sender, Envelope request) {
+    try {
+      Handler handler = getCallHandler(request.typeId());
+      Object response = handler.function().apply(sender, request.unwrapMessage(handler.type()));
+      return Envelope.wrapMessage(response, -request.callId(), Priority.CONTROL);
+    } catch (RuntimeException failure) {
+      QueryError error = QueryError.fromThrowable(failure);
+      if (error.sqlState().equals(SqlState.INTERNAL_ERROR)) {
+        LOG.error("a call from node {} failed", sender, failure);
+      }
+      return Envelope.wrapMessage(new CallFailure(error), -request.callId(), Priority.CONTROL);
+    }
+  }
+
+  private record CallFailure(QueryError error) {}
+
+  private static <R> R decodeResponse(Envelope response, Class<R> type) {
+    for (Class<?> candidate : listConcreteTypes(type)) {
+      if (Envelope.getTypeId(candidate) == response.typeId()) {
+        return type.cast(response.unwrapMessage(candidate));
+      }
+    }
+    if (response.typeId() == Envelope.getTypeId(CallFailure.class)) {
+      throw new QueryException(response.unwrapMessage(CallFailure.class).error());
+    }
+    throw new IllegalStateException("the response is not a " + type.getName());
+  }
+
+  private Handler getCallHandler(int typeId) {
+    Handler handler = handlers.get(typeId);
+    if (handler == null) {
+      throw new QueryException(
+          createNodeError(transport.getLocalNode(), "has no handler for the request"));
+    }
+    return handler;
+  }
+
+  private void failUnreachableCalls() {
+    for (PendingCall call : pendingCalls.values()) {
+      if (!isReachable(call.node())) {
+        call.response()
+            .completeExceptionally(new QueryException(createNodeError(call.node(), "is unreachable")));
+      }
+    }
+  }
+
+  private static QueryError createNodeError(String node, String problem) {
+    return QueryError.of(SqlState.CONNECTION_FAILURE, "node %s %s".formatted(node, problem))
+        .withKind(QueryError.Kind.TRANSIENT);
+  }
+
+  private static List<Class<?>> listConcreteTypes(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses())
+            .flatMap(subtype -> listConcreteTypes(subtype).stream())
+            .distinct()
+            .toList()
+        : List.of(type);
+  }
+}

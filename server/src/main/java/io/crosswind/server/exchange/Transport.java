@@ -1,0 +1,239 @@
+package io.crosswind.server.exchange;
+
+import java.util.function.BiConsumer;
+import io.crosswind.server.config.ClusterConfig;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.HashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.crosswind.server.config.NodeCertificate;
+import io.crosswind.server.config.NodeConfig;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import com.google.common.util.concurrent.RateLimiter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
+
+/**
+ * Moves envelopes between nodes, directly or through one relay, and decides which nodes are
+ * reachable. One event loop thread owns all links.
+ */
+final class Transport implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+  private static final long TICK_MILLIS = 250;
+  private static final long ROUTE_RETRY_MILLIS = 50;
+  private static final int MAX_ROUTE_RETRY_COUNT = 20;
+
+  private final NodeConfig localNode;
+  private final long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final long startNanos = System.nanoTime();
+  private final EventLoopGroup eventLoop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("exchange", true), EpollIoHandler.newFactory());
+  private final Connector connector;
+  private final BiConsumer<String, Envelope> receiver;
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final List<Runnable> reachabilityListeners = new CopyOnWriteArrayList<>();
+  private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
+  private volatile Set<String> reachableNodes;
+  private volatile LinkObserver observer = new LinkObserver() {};
+
+  /** {@code receiver} gets the origin and each envelope for this node, on the event loop. */
+  Transport(ClusterConfig config, String nodeId, BiConsumer<String, Envelope> receiver) {
+    this.receiver = receiver;
+    localNode = config.getNode(nodeId);
+    reachableNodes = Set.of(nodeId);
+    connector = new Connector(this, eventLoop, NodeCertificate.findFiles(config.security(), nodeId));
+    updateNodes(config.nodes());
+  }
+
+  void start() {
+    connector.bindListener(localNode);
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            () -> runLogged(this::handleTick), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void updateNodes(List<NodeConfig> nodes) {
+    runOnEventLoop(
+        () -> {
+          for (Link link : List.copyOf(links.values())) {
+            if (nodes.stream().noneMatch(node -> hasSameAddress(node, link.getPeer()))) {
+              links.remove(link.getPeer().id());
+              link.closeLanes();
+            }
+          }
+          nodes.stream()
+              .filter(node -> !node.id().equals(localNode.id()))
+              .forEach(node -> links.computeIfAbsent(node.id(), _ -> new Link(this, node)));
+        });
+  }
+
+  String getLocalNode() {
+    return localNode.id();
+  }
+
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  long readClockMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos) + 1;
+  }
+
+  @Nullable Link findLink(String node) {
+    return links.get(node);
+  }
+
+  List<String> listOtherNodes() {
+    return List.copyOf(links.keySet());
+  }
+
+  LinkObserver getObserver() {
+    return observer;
+  }
+
+  void setObserver(LinkObserver newObserver) {
+    observer = newObserver;
+  }
+
+  boolean isReachable(String node) {
+    return reachableNodes.contains(node);
+  }
+
+  void addReachabilityListener(Runnable listener) {
+    reachabilityListeners.add(listener);
+  }
+
+  boolean shouldLogRejection() {
+    return rejectionLogLimiter.tryAcquire();
+  }
+
+  /** Runs {@code task} unless the transport is closed. */
+  void runOnEventLoop(Runnable task) {
+    try {
+      eventLoop.execute(() -> runLogged(task));
+    } catch (RejectedExecutionException closed) {
+      LOG.debug("dropped a task after shutdown", closed);
+    }
+  }
+
+  void sendDirect(String node, Envelope envelope) {
+    Link link = links.get(node);
+    if (link != null && link.hasLane(Lane.CONTROL)) {
+      link.sendEnvelope(envelope);
+    }
+  }
+
+  /** Sends on the best path. If there is none, waits up to a second for one to appear. */
+  void routeEnvelope(String node, @Nullable String preferredRelay, Envelope envelope, int retryCount) {
+    Link direct = links.get(node);
+    if (direct == null) {
+      return;
+    }
+    Link relay = preferredRelay == null ? null : links.get(preferredRelay);
+    if (relay == null || !canRelay(relay, node)) {
+      relay = direct.isResponsive() ? null : findNearestRelay(node);
+    }
+    if (relay != null) {
+      relay.sendEnvelope(envelope.withRoute(new Envelope.Route(localNode.id(), node)));
+    } else if (direct.hasLane(Lane.CONTROL)) {
+      direct.sendEnvelope(envelope);
+    } else if (retryCount < MAX_ROUTE_RETRY_COUNT) {
+      var _ =
+          eventLoop.schedule(
+              () -> routeEnvelope(node, null, envelope, retryCount + 1),
+              ROUTE_RETRY_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
+  }
+
+  void receiveEnvelope(String sender, Envelope envelope) {
+    Envelope.Route route = envelope.route();
+    if (route == null || route.target().equals(localNode.id())) {
+      runLogged(() -> receiver.accept(route == null ? sender : route.origin(), envelope));
+    } else {
+      sendDirect(route.target(), envelope);
+    }
+  }
+
+  void handleConnected(Link link) {
+    connector.dialMissingLanes(link);
+    sendHeartbeats();
+  }
+
+  /** Tells the peers at once, so that they need not wait a tick to agree that a node has died. */
+  void handleDisconnected() {
+    runOnEventLoop(this::sendHeartbeats);
+  }
+
+  /** A node is reachable if this node hears it, or hears a node that does. */
+  void updateReachability() {
+    List<Link> heardLinks = links.values().stream().filter(Link::isHeard).toList();
+    Set<String> nodes = new HashSet<>(Set.of(localNode.id()));
+    for (String node : links.keySet()) {
+      if (heardLinks.stream()
+          .anyMatch(link -> link.getPeer().id().equals(node) || link.hearsNode(node))) {
+        nodes.add(node);
+      }
+    }
+    if (!nodes.equals(reachableNodes)) {
+      reachableNodes = nodes;
+      reachabilityListeners.forEach(Transport::runLogged);
+    }
+  }
+
+  @Override
+  public void close() {
+    eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void handleTick() {
+    for (Link link : links.values()) {
+      link.handleTick();
+      connector.dialMissingLanes(link);
+    }
+    sendHeartbeats();
+  }
+
+  private void sendHeartbeats() {
+    List<String> unheardNodes =
+        links.values().stream().filter(link -> !link.isHeard()).map(link -> link.getPeer().id()).toList();
+    links.values().forEach(link -> link.sendHeartbeat(unheardNodes));
+    updateReachability();
+  }
+
+  private @Nullable Link findNearestRelay(String node) {
+    return links.values().stream()
+        .filter(link -> canRelay(link, node))
+        .min(Comparator.comparingLong(Link::getRttNanos))
+        .orElse(null);
+  }
+
+  private static boolean canRelay(Link link, String node) {
+    return !link.getPeer().id().equals(node) && link.isResponsive() && link.hearsNode(node);
+  }
+
+  private static boolean hasSameAddress(NodeConfig left, NodeConfig right) {
+    return left.id().equals(right.id())
+        && left.host().equals(right.host())
+        && left.clusterPort() == right.clusterPort();
+  }
+
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException failure) {
+      LOG.error("a task on the exchange's event loop failed", failure);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.crosswind.server.config;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+/** Builds configurations of loopback nodes for tests. */
+public final class TestConfigs {
+  private static final int MIN_PORT = 10_000;
+  private static final int MAX_PORT = 30_000;
+
+  private TestConfigs() {}
+
+  /** Returns nodes n0, n1 and so on, in regions r0, r1 and so on, followed by {@code sections}. */
+  public static ClusterConfig createConfig(Path directory, int nodeCount, String sections)
+      throws IOException {
+    StringBuilder text = new StringBuilder("nodes:\n");
+    for (int index = 0; index < nodeCount; index++) {
+      text.append(
+          "  - {id: n%d, region: r%d, host: 127.0.0.1, sql_port: %d, http_port: %d, cluster_port: %d}\n"
+              .formatted(index, index, 100 + index, 200 + index, findFreePort()));
+    }
+    return ConfigLoader.loadConfig(Files.writeString(directory.resolve("crosswind.yaml"), text + sections));
+  }
+
+  /** The range is below the ephemeral ports, which outgoing connections may take at any time. */
+  private static int findFreePort() {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return port;
+      } catch (IOException inUse) {
+        // The next iteration tries another port.
+      }
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.crosswind.server.exchange;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.crosswind.server.query.QueryState;
+import java.util.Set;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.schema.TableName;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class RecordCodecTest {
+  record Sample(
+      long number,
+      @Nullable Integer boxed,
+      double fraction,
+      List<@Nullable String> texts,
+      Map<TableName, Set<Short>> table,
+      Optional<Site> site,
+      QueryState state) {}
+
+  record OldVersion(String name) {}
+
+  record NewVersion(String name, int count, @Nullable String comment) {}
+
+  @Property(tries = 300, seed = "1")
+  void decodesWhatItEncoded(
+      @ForAll long number,
+      @ForAll double fraction,
+      @ForAll String text,
+      @ForAll Set<Short> values,
+      @ForAll QueryState state) {
+    Sample sample =
+        new Sample(
+            number,
+            number % 2 == 0 ? null : (int) number,
+            fraction,
+            Arrays.asList(text, null, ""),
+            Map.of(new TableName("public", text), values),
+            number > 0 ? Optional.of(new Site.Node(text, 1)) : Optional.empty(),
+            state);
+
+    assertThat(RecordCodec.decodeValue(Sample.class, RecordCodec.encodeValue(Sample.class, sample)))
+        .isEqualTo(sample);
+  }
+
+  @Test
+  void readsAppendedComponentsOfOldDataAsDefaults() {
+    byte[] bytes = RecordCodec.encodeValue(OldVersion.class, new OldVersion("a"));
+
+    assertThat(RecordCodec.decodeValue(NewVersion.class, bytes)).isEqualTo(new NewVersion("a", 0, null));
+  }
+}

@@ -1,0 +1,135 @@
+package io.crosswind.server.exchange;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import io.crosswind.server.config.ClusterConfig;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.crosswind.server.config.NodeConfig;
+import java.nio.file.Path;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.crosswind.server.config.TestConfigs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+class TcpExchangeTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  sealed interface Request {
+    record Echo(byte[] bytes) implements Request {}
+
+    record Fail(String message) implements Request {}
+  }
+
+  record Numbered(int number, byte[] bytes) {}
+
+  @TempDir Path directory;
+  private final List<TcpExchange> exchanges = new ArrayList<>();
+
+  @AfterEach
+  void closeExchanges() {
+    exchanges.forEach(TcpExchange::close);
+  }
+
+  @Test
+  void deliversMessagesOfEverySizeIntact() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    TcpExchange sender = startExchange(config, "n1");
+    Map<Integer, byte[]> received = new ConcurrentHashMap<>();
+    startExchange(config, "n0")
+        .registerHandler(Numbered.class, (_, message) -> received.put(message.number(), message.bytes()));
+    await().atMost(TIMEOUT).until(() -> sender.isReachable("n0"));
+
+    Random random = new Random(1);
+    List<byte[]> sent = new ArrayList<>();
+    for (int number = 0; number < 200; number++) {
+      byte[] bytes = new byte[random.nextInt(1 << random.nextInt(22))];
+      random.nextBytes(bytes);
+      sent.add(bytes);
+      sender.send("n0", new Numbered(number, bytes), Exchange.Priority.values()[number % 2]);
+    }
+
+    await().atMost(TIMEOUT).until(() -> received.size() == sent.size());
+    received.forEach((number, bytes) -> assertThat(bytes).isEqualTo(sent.get(number)));
+    await().atMost(TIMEOUT).until(() -> sender.getLinkCounters("n0").bulkByteCount() > 1_000_000);
+  }
+
+  @Test
+  void returnsResponsesAndErrorsOfLocalAndRemoteCalls() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    TcpExchange caller = startExchange(config, "n0");
+    startExchange(config, "n1");
+    await().atMost(TIMEOUT).until(() -> caller.isReachable("n1"));
+
+    for (String node : List.of("n0", "n1")) {
+      assertThat(callEcho(caller, node)).isEqualTo("n0 sent 3 bytes");
+      assertThatThrownBy(() -> caller.call(node, new Request.Fail("bad"), String.class, TIMEOUT).join())
+          .cause()
+          .isInstanceOfSatisfying(
+              QueryException.class,
+              failure -> assertThat(failure.getError()).isEqualTo(QueryError.of("22023", "bad")));
+    }
+  }
+
+  @Test
+  void detectsStoppedNodeAndReconnectsAfterItsRestart() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    TcpExchange caller = startExchange(config, "n0");
+    TcpExchange stopped = startExchange(config, "n1");
+    await().atMost(TIMEOUT).until(() -> caller.isReachable("n1"));
+
+    stopped.close();
+    await().atMost(TIMEOUT).until(() -> !caller.isReachable("n1"));
+    startExchange(config, "n1");
+    await().atMost(TIMEOUT).until(() -> caller.isReachable("n1"));
+
+    assertThat(callEcho(caller, "n1")).isEqualTo("n0 sent 3 bytes");
+  }
+
+  @Test
+  void relaysAroundLinkThatCannotConnect() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 4, "sources: []");
+    NodeConfig target = config.getNode("n2");
+    int unusedPort = config.getNode("n3").clusterPort();
+    TcpExchange caller = new TcpExchange(config, "n0");
+    exchanges.add(caller);
+    caller.updateNodes(
+        List.of(
+            config.getNode("n1"),
+            new NodeConfig("n2", "r2", target.host(), target.host(), 1, 2, unusedPort, true, null)));
+    caller.start();
+    startExchange(config, "n1");
+    TcpExchange callee = startExchange(config, "n2");
+
+    await().atMost(TIMEOUT).until(() -> caller.isReachable("n2") && callee.isReachable("n0"));
+
+    assertThat(callEcho(caller, "n2")).isEqualTo("n0 sent 3 bytes");
+    assertThat(caller.getLinkCounters("n2").isConnected()).isFalse();
+  }
+
+  private static String callEcho(Exchange caller, String node) {
+    return caller.call(node, new Request.Echo(new byte[3]), String.class, TIMEOUT).join();
+  }
+
+  private TcpExchange startExchange(ClusterConfig config, String node) {
+    TcpExchange exchange = new TcpExchange(config, node);
+    exchanges.add(exchange);
+    exchange.registerCallHandler(
+        Request.class,
+        (sender, request) ->
+            switch (request) {
+              case Request.Echo echo -> "%s sent %d bytes".formatted(sender, echo.bytes().length);
+              case Request.Fail fail -> throw new QueryException("22023", fail.message());
+            });
+    exchange.start();
+    return exchange;
+  }
+}
