@@ -3,6 +3,7 @@ package io.crosswind.server.exchange;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+
 /** The large envelopes that wait for a link, cut into fragments. Confined to the event loop. */
 final class BulkQueue {
   /** Smaller than TCP's initial window, so that an idle connection sends it in one flight. */

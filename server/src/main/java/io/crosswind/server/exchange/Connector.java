@@ -1,13 +1,8 @@
 package io.crosswind.server.exchange;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.crosswind.server.config.ConfigException;
-import java.net.InetSocketAddress;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Set;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -19,6 +14,11 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Listens and dials. Of two nodes, the one with the smaller ID dials. */
 final class Connector {
@@ -99,7 +99,9 @@ final class Connector {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+        channel
+            .config()
+            .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }

@@ -1,11 +1,11 @@
 package io.crosswind.server.exchange;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import com.github.luben.zstd.Zstd;
 import com.google.common.hash.Hashing;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One serialized message.
@@ -15,11 +15,7 @@ import com.google.common.hash.Hashing;
  * @param uncompressedByteCount 0 unless the payload is compressed
  */
 record Envelope(
-    @Nullable Route route,
-    long callId,
-    int typeId,
-    int uncompressedByteCount,
-    Payload payload) {
+    @Nullable Route route, long callId, int typeId, int uncompressedByteCount, Payload payload) {
   static final int MAX_BYTE_COUNT = 256 << 20;
   private static final int MAX_CONTROL_BYTE_COUNT = 64 << 10;
   private static final int COMPRESSION_LEVEL = 3;

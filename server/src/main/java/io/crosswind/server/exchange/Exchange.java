@@ -1,10 +1,11 @@
 package io.crosswind.server.exchange;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Sends records to other nodes. {@link RecordCodec} lists the supported component types. A handler
  * is chosen by the message's exact class, or by a sealed interface that permits it.
@@ -14,11 +15,11 @@ public interface Exchange {
   enum Priority {
     /** Latency-sensitive and compressed here. Above 64 KiB it travels as bulk. */
     CONTROL,
-    /** Data that the caller has already compressed. */
+    /** Data that the caller has already compressed. Up to 12 KiB it skips the bulk queue. */
     BULK
   }
 
-  /** Chooses the path of bulk messages. Any message bypasses a silent link without a router. */
+  /** Chooses the path of each message. A silent link is bypassed whatever the router says. */
   interface Router {
     /** Returns the node to relay through, or null for the direct link. Must not block. */
     @Nullable String chooseRelay(String targetNode, long byteCount);
@@ -47,6 +48,9 @@ public interface Exchange {
    * transient QueryException (08006). The future completes on a virtual thread.
    */
   <R> CompletableFuture<R> call(String node, Object request, Class<R> type, Duration timeout);
+
+  /** Returns the relay that a message of this size would take now, or null for the direct link. */
+  @Nullable String findRelay(String node, long byteCount);
 
   void setRouter(Router router);
 

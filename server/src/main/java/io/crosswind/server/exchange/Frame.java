@@ -1,6 +1,7 @@
 package io.crosswind.server.exchange;
 
 import java.util.List;
+
 /** The unit of transmission on one connection. */
 sealed interface Frame {
   /** The first frame in each direction. {@code incarnation} changes at each process start. */

@@ -1,16 +1,18 @@
 package io.crosswind.server.exchange;
 
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 
 /** One established connection of a link. Its index decides what it carries. */
 final class Lane {
   static final int CONTROL = 0;
+
   /** Second copies of control messages, while the link loses packets. */
   static final int CONTROL_COPY = 1;
+
   /** Bulk messages of a few packets, which must not wait behind large transfers. */
   static final int SMALL = 2;
+
   static final int SMALL_COPY = 3;
   static final int FIRST_BULK = 4;
   static final int COUNT = 16;
@@ -40,7 +42,9 @@ final class Lane {
   void writeFrame(Frame frame) {
     byte[] bytes = RecordCodec.encodeValue(Frame.class, frame);
     ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + bytes.length);
-    var _ = channel.writeAndFlush(buffer.writeInt(bytes.length).writeBytes(bytes), channel.voidPromise());
+    var _ =
+        channel.writeAndFlush(
+            buffer.writeInt(bytes.length).writeBytes(bytes), channel.voidPromise());
   }
 
   /** Returns the increase of the totals since the last call, with the current rates. */

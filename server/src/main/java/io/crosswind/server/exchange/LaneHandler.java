@@ -1,11 +1,5 @@
 package io.crosswind.server.exchange;
 
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,10 +8,16 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Exchanges greetings on a new connection, then passes its frames to the link. */
 final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
@@ -109,7 +109,8 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private void acceptHello(ChannelHandlerContext context, Frame.Hello hello) throws IOException {
     if (hello.protocolVersion() != PROTOCOL_VERSION) {
       throw new ProtocolException(
-          "expected protocol version %d, got %d".formatted(PROTOCOL_VERSION, hello.protocolVersion()));
+          "expected protocol version %d, got %d"
+              .formatted(PROTOCOL_VERSION, hello.protocolVersion()));
     }
     Link greetedLink = transport.findLink(hello.node());
     if (greetedLink == null || (dialedNode != null && !dialedNode.equals(hello.node()))) {
@@ -135,9 +136,15 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
       context.pipeline().addBefore(context.name(), null, createFrameDecoder());
       context.pipeline().remove("frames");
     } else {
-      context.channel().config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BULK_BYTE_COUNT);
-      context.channel().config()
-          .setWriteBufferWaterMark(laneIndex < Lane.FIRST_BULK ? SMALL_WATER_MARK : BULK_WATER_MARK);
+      context
+          .channel()
+          .config()
+          .setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BULK_BYTE_COUNT);
+      context
+          .channel()
+          .config()
+          .setWriteBufferWaterMark(
+              laneIndex < Lane.FIRST_BULK ? SMALL_WATER_MARK : BULK_WATER_MARK);
     }
   }
 
@@ -152,10 +159,12 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void sendHello(Lane target) {
     target.writeFrame(
-        new Frame.Hello(PROTOCOL_VERSION, transport.getLocalNode(), transport.getIncarnation(), laneIndex));
+        new Frame.Hello(
+            PROTOCOL_VERSION, transport.getLocalNode(), transport.getIncarnation(), laneIndex));
   }
 
   private static LengthFieldBasedFrameDecoder createFrameDecoder() {
-    return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTE_COUNT, 0, Integer.BYTES, 0, Integer.BYTES);
+    return new LengthFieldBasedFrameDecoder(
+        MAX_FRAME_BYTE_COUNT, 0, Integer.BYTES, 0, Integer.BYTES);
   }
 }

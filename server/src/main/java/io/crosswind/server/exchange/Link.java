@@ -1,14 +1,15 @@
 package io.crosswind.server.exchange;
 
+import io.crosswind.server.config.NodeConfig;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.crosswind.server.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
+
 /**
  * The connections to one other node. Confined to the event loop, except for the volatile fields.
  *
@@ -22,8 +23,10 @@ final class Link {
   private static final int RECONNECT_TICK_COUNT = 24;
   private static final int MIN_ACKED_BYTE_COUNT = 4 << 10;
   private static final int BULK_LANE_COUNT = Lane.COUNT - Lane.FIRST_BULK;
+
   /** Linux's default maximum send buffer, which limits one connection on a long, fast path. */
   private static final long BACKLOG_BYTES_PER_BBR_LANE = 4 << 20;
+
   /** Below this round trip TCP repairs a loss too quickly for a second copy to matter. */
   private static final long MIN_COPIED_RTT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -34,12 +37,13 @@ final class Link {
   private final LinkMeter meter;
   private Reassembler reassembler = new Reassembler();
   private long peerIncarnation;
-  private Frame.Heartbeat lastHeartbeat = new Frame.Heartbeat(0, 0, List.of(), false);
+  private volatile Frame.Heartbeat lastHeartbeat = new Frame.Heartbeat(0, 0, List.of(), false);
   private long lastHeartbeatMicros;
   private long lastEchoedMicros;
   private long lastReceiveNanos = System.nanoTime();
   private int silentTickCount;
-  private long rttNanos;
+  private volatile long rttNanos;
+  private volatile boolean isRecentlyHeard;
   private long lastCopyId;
   private int nextStripeIndex;
   private volatile LinkCounters counters = LinkCounters.DISCONNECTED;
@@ -73,9 +77,7 @@ final class Link {
 
   /** Returns whether messages should take this link rather than a relay. */
   boolean isResponsive() {
-    return hasLane(Lane.CONTROL)
-        && silentTickCount < BYPASS_TICK_COUNT
-        && hearsNode(transport.getLocalNode());
+    return isRecentlyHeard && hearsNode(transport.getLocalNode());
   }
 
   /** Returns whether the peer's last heartbeat said that it hears {@code node}. */
@@ -96,7 +98,10 @@ final class Link {
       meter.clearPendingAcks();
     }
     if (index == Lane.CONTROL) {
-      LOG.info("connected to node {} ({})", peer.id(), lane.usesBbr() ? "BBR" : "striped, because BBR is not allowed");
+      LOG.info(
+          "connected to node {} ({})",
+          peer.id(),
+          lane.usesBbr() ? "BBR" : "striped, because BBR is not allowed");
       silentTickCount = 0;
       lastHeartbeat = new Frame.Heartbeat(0, 0, transport.listOtherNodes(), false);
       transport.handleConnected(this);
@@ -121,6 +126,7 @@ final class Link {
   void closeLanes() {
     List<Lane> openLanes = Stream.of(lanes).filter(Objects::nonNull).toList();
     Arrays.fill(lanes, null);
+    isRecentlyHeard = false;
     openLanes.forEach(Lane::close);
     bulkQueue.clear();
     meter.clearPendingAcks();
@@ -132,6 +138,9 @@ final class Link {
       LOG.warn("reconnecting to node {}, which has been silent", peer.id());
       closeLanes();
     }
+    if (silentTickCount >= BYPASS_TICK_COUNT) {
+      isRecentlyHeard = false;
+    }
     long nowNanos = System.nanoTime();
     reassembler.removeExpired(nowNanos);
     counters = meter.pollCounters(lanes, countBulkLanes(), nowNanos - lastReceiveNanos);
@@ -142,7 +151,8 @@ final class Link {
     boolean isEchoDue = lastHeartbeat.sendMicros() > lastEchoedMicros;
     long echoMicros = isEchoDue ? lastHeartbeat.sendMicros() + nowMicros - lastHeartbeatMicros : 0;
     lastEchoedMicros = lastHeartbeat.sendMicros();
-    writeFrame(Lane.CONTROL, new Frame.Heartbeat(nowMicros, echoMicros, unheardNodes, meter.isLossy()));
+    writeFrame(
+        Lane.CONTROL, new Frame.Heartbeat(nowMicros, echoMicros, unheardNodes, meter.isLossy()));
   }
 
   void sendEnvelope(Envelope envelope) {
@@ -150,7 +160,9 @@ final class Link {
     Lane smallLane = lanes[Lane.SMALL];
     if (!envelope.payload().isBulk()) {
       sendWhole(Lane.CONTROL, Lane.CONTROL_COPY, 0, bytes);
-    } else if (bytes.length <= BulkQueue.FRAGMENT_BYTE_COUNT && smallLane != null && smallLane.isWritable()) {
+    } else if (bytes.length <= BulkQueue.FRAGMENT_BYTE_COUNT
+        && smallLane != null
+        && smallLane.isWritable()) {
       long ackId = bytes.length < MIN_ACKED_BYTE_COUNT ? 0 : meter.recordSend(bytes.length);
       sendWhole(Lane.SMALL, Lane.SMALL_COPY, ackId, bytes);
     } else if (!bulkQueue.isFull()) {
@@ -176,6 +188,7 @@ final class Link {
 
   void receiveFrame(Frame frame) {
     silentTickCount = 0;
+    isRecentlyHeard = hasLane(Lane.CONTROL);
     lastReceiveNanos = System.nanoTime();
     switch (frame) {
       case Frame.Hello _ -> throw new IllegalStateException("received a second greeting");
@@ -200,7 +213,8 @@ final class Link {
     lastHeartbeat = heartbeat;
     lastHeartbeatMicros = transport.readClockMicros();
     if (heartbeat.echoMicros() != 0) {
-      rttNanos = TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));
+      rttNanos =
+          TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));
       transport.getObserver().recordRoundTrip(peer.id(), rttNanos);
     }
     if (isChanged) {
@@ -220,7 +234,8 @@ final class Link {
    * link a small message is sent on two connections. See journal/exchange-transport.md.
    */
   private void sendWhole(int laneIndex, int copyLaneIndex, long ackId, byte[] bytes) {
-    boolean shouldCopy = (meter.isLossy() || lastHeartbeat.isLossy()) && rttNanos >= MIN_COPIED_RTT_NANOS;
+    boolean shouldCopy =
+        (meter.isLossy() || lastHeartbeat.isLossy()) && rttNanos >= MIN_COPIED_RTT_NANOS;
     Frame frame = new Frame.Whole(shouldCopy ? ++lastCopyId : 0, ackId, bytes);
     writeFrame(laneIndex, frame);
     if (shouldCopy) {
@@ -235,11 +250,15 @@ final class Link {
     }
   }
 
-  /** One warm BBR connection fills a lossy link. A loss-based connection does not, so all are used. */
+  /**
+   * One warm BBR connection fills a lossy link. A loss-based connection does not, so all are used.
+   */
   private int countBulkLanes() {
     Lane first = lanes[Lane.FIRST_BULK];
     return first != null && first.usesBbr()
-        ? (int) Math.min(BULK_LANE_COUNT, 1 + bulkQueue.getQueuedByteCount() / BACKLOG_BYTES_PER_BBR_LANE)
+        ? (int)
+            Math.min(
+                BULK_LANE_COUNT, 1 + bulkQueue.getQueuedByteCount() / BACKLOG_BYTES_PER_BBR_LANE)
         : BULK_LANE_COUNT;
   }
 }

@@ -1,6 +1,5 @@
 package io.crosswind.server.exchange;
 
-
 /**
  * The direct link from this node to another. Counts are totals, since this process started, of what
  * this node sent.

@@ -2,8 +2,9 @@ package io.crosswind.server.exchange;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** Measures one link from acknowledgements and TCP's counters. Confined to the event loop. */
 final class LinkMeter {
   private static final long LOSS_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -62,7 +63,8 @@ final class LinkMeter {
     long pacingBytesPerSecond = 0;
     for (int index = 0; index < lanes.length; index++) {
       Lane lane = lanes[index];
-      TcpSocket.Statistics increase = lane == null ? TcpSocket.Statistics.ZERO : lane.pollStatistics();
+      TcpSocket.Statistics increase =
+          lane == null ? TcpSocket.Statistics.ZERO : lane.pollStatistics();
       segmentCount += increase.dataSegmentCount();
       retransmittedSegmentCount += increase.retransmittedSegmentCount();
       if (Lane.isControl(index)) {
@@ -71,7 +73,8 @@ final class LinkMeter {
         bulkByteCount += increase.wireByteCount();
       }
       if (index < Lane.FIRST_BULK) {
-        lastLossNanos = increase.retransmittedSegmentCount() > 0 ? System.nanoTime() : lastLossNanos;
+        lastLossNanos =
+            increase.retransmittedSegmentCount() > 0 ? System.nanoTime() : lastLossNanos;
       } else if (index < Lane.FIRST_BULK + bulkLaneCount) {
         congestionWindowByteCount += increase.congestionWindowByteCount();
         pacingBytesPerSecond += increase.pacingBytesPerSecond();

@@ -1,6 +1,5 @@
 package io.crosswind.server.exchange;
 
-
 /** Receives raw measurements of direct links, on the event loop. Methods must not block. */
 public interface LinkObserver {
   /** Reports a heartbeat's round trip, queueing and retransmission included. */

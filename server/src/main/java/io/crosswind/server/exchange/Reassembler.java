@@ -2,9 +2,10 @@ package io.crosswind.server.exchange;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** Joins fragments and drops second copies, for one peer process. Confined to the event loop. */
 final class Reassembler {
   private static final int COPY_WINDOW_SIZE = 16_384;
@@ -39,7 +40,8 @@ final class Reassembler {
     PartialEnvelope partial =
         partialEnvelopes.computeIfAbsent(
             fragment.ackId(), _ -> new PartialEnvelope(fragment.totalByteCount()));
-    System.arraycopy(fragment.bytes(), 0, partial.bytes, fragment.offset(), fragment.bytes().length);
+    System.arraycopy(
+        fragment.bytes(), 0, partial.bytes, fragment.offset(), fragment.bytes().length);
     partial.receivedByteCount += fragment.bytes().length;
     partial.updateNanos = nowNanos;
     if (partial.receivedByteCount < partial.bytes.length) {

@@ -1,25 +1,5 @@
 package io.crosswind.server.exchange;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.function.Function;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import com.google.common.base.Defaults;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
@@ -30,6 +10,26 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compact positional encoding of records, directed by their declared types. It supports
@@ -120,7 +120,9 @@ public final class RecordCodec {
           (input, _) -> input.getFloat());
     } else if (raw == byte[].class) {
       return new Codec(
-          Array::getLength, (output, value) -> output.write((byte[]) value), RecordCodec::readBytes);
+          Array::getLength,
+          (output, value) -> output.write((byte[]) value),
+          RecordCodec::readBytes);
     } else if (raw == String.class) {
       return createTextCodec(text -> text);
     } else if (raw == Instant.class) {
@@ -167,7 +169,9 @@ public final class RecordCodec {
     Class<?>[] classes = Stream.of(components).map(RecordComponent::getType).toArray(Class[]::new);
     List<Method> accessors = Stream.of(components).map(RecordComponent::getAccessor).toList();
     List<Type> types =
-        Stream.of(components).map(part -> token.resolveType(part.getGenericType()).getType()).toList();
+        Stream.of(components)
+            .map(part -> token.resolveType(part.getGenericType()).getType())
+            .toList();
     Constructor<?> constructor =
         Stream.of(token.getRawType().getDeclaredConstructors())
             .filter(candidate -> Arrays.equals(candidate.getParameterTypes(), classes))
@@ -228,7 +232,10 @@ public final class RecordCodec {
     } else if (raw.isArray()) {
       return createSequenceCodec(
           List.of(raw.getComponentType()),
-          array -> IntStream.range(0, Array.getLength(array)).mapToObj(index -> Array.get(array, index)).toList(),
+          array ->
+              IntStream.range(0, Array.getLength(array))
+                  .mapToObj(index -> Array.get(array, index))
+                  .toList(),
           items -> buildArray(raw.getComponentType(), items));
     }
     throw new IllegalArgumentException("RecordCodec does not support the type " + token);

@@ -1,7 +1,5 @@
 package io.crosswind.server.exchange;
 
-import java.nio.ByteBuffer;
-import java.util.List;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -10,6 +8,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.CombinedChannelDuplexHandler;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.MessageToByteEncoder;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * Compresses a connection as one zstd stream that is flushed after each write. Control messages

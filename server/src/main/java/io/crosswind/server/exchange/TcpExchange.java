@@ -1,24 +1,26 @@
 package io.crosswind.server.exchange;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import io.crosswind.server.config.ClusterConfig;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.crosswind.server.config.NodeConfig;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import java.util.stream.Stream;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The {@link Exchange} of a node: dispatches messages to handlers and matches calls to replies. */
 public final class TcpExchange implements Exchange, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TcpExchange.class);
@@ -31,7 +33,8 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
   // A random start keeps a response to an earlier process from matching a new call.
-  private final AtomicLong lastCallId = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
+  private final AtomicLong lastCallId =
+      new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
   private volatile Router router = (_, _) -> null;
 
   public TcpExchange(ClusterConfig config, String nodeId) {
@@ -104,7 +107,8 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   @Override
-  public <R> CompletableFuture<R> call(String node, Object request, Class<R> type, Duration timeout) {
+  public <R> CompletableFuture<R> call(
+      String node, Object request, Class<R> type, Duration timeout) {
     CompletableFuture<R> result =
         isLocal(node) ? callLocally(request, type) : callRemotely(node, request, type);
     return result
@@ -113,11 +117,17 @@ public final class TcpExchange implements Exchange, AutoCloseable {
             failure -> {
               throw new QueryException(
                   failure instanceof TimeoutException
-                      ? createNodeError(node, "did not answer within %d ms".formatted(timeout.toMillis()))
+                      ? createNodeError(
+                          node, "did not answer within %d ms".formatted(timeout.toMillis()))
                       : QueryError.fromThrowable(failure),
                   failure);
             },
             Thread::startVirtualThread);
+  }
+
+  @Override
+  public @Nullable String findRelay(String node, long byteCount) {
+    return isLocal(node) ? null : transport.resolveRelay(node, router.chooseRelay(node, byteCount));
   }
 
   @Override
@@ -148,7 +158,9 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   private void deliverLocally(Object message) {
     Handler handler = handlers.get(Envelope.getTypeId(message.getClass()));
     if (handler != null) {
-      transport.runOnEventLoop(() -> handler.function().apply(transport.getLocalNode(), message));
+      transport.runOnEventLoop(() -> {
+        var _ = handler.function().apply(transport.getLocalNode(), message);
+      });
     }
   }
 
@@ -174,8 +186,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   private void sendEnvelope(String node, Envelope envelope) {
-    Envelope.Payload payload = envelope.payload();
-    String relay = payload.isBulk() ? router.chooseRelay(node, payload.bytes().length) : null;
+    String relay = router.chooseRelay(node, envelope.payload().bytes().length);
     transport.runOnEventLoop(() -> transport.routeEnvelope(node, relay, envelope, 0));
   }
 
@@ -236,7 +247,8 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     for (PendingCall call : pendingCalls.values()) {
       if (!isReachable(call.node())) {
         call.response()
-            .completeExceptionally(new QueryException(createNodeError(call.node(), "is unreachable")));
+            .completeExceptionally(
+                new QueryException(createNodeError(call.node(), "is unreachable")));
       }
     }
   }

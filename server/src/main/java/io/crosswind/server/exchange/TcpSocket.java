@@ -1,6 +1,5 @@
 package io.crosswind.server.exchange;
 
-
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -51,7 +50,8 @@ final class TcpSocket {
   static Statistics readStatistics(Channel channel) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment info = arena.allocate(TCP_INFO_BYTE_COUNT, Long.BYTES);
-      invoke(GETSOCKOPT, channel, TCP_INFO, info, arena.allocateFrom(JAVA_INT, TCP_INFO_BYTE_COUNT));
+      invoke(
+          GETSOCKOPT, channel, TCP_INFO, info, arena.allocateFrom(JAVA_INT, TCP_INFO_BYTE_COUNT));
       long segmentByteCount = readUnsignedInt(info, 16);
       long segmentCount = readUnsignedInt(info, 136);
       return new Statistics(

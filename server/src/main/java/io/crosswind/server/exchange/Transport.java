@@ -1,27 +1,27 @@
 package io.crosswind.server.exchange;
 
-import java.util.function.BiConsumer;
+import com.google.common.util.concurrent.RateLimiter;
 import io.crosswind.server.config.ClusterConfig;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.HashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import com.google.common.util.concurrent.RateLimiter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves envelopes between nodes, directly or through one relay, and decides which nodes are
@@ -52,7 +52,8 @@ final class Transport implements AutoCloseable {
     this.receiver = receiver;
     localNode = config.getNode(nodeId);
     reachableNodes = Set.of(nodeId);
-    connector = new Connector(this, eventLoop, NodeCertificate.findFiles(config.security(), nodeId));
+    connector =
+        new Connector(this, eventLoop, NodeCertificate.findFiles(config.security(), nodeId));
     updateNodes(config.nodes());
   }
 
@@ -64,18 +65,17 @@ final class Transport implements AutoCloseable {
   }
 
   void updateNodes(List<NodeConfig> nodes) {
-    runOnEventLoop(
-        () -> {
-          for (Link link : List.copyOf(links.values())) {
-            if (nodes.stream().noneMatch(node -> hasSameAddress(node, link.getPeer()))) {
-              links.remove(link.getPeer().id());
-              link.closeLanes();
-            }
-          }
-          nodes.stream()
-              .filter(node -> !node.id().equals(localNode.id()))
-              .forEach(node -> links.computeIfAbsent(node.id(), _ -> new Link(this, node)));
-        });
+    runOnEventLoop(() -> {
+      for (Link link : List.copyOf(links.values())) {
+        if (nodes.stream().noneMatch(node -> hasSameAddress(node, link.getPeer()))) {
+          links.remove(link.getPeer().id());
+          link.closeLanes();
+        }
+      }
+      nodes.stream()
+          .filter(node -> !node.id().equals(localNode.id()))
+          .forEach(node -> links.computeIfAbsent(node.id(), _ -> new Link(this, node)));
+    });
   }
 
   String getLocalNode() {
@@ -135,15 +135,14 @@ final class Transport implements AutoCloseable {
   }
 
   /** Sends on the best path. If there is none, waits up to a second for one to appear. */
-  void routeEnvelope(String node, @Nullable String preferredRelay, Envelope envelope, int retryCount) {
+  void routeEnvelope(
+      String node, @Nullable String preferredRelay, Envelope envelope, int retryCount) {
     Link direct = links.get(node);
     if (direct == null) {
       return;
     }
-    Link relay = preferredRelay == null ? null : links.get(preferredRelay);
-    if (relay == null || !canRelay(relay, node)) {
-      relay = direct.isResponsive() ? null : findNearestRelay(node);
-    }
+    String relayNode = resolveRelay(node, preferredRelay);
+    Link relay = relayNode == null ? null : links.get(relayNode);
     if (relay != null) {
       relay.sendEnvelope(envelope.withRoute(new Envelope.Route(localNode.id(), node)));
     } else if (direct.hasLane(Lane.CONTROL)) {
@@ -207,15 +206,28 @@ final class Transport implements AutoCloseable {
 
   private void sendHeartbeats() {
     List<String> unheardNodes =
-        links.values().stream().filter(link -> !link.isHeard()).map(link -> link.getPeer().id()).toList();
+        links.values().stream()
+            .filter(link -> !link.isHeard())
+            .map(link -> link.getPeer().id())
+            .toList();
     links.values().forEach(link -> link.sendHeartbeat(unheardNodes));
     updateReachability();
   }
 
-  private @Nullable Link findNearestRelay(String node) {
+  /** Returns the preferred relay if it works, else the nearest one if the direct link is silent. */
+  @Nullable String resolveRelay(String node, @Nullable String preferredRelay) {
+    Link preferred = preferredRelay == null ? null : links.get(preferredRelay);
+    if (preferred != null && canRelay(preferred, node)) {
+      return preferredRelay;
+    }
+    Link direct = links.get(node);
+    if (direct == null || direct.isResponsive()) {
+      return null;
+    }
     return links.values().stream()
         .filter(link -> canRelay(link, node))
         .min(Comparator.comparingLong(Link::getRttNanos))
+        .map(link -> link.getPeer().id())
         .orElse(null);
   }
 

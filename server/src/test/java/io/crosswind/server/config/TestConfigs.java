@@ -1,11 +1,12 @@
 package io.crosswind.server.config;
 
-import java.nio.file.Files;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.file.Path;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+
 /** Builds configurations of loopback nodes for tests. */
 public final class TestConfigs {
   private static final int MIN_PORT = 10_000;
@@ -22,7 +23,8 @@ public final class TestConfigs {
           "  - {id: n%d, region: r%d, host: 127.0.0.1, sql_port: %d, http_port: %d, cluster_port: %d}\n"
               .formatted(index, index, 100 + index, 200 + index, findFreePort()));
     }
-    return ConfigLoader.loadConfig(Files.writeString(directory.resolve("crosswind.yaml"), text + sections));
+    return ConfigLoader.loadConfig(
+        Files.writeString(directory.resolve("crosswind.yaml"), text + sections));
   }
 
   /** The range is below the ephemeral ports, which outgoing connections may take at any time. */

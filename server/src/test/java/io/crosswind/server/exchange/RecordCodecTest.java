@@ -1,18 +1,19 @@
 package io.crosswind.server.exchange;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.query.QueryState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.crosswind.server.query.QueryState;
 import java.util.Set;
-import io.crosswind.planner.plan.Site;
-import io.crosswind.planner.schema.TableName;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 class RecordCodecTest {
   record Sample(
@@ -53,6 +54,7 @@ class RecordCodecTest {
   void readsAppendedComponentsOfOldDataAsDefaults() {
     byte[] bytes = RecordCodec.encodeValue(OldVersion.class, new OldVersion("a"));
 
-    assertThat(RecordCodec.decodeValue(NewVersion.class, bytes)).isEqualTo(new NewVersion("a", 0, null));
+    assertThat(RecordCodec.decodeValue(NewVersion.class, bytes))
+        .isEqualTo(new NewVersion("a", 0, null));
   }
 }

@@ -1,24 +1,25 @@
 package io.crosswind.server.exchange;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import io.crosswind.server.config.ClusterConfig;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.crosswind.server.config.NodeConfig;
-import java.nio.file.Path;
-import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.error.QueryException;
-import java.util.Random;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.crosswind.server.config.TestConfigs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.config.TestConfigs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TcpExchangeTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -45,7 +46,8 @@ class TcpExchangeTest {
     TcpExchange sender = startExchange(config, "n1");
     Map<Integer, byte[]> received = new ConcurrentHashMap<>();
     startExchange(config, "n0")
-        .registerHandler(Numbered.class, (_, message) -> received.put(message.number(), message.bytes()));
+        .registerHandler(
+            Numbered.class, (_, message) -> received.put(message.number(), message.bytes()));
     await().atMost(TIMEOUT).until(() -> sender.isReachable("n0"));
 
     Random random = new Random(1);
@@ -54,7 +56,10 @@ class TcpExchangeTest {
       byte[] bytes = new byte[random.nextInt(1 << random.nextInt(22))];
       random.nextBytes(bytes);
       sent.add(bytes);
-      sender.send("n0", new Numbered(number, bytes), Exchange.Priority.values()[number % 2]);
+      sender.send(
+          "n0",
+          new Numbered(number, bytes),
+          number % 2 == 0 ? Exchange.Priority.CONTROL : Exchange.Priority.BULK);
     }
 
     await().atMost(TIMEOUT).until(() -> received.size() == sent.size());
@@ -71,7 +76,8 @@ class TcpExchangeTest {
 
     for (String node : List.of("n0", "n1")) {
       assertThat(callEcho(caller, node)).isEqualTo("n0 sent 3 bytes");
-      assertThatThrownBy(() -> caller.call(node, new Request.Fail("bad"), String.class, TIMEOUT).join())
+      assertThatThrownBy(
+              () -> caller.call(node, new Request.Fail("bad"), String.class, TIMEOUT).join())
           .cause()
           .isInstanceOfSatisfying(
               QueryException.class,
@@ -104,7 +110,8 @@ class TcpExchangeTest {
     caller.updateNodes(
         List.of(
             config.getNode("n1"),
-            new NodeConfig("n2", "r2", target.host(), target.host(), 1, 2, unusedPort, true, null)));
+            new NodeConfig(
+                "n2", "r2", target.host(), target.host(), 1, 2, unusedPort, true, null)));
     caller.start();
     startExchange(config, "n1");
     TcpExchange callee = startExchange(config, "n2");
