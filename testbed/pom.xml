@@ -45,6 +45,12 @@
       <artifactId>checker-qual</artifactId>
       <version>3.55.1</version>
     </dependency>
+    <dependency>
+      <groupId>io.trino</groupId>
+      <artifactId>trino-jdbc</artifactId>
+      <version>476</version>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 
   <build>

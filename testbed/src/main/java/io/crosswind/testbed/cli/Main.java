@@ -1,5 +1,6 @@
 package io.crosswind.testbed.cli;
 
+import io.crosswind.testbed.benchmark.BenchmarkCommand;
 import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.verification.VerifyCommand;
 import picocli.CommandLine;
@@ -15,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CommandLine.HelpCommand.class,
       VerifyCommand.class,
+      BenchmarkCommand.class,
     })
 public final class Main {
   private Main() {}

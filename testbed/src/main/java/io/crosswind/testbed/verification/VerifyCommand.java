@@ -63,7 +63,7 @@ public final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException, InterruptedException {
     int differenceCount = 0;
     for (WorkloadKind kind : workloadKinds) {
-      Workload workload = kind.createWorkload(sourceCount, scale);
+      Workload workload = kind.createWorkload(sourceCount, scale).selectTemplates(templatePattern);
       List<Query> queries = createQueries(workload);
       if (queries.isEmpty()) {
         continue;
@@ -94,7 +94,6 @@ public final class VerifyCommand implements Callable<Integer> {
     return LongStream.rangeClosed(1, instanceCount)
         .mapToObj(workload::createOneQueryPerTemplate)
         .flatMap(List::stream)
-        .filter(query -> templatePattern.matcher(query.templateName()).matches())
         .distinct()
         .toList();
   }

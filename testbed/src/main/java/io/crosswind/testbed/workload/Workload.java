@@ -3,6 +3,7 @@ package io.crosswind.testbed.workload;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /** A data set, its placement on sources, and the query templates that run against it. */
 public record Workload(
@@ -19,6 +20,22 @@ public record Workload(
         .orElseThrow(() ->
             new IllegalArgumentException(
                 "workload %s has no template %s".formatted(name, templateName)));
+  }
+
+  /** Returns a copy with only the templates whose names match {@code namePattern}. */
+  public Workload selectTemplates(Pattern namePattern) {
+    return new Workload(
+        name,
+        sources,
+        tables,
+        templates.stream()
+            .filter(template -> namePattern.matcher(template.name()).matches())
+            .toList());
+  }
+
+  /** Returns the templates that occur in benchmark traces. */
+  public List<QueryTemplate> listWeightedTemplates() {
+    return templates.stream().filter(template -> template.weight() > 0).toList();
   }
 
   /** Returns one query of every template, including templates with weight 0. */

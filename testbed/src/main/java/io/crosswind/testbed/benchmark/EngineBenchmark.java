@@ -1,0 +1,122 @@
+package io.crosswind.testbed.benchmark;
+
+import com.google.common.collect.Iterators;
+import io.crosswind.testbed.client.JdbcClient;
+import io.crosswind.testbed.client.QueryOutcome;
+import io.crosswind.testbed.deployment.Deployment;
+import io.crosswind.testbed.engine.Engine;
+import io.crosswind.testbed.workload.Query;
+import io.crosswind.testbed.workload.QueryTemplate;
+import io.crosswind.testbed.workload.Workload;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/** Measures one running engine. */
+final class EngineBenchmark implements AutoCloseable {
+  /** Negative, so that the warm-up draws other parameters than any measured trace. */
+  private static final long WARMUP_SEED = -1;
+
+  private final Deployment deployment;
+  private final String engineLabel;
+  private final Engine engine;
+  private final ReferenceChecker checker;
+  private final TraceGenerator.Parameters parameters;
+  private final JdbcClient client;
+  private final TraceRunner runner;
+  private final SplittableRandom warmupRandom = new SplittableRandom(WARMUP_SEED);
+  private final Iterator<QueryTemplate> warmupTemplates;
+  private List<Execution> warmupExecutions = List.of();
+
+  EngineBenchmark(
+      Deployment deployment,
+      String engineLabel,
+      Engine engine,
+      ReferenceChecker checker,
+      TraceGenerator.Parameters parameters) {
+    this.deployment = deployment;
+    this.engineLabel = engineLabel;
+    this.engine = engine;
+    this.checker = checker;
+    this.parameters = parameters;
+    client =
+        new JdbcClient(
+            engine::openConnection,
+            engine.getMaxConnectionCount(),
+            Duration.ofSeconds(QueryRecord.TIMEOUT_SECONDS));
+    runner = new TraceRunner(deployment.fleet(), engine, client);
+    warmupTemplates = Iterators.cycle(deployment.workload().listWeightedTemplates());
+  }
+
+  /** Cycles through the templates for {@code duration}, and returns the number of queries run. */
+  int warmUp(Duration duration) {
+    warmupExecutions = runner.runWarmup(this::createWarmupQuery, duration);
+    return warmupExecutions.size();
+  }
+
+  private synchronized Query createWarmupQuery() {
+    return warmupTemplates.next().createQuery(warmupRandom);
+  }
+
+  RunResult runScenario(Scenario scenario, long seed) {
+    Workload workload = deployment.workload();
+    Trace trace =
+        TraceGenerator.generateTrace(
+            scenario, workload, deployment.fleet().getSpec().topology(), parameters, seed);
+    TraceRunner.Run run =
+        scenario == Scenario.SERIAL ? runner.runSerially(trace) : runner.runOpenLoop(trace);
+    return createResult(
+        scenario,
+        List.of(seed),
+        run.usage(),
+        run.usageByTemplate(),
+        checker.checkExecutions(run.executions(), engine.getComparator()));
+  }
+
+  /** Returns one result with the queries of several runs of one scenario. */
+  RunResult poolResults(List<RunResult> results) {
+    return createResult(
+        results.getFirst().scenario(),
+        results.stream().flatMap(result -> result.seeds().stream()).toList(),
+        results.stream().map(RunResult::usage).reduce(ResourceUsage.ZERO, ResourceUsage::add),
+        results.getLast().usageByTemplate(),
+        results.stream().flatMap(result -> result.queries().stream()).toList());
+  }
+
+  /** Returns the engine's EXPLAIN ANALYZE output for {@code sql}, or its error. */
+  String explainQuery(String sql) {
+    return switch (client.executeQuery("EXPLAIN ANALYZE " + sql)) {
+      case QueryOutcome.Succeeded succeeded ->
+          succeeded.answer().rows().stream().map(List::getFirst).collect(Collectors.joining("\n"));
+      case QueryOutcome.Failed failed -> failed.toString();
+    };
+  }
+
+  private RunResult createResult(
+      Scenario scenario,
+      List<Long> seeds,
+      ResourceUsage usage,
+      Map<String, ResourceUsage> usageByTemplate,
+      List<QueryRecord> records) {
+    return new RunResult(
+        RunResult.FORMAT_VERSION,
+        engineLabel,
+        scenario,
+        seeds,
+        parameters,
+        usage,
+        usageByTemplate,
+        EstimateAccuracy.evaluateEstimates(records),
+        EstimateAccuracy.evaluateRunningMedian(warmupExecutions, records),
+        records);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    client.close();
+  }
+}

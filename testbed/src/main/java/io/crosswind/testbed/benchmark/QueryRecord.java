@@ -1,0 +1,47 @@
+package io.crosswind.testbed.benchmark;
+
+import io.crosswind.testbed.client.QueryOutcome;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One measured and checked query.
+ *
+ * @param referenceSeconds its time on the idle reference; 0 for a refused query, which is not run
+ *     there
+ * @param idealSeconds {@code referenceSeconds} plus one round trip to the farthest region it needs
+ * @param problem the error message or the difference from the reference's answer
+ */
+record QueryRecord(
+    String template,
+    Trace.Phase phase,
+    double arrivalSeconds,
+    Status status,
+    double latencySeconds,
+    double referenceSeconds,
+    double idealSeconds,
+    QueryOutcome.@Nullable Timing timing,
+    @Nullable String problem,
+    String sql) {
+  static final int TIMEOUT_SECONDS = 60;
+  private static final double MIN_SLOWDOWN_BASE_SECONDS = 0.25;
+
+  enum Status {
+    CORRECT,
+    WRONG,
+    REFUSED,
+    FAILED
+  }
+
+  /** Returns the latency, or the timeout for a query without a correct answer. */
+  double computeScoredSeconds() {
+    return status == Status.CORRECT ? latencySeconds : TIMEOUT_SECONDS;
+  }
+
+  double computeSlowdown() {
+    return computeScoredSeconds() / Math.max(MIN_SLOWDOWN_BASE_SECONDS, referenceSeconds);
+  }
+
+  double computeIdealSlowdown() {
+    return idealSeconds / Math.max(MIN_SLOWDOWN_BASE_SECONDS, referenceSeconds);
+  }
+}

@@ -1,0 +1,89 @@
+package io.crosswind.testbed.engine;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import io.crosswind.testbed.deployment.Deployment;
+import io.crosswind.testbed.fleet.Layout;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** An engine to start, written as {@code KIND[:KEY=VALUE]...}; {@link #SYNTAX} lists the forms. */
+public record EngineSpec(String kind, Map<String, String> options) {
+  public static final String SYNTAX =
+      "regional, central or single_node, each with optional :home=CHECKOUT, :live_costs=false and"
+          + " :reoptimization=false; trino:home=DIRECTORY; postgres_fdw. Each accepts :name=LABEL";
+
+  private static final Set<String> CROSSWIND_KEYS =
+      Set.of("name", "home", "live_costs", "reoptimization");
+  private static final Map<String, Set<String>> KEYS_BY_KIND =
+      Map.of(
+          "regional", CROSSWIND_KEYS,
+          "central", CROSSWIND_KEYS,
+          "single_node", CROSSWIND_KEYS,
+          "trino", Set.of("name", "home"),
+          "postgres_fdw", Set.of("name"));
+
+  public static EngineSpec parseText(String text) {
+    List<String> parts = Splitter.on(':').limit(2).splitToList(text);
+    String kind = parts.getFirst();
+    Map<String, String> options =
+        parts.size() == 1
+            ? Map.of()
+            : Splitter.on(':').withKeyValueSeparator('=').split(parts.getLast());
+    Set<String> keys = KEYS_BY_KIND.get(kind);
+    checkArgument(
+        keys != null
+            && keys.containsAll(options.keySet())
+            && (!kind.equals("trino") || options.containsKey("home")),
+        "invalid engine '%s'; expected %s",
+        text,
+        SYNTAX);
+    return new EngineSpec(kind, options);
+  }
+
+  /** Returns the {@code name} option, or else the kind followed by each planner switch. */
+  public String getLabel() {
+    var label = new StringBuilder(kind);
+    getPlannerSwitches().forEach((key, value) -> label.append('-').append(key + "=" + value));
+    return options.getOrDefault("name", label.toString());
+  }
+
+  public Engine startEngine(Deployment deployment) throws IOException, SQLException {
+    return switch (kind) {
+      case "trino" ->
+          TrinoEngine.start(deployment, Path.of(Objects.requireNonNull(options.get("home"))));
+      case "postgres_fdw" -> PostgresFdwEngine.start(deployment);
+      default -> {
+        var cluster = deployment.createClusterSpec(Layout.valueOf(kind.toUpperCase(Locale.ROOT)));
+        String home = options.get("home");
+        if (home != null) {
+          cluster = cluster.withLauncher(Path.of(home, "bin", "crosswind"));
+        }
+        if (!getPlannerSwitches().isEmpty()) {
+          cluster = cluster.withConfiguration("planner", getPlannerSwitches());
+        }
+        yield new CrosswindEngine(deployment.fleet(), cluster);
+      }
+    };
+  }
+
+  private Map<String, Boolean> getPlannerSwitches() {
+    var switches = new TreeMap<String, Boolean>();
+    for (String key : List.of("live_costs", "reoptimization")) {
+      String value = options.get(key);
+      if (value != null) {
+        checkArgument(value.matches("true|false"), "%s must be true or false, got %s", key, value);
+        switches.put(key, Boolean.valueOf(value));
+      }
+    }
+    return switches;
+  }
+}
