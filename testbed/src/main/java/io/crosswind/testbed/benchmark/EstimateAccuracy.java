@@ -29,7 +29,8 @@ record EstimateAccuracy(
   static EstimateAccuracy evaluateEstimates(List<QueryRecord> records) {
     var samples = new ArrayList<Sample>();
     for (QueryRecord query : records) {
-      if (query.timing() instanceof QueryOutcome.Timing timing) {
+      QueryOutcome.Timing timing = query.timing();
+      if (timing != null) {
         samples.add(new Sample(timing.estimatedMillis(), timing.actualMillis()));
       }
     }
@@ -47,7 +48,8 @@ record EstimateAccuracy(
     }
     var samples = new ArrayList<Sample>();
     for (QueryRecord query : records) {
-      if (query.timing() instanceof QueryOutcome.Timing timing) {
+      QueryOutcome.Timing timing = query.timing();
+      if (timing != null) {
         List<Double> times = history.get(query.template());
         if (!times.isEmpty()) {
           List<Double> window =

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 
 import io.crosswind.testbed.benchmark.QueryRecord.Status;
 import io.crosswind.testbed.benchmark.Trace.Phase;
-import io.crosswind.testbed.client.QueryOutcome.Timing;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
@@ -78,8 +77,7 @@ record ReportPrinter(PrintStream output) {
         selectByStatus(queries, Status.FAILED).size(),
         selectByStatus(queries, Status.REFUSED).size(),
         queries.stream()
-            .mapToInt(
-                query -> query.timing() instanceof Timing timing ? timing.planSwitchCount() : 0)
+            .mapToInt(query -> query.timing() != null ? query.timing().planSwitchCount() : 0)
             .sum());
     ResourceUsage usage = result.usage();
     output.printf(
@@ -131,9 +129,9 @@ record ReportPrinter(PrintStream output) {
     long timelyCount =
         answered.stream()
             .filter(query ->
-                query.timing() instanceof Timing timing
+                query.timing() != null
                     && query.latencySeconds()
-                        <= DEFAULT_MAX_QUEUE_SECONDS + 2 * timing.estimatedMillis() / 1e3)
+                        <= DEFAULT_MAX_QUEUE_SECONDS + 2 * query.timing().estimatedMillis() / 1e3)
             .count();
     output.printf(
         "OVERLOAD: offered %.1f/s, goodput %.1f/s, refusal p99 %.3f s,"
