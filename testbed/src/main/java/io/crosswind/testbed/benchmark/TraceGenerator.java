@@ -64,7 +64,7 @@ public final class TraceGenerator {
     var generator = new TraceGenerator(workload, topology, parameters, seed);
     generator.addScenario(scenario);
     return new Trace(
-        generator.arrivals.stream().sorted(Comparator.comparing(Arrival::seconds)).toList(),
+        generator.arrivals.stream().sorted(Comparator.comparingDouble(Arrival::seconds)).toList(),
         List.copyOf(generator.disturbances));
   }
 
@@ -185,7 +185,7 @@ public final class TraceGenerator {
   private void addCliffs() {
     List<QueryTemplate> heavyTemplates =
         workload.listWeightedTemplates().stream()
-            .sorted(Comparator.comparing(QueryTemplate::weight))
+            .sorted(Comparator.comparingInt(QueryTemplate::weight))
             .limit(4)
             .toList();
     for (int index = 0; 2 + index * CLIFF_PERIOD_SECONDS < parameters.durationSeconds(); index++) {
