@@ -33,33 +33,6 @@ final class TrinoEngine implements Engine {
   /** The PostgreSQL connector needs the geospatial type; the memory connector holds the views. */
   private static final List<String> PLUGINS = List.of("postgresql", "geospatial", "memory");
 
-  private static final String SERVER_PROPERTIES =
-      """
-      node.environment=benchmark
-      node.internal-address=127.0.0.1
-      node.data-dir=%1$s
-      plugin.dir=%1$s/plugin
-      catalog.config-dir=%1$s/catalog
-      coordinator=true
-      node-scheduler.include-coordinator=true
-      http-server.http.port=%2$d
-      http-server.log.enabled=false
-      discovery.uri=http://127.0.0.1:%2$d
-      query.max-concurrent-queries=1000
-      scheduler.http-client.max-requests-queued-per-destination=100000
-      exchange.http-client.max-requests-queued-per-destination=100000
-      enable-large-dynamic-filters=true
-      """;
-  private static final String CATALOG_PROPERTIES =
-      """
-      connector.name=postgresql
-      connection-url=jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&preferQueryMode=simple
-      connection-user=reader
-      domain-compaction-threshold=50000
-      metadata.cache-ttl=24h
-      metadata.cache-missing=true
-      """;
-
   private final ManagedProcess server;
   private final PgBouncer pool;
   private final int hostPort;
@@ -86,11 +59,11 @@ final class TrinoEngine implements Engine {
     for (Workload.Source source : deployment.workload().sources()) {
       Files.writeString(
           catalogDirectory.resolve(source.name() + ".properties"),
-          CATALOG_PROPERTIES.formatted(pool.port(), source.name()));
+          formatCatalogProperties(pool.port(), source.name()));
     }
     Path configurationFile =
         Files.writeString(
-            directory.resolve("config.properties"), SERVER_PROPERTIES.formatted(directory, port));
+            directory.resolve("config.properties"), formatServerProperties(directory, port));
 
     String homeRegion = fleet.getSpec().topology().getHomeRegion();
     Site site = Site.ofClients(homeRegion);
@@ -106,6 +79,38 @@ final class TrinoEngine implements Engine {
       }
     }
     return engine;
+  }
+
+  private static String formatServerProperties(Path directory, int port) {
+    return """
+    node.environment=benchmark
+    node.internal-address=127.0.0.1
+    node.data-dir=%1$s
+    plugin.dir=%1$s/plugin
+    catalog.config-dir=%1$s/catalog
+    coordinator=true
+    node-scheduler.include-coordinator=true
+    http-server.http.port=%2$d
+    http-server.log.enabled=false
+    discovery.uri=http://127.0.0.1:%2$d
+    query.max-concurrent-queries=1000
+    scheduler.http-client.max-requests-queued-per-destination=100000
+    exchange.http-client.max-requests-queued-per-destination=100000
+    enable-large-dynamic-filters=true
+    """
+        .formatted(directory, port);
+  }
+
+  private static String formatCatalogProperties(int poolPort, String sourceName) {
+    return """
+    connector.name=postgresql
+    connection-url=jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&preferQueryMode=simple
+    connection-user=reader
+    domain-compaction-threshold=50000
+    metadata.cache-ttl=24h
+    metadata.cache-missing=true
+    """
+        .formatted(poolPort, sourceName);
   }
 
   private static List<String> buildCommand(Fleet fleet, Path home, Path configurationFile) {
