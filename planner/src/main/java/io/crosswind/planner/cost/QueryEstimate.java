@@ -1,0 +1,17 @@
+package io.crosswind.planner.cost;
+
+/**
+ * The estimate that is frozen when a query is acknowledged, from its arrival to its last row.
+ *
+ * @param planShape identifies plans that differ only in constants
+ * @param elapsedSeconds the part that had already passed: analysis and planning
+ * @param modelSeconds the remainder that the models predicted, before calibration
+ * @param logSpread the logarithm of the models' p90 divided by their median
+ */
+public record QueryEstimate(
+    double seconds,
+    double p90Seconds,
+    long planShape,
+    double elapsedSeconds,
+    double modelSeconds,
+    double logSpread) {}

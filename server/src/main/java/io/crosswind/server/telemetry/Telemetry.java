@@ -1,0 +1,52 @@
+package io.crosswind.server.telemetry;
+
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.QueryEstimate;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Stage;
+
+/** What query execution reports to the models, and what it asks of them. */
+public interface Telemetry {
+  /** Returns the current view, with the work that this node has reserved. */
+  ClusterCostModel getCostModel();
+
+  /** Returns a number that increases at each change point of a load or link model. */
+  long getChangeCount();
+
+  /** Starts tracking a stage that this node has been told to run. */
+  StageTracker trackStage(Stage stage);
+
+  /** Charges a planned stage to its site until the site's own reports include it. */
+  StageReservation reserveStage(Stage stage);
+
+  /**
+   * Returns the zstd level at which encoding and transfer to {@code toNode} take the least time.
+   */
+  int chooseCompressionLevel(String toNode);
+
+  void recordCompression(long textByteCount, long wireByteCount);
+
+  /**
+   * Returns the estimate to acknowledge.
+   *
+   * @param elapsedSeconds the time since the query arrived
+   * @param isStored whether the result is written to the result store before the query ends
+   */
+  QueryEstimate estimateQuery(
+      Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored);
+
+  /** Records how long saving a query in the log took. */
+  void recordCommit(double seconds);
+
+  /** Records the time from arrival to the last row of a query that succeeded. */
+  void recordQuery(QueryEstimate estimate, double actualSeconds);
+
+  ClusterStatus getClusterStatus();
+
+  /** The charge for one stage. */
+  interface StageReservation {
+    /** May be called more than once. */
+    void release();
+  }
+}

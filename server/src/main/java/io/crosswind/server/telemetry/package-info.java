@@ -1,0 +1,13 @@
+/**
+ * Feeds the work, load and link models from probes, transfers and stages, and shares them between
+ * nodes.
+ *
+ * <p>Invariants: a server's load is estimated only by its gateway, and a link only by its sender.
+ * Probes and reports stay within a budget. Losing any of this state costs time, never an answer.
+ *
+ * <p>Thread safety: all public methods may be called from any thread, and none blocks on I/O.
+ *
+ * <p>Dependencies: {@code config}, {@code exchange}, {@code cluster}, {@code source} and the
+ * planner.
+ */
+package io.crosswind.server.telemetry;
