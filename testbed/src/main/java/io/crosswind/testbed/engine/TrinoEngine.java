@@ -85,7 +85,6 @@ final class TrinoEngine implements Engine {
     return """
     node.environment=benchmark
     node.internal-address=127.0.0.1
-    node.data-dir=%1$s
     plugin.dir=%1$s/plugin
     catalog.config-dir=%1$s/catalog
     coordinator=true
