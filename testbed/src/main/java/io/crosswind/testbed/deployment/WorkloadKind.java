@@ -2,6 +2,8 @@ package io.crosswind.testbed.deployment;
 
 import io.crosswind.testbed.wan.Topology;
 import io.crosswind.testbed.workload.FreightWorkload;
+import io.crosswind.testbed.workload.SqlLogicTestWorkload;
+import io.crosswind.testbed.workload.TpcdsWorkload;
 import io.crosswind.testbed.workload.TpchWorkload;
 import io.crosswind.testbed.workload.Workload;
 import java.util.List;
@@ -9,7 +11,9 @@ import java.util.List;
 /** The workloads that can be selected by name. */
 public enum WorkloadKind {
   FREIGHT,
-  TPCH;
+  TPCH,
+  TPCDS,
+  SQLLOGICTEST;
 
   private static final long DATA_SEED = 1;
 
@@ -18,6 +22,8 @@ public enum WorkloadKind {
     List<String> regions = Topology.createFiveRegions().regions();
     return switch (this) {
       case FREIGHT -> FreightWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);
+      case TPCDS -> TpcdsWorkload.createWorkload(regions, sourceCount, scale);
+      case SQLLOGICTEST -> SqlLogicTestWorkload.createWorkload(regions, sourceCount, scale);
       case TPCH -> TpchWorkload.createWorkload(regions, sourceCount, scale);
     };
   }

@@ -30,7 +30,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Mixin private DeploymentOptions deploymentOptions = new DeploymentOptions();
 
   @Option(names = "--workload", split = ",", description = "${COMPLETION-CANDIDATES}")
-  private List<WorkloadKind> workloadKinds = List.of(WorkloadKind.values());
+  private List<WorkloadKind> workloadKinds = List.of(WorkloadKind.FREIGHT, WorkloadKind.TPCH);
 
   @Option(names = "--layout", split = ",", description = "${COMPLETION-CANDIDATES}")
   private List<Layout> layouts = List.of(Layout.REGIONAL, Layout.CENTRAL);
@@ -47,7 +47,9 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--sources", description = "Number of sources.")
   private int sourceCount = 15;
 
-  @Option(names = "--scale", description = "Size of the data set.")
+  @Option(
+      names = "--scale",
+      description = "Size of the data set; for sqllogictest, the fraction of its queries.")
   private double scale = 0.02;
 
   @Option(names = "--wan", description = "Simulate the WAN instead of using the loopback.")

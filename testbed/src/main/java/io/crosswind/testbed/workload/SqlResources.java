@@ -1,5 +1,6 @@
 package io.crosswind.testbed.workload;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -9,6 +10,15 @@ import java.io.UncheckedIOException;
 /** Reads SQL text from the classpath. */
 final class SqlResources {
   private SqlResources() {}
+
+  /** Returns a resource of a test suite that only the Maven profile {@code differential} adds. */
+  static String readSuiteText(String resourceName) {
+    checkArgument(
+        SqlResources.class.getResource("/" + resourceName) != null,
+        "%s is not on the classpath; build with: mvn -Pdifferential package -DskipTests",
+        resourceName);
+    return readText(SqlResources.class, "/" + resourceName);
+  }
 
   /** Returns the resource {@code resourceName}, resolved relative to {@code contextClass}. */
   static String readText(Class<?> contextClass, String resourceName) {

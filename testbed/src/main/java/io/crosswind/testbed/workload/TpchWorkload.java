@@ -31,16 +31,7 @@ public final class TpchWorkload {
 
   /** Returns the workload on {@code sourceCount} sources, assigned round-robin to the regions. */
   public static Workload createWorkload(List<String> regions, int sourceCount, double scale) {
-    checkArgument(sourceCount >= 1, "the source count must be at least 1, got %s", sourceCount);
-    return createWorkload(
-        IntStream.range(0, sourceCount)
-            .mapToObj(index ->
-                new Workload.Source("tpch_" + (index + 1), regions.get(index % regions.size())))
-            .toList(),
-        scale);
-  }
-
-  private static Workload createWorkload(List<Workload.Source> sources, double scale) {
+    List<Workload.Source> sources = Workload.Source.listNumbered("tpch", regions, sourceCount);
     checkArgument(scale >= 0.001, "the scale must be at least 0.001, got %s", scale);
     var tpch = new TpchWorkload(sources.stream().map(Workload.Source::name).toList(), scale);
     return new Workload(

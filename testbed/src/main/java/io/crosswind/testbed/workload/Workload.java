@@ -1,16 +1,37 @@
 package io.crosswind.testbed.workload;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** A data set, its placement on sources, and the query templates that run against it. */
 public record Workload(
     String name, List<Source> sources, List<Table> tables, List<QueryTemplate> templates) {
 
   /** A source database and the region that hosts it. */
-  public record Source(String name, String region) {}
+  public record Source(String name, String region) {
+    /**
+     * Returns the sources {@code PREFIX_1} to {@code PREFIX_count}, round-robin over the regions.
+     */
+    public static List<Source> listNumbered(String prefix, List<String> regions, int count) {
+      checkArgument(count >= 1, "the source count must be at least 1, got %s", count);
+      return IntStream.range(0, count)
+          .mapToObj(
+              index -> new Source(prefix + "_" + (index + 1), regions.get(index % regions.size())))
+          .toList();
+    }
+
+    /** Returns up to {@code count} distinct names from {@code firstIndex} on, wrapping around. */
+    public static List<String> selectNames(List<Source> sources, int firstIndex, int count) {
+      return IntStream.range(firstIndex, firstIndex + Math.min(count, sources.size()))
+          .mapToObj(index -> sources.get(index % sources.size()).name())
+          .toList();
+    }
+  }
 
   /** Returns the template with the given name. */
   public QueryTemplate getTemplate(String templateName) {
