@@ -15,6 +15,9 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       CommandLine.HelpCommand.class,
+      DemoCommand.class,
+      UpCommand.class,
+      ControlCommand.class,
       VerifyCommand.class,
       BenchmarkCommand.class,
     })

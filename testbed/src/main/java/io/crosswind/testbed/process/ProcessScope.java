@@ -10,6 +10,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -19,6 +20,8 @@ import java.util.Map;
  * hook.
  */
 public final class ProcessScope implements AutoCloseable {
+  private static final String DIRECTORY_PREFIX = "crosswind-testbed-";
+
   private final Path directory;
   private final Process reaper;
   private final PrintWriter reaperInput;
@@ -27,7 +30,7 @@ public final class ProcessScope implements AutoCloseable {
 
   public ProcessScope() {
     try {
-      directory = Files.createTempDirectory("crosswind-");
+      directory = Files.createTempDirectory(DIRECTORY_PREFIX);
       // PostgreSQL runs as another user when the testbed runs as root.
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
       String script =
@@ -44,6 +47,20 @@ public final class ProcessScope implements AutoCloseable {
     }
     reaperInput = new PrintWriter(reaper.outputWriter(UTF_8), true);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Returns the directories of this user's open scopes, in all JVMs. */
+  public static List<Path> listDirectoriesOfCurrentUser() throws IOException {
+    var directories = new ArrayList<Path>();
+    Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+    try (var candidates = Files.newDirectoryStream(parent, DIRECTORY_PREFIX + "*")) {
+      for (Path candidate : candidates) {
+        if (candidate.toFile().canWrite()) {
+          directories.add(candidate);
+        }
+      }
+    }
+    return directories;
   }
 
   public Path getDirectory() {

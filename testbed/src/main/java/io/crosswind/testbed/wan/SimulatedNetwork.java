@@ -38,6 +38,7 @@ public final class SimulatedNetwork implements Network {
     this.sites = List.copyOf(sites);
     List<String> command =
         grantNamespacePrivileges(
+            "setsid",
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
             "-XX:+UseZGC",

@@ -7,6 +7,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +57,7 @@ public final class WanEmulator {
       System.err.println("The WAN emulator failed: " + failure);
       Runtime.getRuntime().halt(1);
     });
+    prioritizeSession();
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     var emulator = new WanEmulator(MAPPER.readValue(input.readLine(), WanProtocol.Startup.class));
     writeReply(emulator.namespaces.stream().map(SiteNamespace::getLocation).toList());
@@ -62,6 +65,15 @@ public final class WanEmulator {
       writeReply(emulator.handleRequest(MAPPER.readValue(line, WanProtocol.Request.class)));
     }
     System.exit(0);
+  }
+
+  /** With autogroup scheduling, a thread's priority counts only within its own session. */
+  private static void prioritizeSession() {
+    try {
+      Files.writeString(Path.of("/proc/self/autogroup"), "-20");
+    } catch (IOException _) {
+      // The kernel has no autogroups, or the user is not root.
+    }
   }
 
   private static void writeReply(Object reply) throws IOException {

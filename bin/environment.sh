@@ -1,4 +1,7 @@
-# Sourced by the launchers, which set $root to the checkout or the unpacked distribution.
+# Sourced by the launchers and scripts, which set $root to the checkout or the unpacked distribution.
+
+# scripts/setup installs into .tools. Debian leaves sbin, which holds ip, out of a user's PATH.
+export PATH=$root/.tools/postgresql/bin:$PATH:$root/.tools/maven/bin:/usr/sbin:/sbin
 
 # Prints the home directory of the first JDK of version 25 or later. Fails if there is none.
 find_java_home() {
