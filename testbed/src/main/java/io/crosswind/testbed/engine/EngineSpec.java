@@ -3,6 +3,7 @@ package io.crosswind.testbed.engine;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.fleet.Layout;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
 public record EngineSpec(String kind, Map<String, String> options) {
   public static final String SYNTAX =
       "regional, central or single_node, each with optional :home=CHECKOUT, :live_costs=false and"
-          + " :reoptimization=false; trino:home=DIRECTORY; postgres_fdw. Each accepts :name=LABEL";
+          + " :reoptimization=false; trino:home=DIRECTORY with optional catalog properties as :KEY=VALUE; postgres_fdw. Each accepts :name=LABEL";
 
   private static final Set<String> CROSSWIND_KEYS =
       Set.of("name", "home", "live_costs", "reoptimization");
@@ -28,7 +29,6 @@ public record EngineSpec(String kind, Map<String, String> options) {
           "regional", CROSSWIND_KEYS,
           "central", CROSSWIND_KEYS,
           "single_node", CROSSWIND_KEYS,
-          "trino", Set.of("name", "home"),
           "postgres_fdw", Set.of("name"));
 
   public static EngineSpec parseText(String text) {
@@ -40,9 +40,7 @@ public record EngineSpec(String kind, Map<String, String> options) {
             : Splitter.on(':').withKeyValueSeparator('=').split(parts.getLast());
     Set<String> keys = KEYS_BY_KIND.get(kind);
     checkArgument(
-        keys != null
-            && keys.containsAll(options.keySet())
-            && (!kind.equals("trino") || options.containsKey("home")),
+        kind.equals("trino") ? options.containsKey("home") : keys != null && keys.containsAll(options.keySet()),
         "invalid engine '%s'; expected %s",
         text,
         SYNTAX);
@@ -59,7 +57,7 @@ public record EngineSpec(String kind, Map<String, String> options) {
   public Engine startEngine(Deployment deployment) throws IOException, SQLException {
     return switch (kind) {
       case "trino" ->
-          TrinoEngine.start(deployment, Path.of(Objects.requireNonNull(options.get("home"))));
+          TrinoEngine.start(deployment, Path.of(Objects.requireNonNull(options.get("home"))), Maps.filterKeys(options, key -> !key.equals("home") && !key.equals("name")));
       case "postgres_fdw" -> PostgresFdwEngine.start(deployment);
       default -> {
         var cluster = deployment.createClusterSpec(Layout.valueOf(kind.toUpperCase(Locale.ROOT)));

@@ -2,6 +2,7 @@ package io.crosswind.testbed.engine;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Joiner;
 import io.crosswind.testbed.client.AnswerComparator;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.fleet.CoreList;
@@ -44,7 +45,7 @@ final class TrinoEngine implements Engine {
   }
 
   /** Starts the unpacked {@code trino-server} distribution in {@code home}. */
-  static Engine start(Deployment deployment, Path home) throws IOException, SQLException {
+  static Engine start(Deployment deployment, Path home, Map<String, String> catalogProperties) throws IOException, SQLException {
     Fleet fleet = deployment.fleet();
     Path directory = Files.createTempDirectory(fleet.getDirectory(), "trino");
     PgBouncer pool = PgBouncer.start(deployment, directory);
@@ -59,7 +60,7 @@ final class TrinoEngine implements Engine {
     for (Workload.Source source : deployment.workload().sources()) {
       Files.writeString(
           catalogDirectory.resolve(source.name() + ".properties"),
-          formatCatalogProperties(pool.port(), source.name()));
+          formatCatalogProperties(pool.port(), source.name()) + Joiner.on('\n').withKeyValueSeparator('=').join(catalogProperties));
     }
     Path configurationFile =
         Files.writeString(
