@@ -40,7 +40,9 @@ public record EngineSpec(String kind, Map<String, String> options) {
             : Splitter.on(':').withKeyValueSeparator('=').split(parts.getLast());
     Set<String> keys = KEYS_BY_KIND.get(kind);
     checkArgument(
-        kind.equals("trino") ? options.containsKey("home") : keys != null && keys.containsAll(options.keySet()),
+        kind.equals("trino")
+            ? options.containsKey("home")
+            : keys != null && keys.containsAll(options.keySet()),
         "invalid engine '%s'; expected %s",
         text,
         SYNTAX);
@@ -57,7 +59,10 @@ public record EngineSpec(String kind, Map<String, String> options) {
   public Engine startEngine(Deployment deployment) throws IOException, SQLException {
     return switch (kind) {
       case "trino" ->
-          TrinoEngine.start(deployment, Path.of(Objects.requireNonNull(options.get("home"))), Maps.filterKeys(options, key -> !key.equals("home") && !key.equals("name")));
+          TrinoEngine.start(
+              deployment,
+              Path.of(Objects.requireNonNull(options.get("home"))),
+              Maps.filterKeys(options, key -> !key.equals("home") && !key.equals("name")));
       case "postgres_fdw" -> PostgresFdwEngine.start(deployment);
       default -> {
         var cluster = deployment.createClusterSpec(Layout.valueOf(kind.toUpperCase(Locale.ROOT)));

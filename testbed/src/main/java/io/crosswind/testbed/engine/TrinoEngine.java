@@ -45,7 +45,8 @@ final class TrinoEngine implements Engine {
   }
 
   /** Starts the unpacked {@code trino-server} distribution in {@code home}. */
-  static Engine start(Deployment deployment, Path home, Map<String, String> catalogProperties) throws IOException, SQLException {
+  static Engine start(Deployment deployment, Path home, Map<String, String> catalogProperties)
+      throws IOException, SQLException {
     Fleet fleet = deployment.fleet();
     Path directory = Files.createTempDirectory(fleet.getDirectory(), "trino");
     PgBouncer pool = PgBouncer.start(deployment, directory);
@@ -60,7 +61,8 @@ final class TrinoEngine implements Engine {
     for (Workload.Source source : deployment.workload().sources()) {
       Files.writeString(
           catalogDirectory.resolve(source.name() + ".properties"),
-          formatCatalogProperties(pool.port(), source.name()) + Joiner.on('\n').withKeyValueSeparator('=').join(catalogProperties));
+          formatCatalogProperties(pool.port(), source.name())
+              + Joiner.on('\n').withKeyValueSeparator('=').join(catalogProperties));
     }
     Path configurationFile =
         Files.writeString(

@@ -1,0 +1,183 @@
+package io.crosswind.testbed.benchmark;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.crosswind.testbed.client.HttpQueryClient;
+import io.crosswind.testbed.client.JdbcClient;
+import io.crosswind.testbed.client.QueryOutcome;
+import io.crosswind.testbed.deployment.Deployment;
+import io.crosswind.testbed.deployment.DeploymentOptions;
+import io.crosswind.testbed.deployment.WorkloadKind;
+import io.crosswind.testbed.fleet.CrosswindNode;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.PostgresServer;
+import io.crosswind.testbed.process.TestbedException;
+import io.crosswind.testbed.wan.Link;
+import io.crosswind.testbed.wan.LinkCounters;
+import io.crosswind.testbed.workload.Workload;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code export} command. */
+@Command(
+    name = "export",
+    description = "Streams every tracking event through JDBC and HTTP, and checks the rows.",
+    showDefaultValues = true)
+public final class ExportCommand implements Callable<Integer> {
+  private static final int SOURCE_COUNT = 20;
+  private static final int FETCH_ROW_COUNT = 200_000;
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  @Mixin private DeploymentOptions deploymentOptions = new DeploymentOptions();
+
+  @Option(names = "--scale", description = "Size of the data set; 2.2 gives 10 million rows.")
+  private double scale = 2.2;
+
+  @Option(names = "--layout", description = "${COMPLETION-CANDIDATES}")
+  private Layout layout = Layout.REGIONAL;
+
+  @Option(names = "--node-java-options", description = "JAVA_OPTS of the nodes.")
+  private String nodeJavaOptions = "-Xmx1g";
+
+  @Option(names = "--repeats", description = "Exports through each client.")
+  private int repeatCount = 3;
+
+  @Option(names = "--output", description = "Directory for logs.")
+  private Path outputDirectory = Path.of("target", "export");
+
+  /** The count and an order-independent checksum of the rows that it has accepted. */
+  private static final class RowChecksum implements Consumer<List<@Nullable String>> {
+    private long rowCount;
+    private long hashSum;
+
+    @Override
+    public void accept(List<@Nullable String> row) {
+      rowCount++;
+      // Squaring makes the sum depend on which values share a row.
+      hashSum += (long) row.hashCode() * row.hashCode();
+    }
+
+    @Override
+    public String toString() {
+      return "%d rows with checksum %x".formatted(rowCount, hashSum);
+    }
+  }
+
+  @FunctionalInterface
+  private interface Exporter {
+    void exportRows(RowChecksum checksum) throws SQLException;
+  }
+
+  @Override
+  public Integer call() throws SQLException, InterruptedException {
+    Workload freight = WorkloadKind.FREIGHT.createWorkload(SOURCE_COUNT, scale);
+    String sql = freight.getTemplate("tracking_event_export").sqlPattern();
+    var workload =
+        new Workload(
+            freight.name(),
+            freight.sources(),
+            freight.tables().stream().filter(table -> sql.contains(table.getName())).toList(),
+            List.of());
+    try (Deployment deployment =
+        deploymentOptions.startDeployment(workload, /* simulatesWan= */ true, outputDirectory)) {
+      Fleet fleet = deployment.fleet();
+      fleet.startCluster(
+          deployment
+              .createClusterSpec(layout)
+              .withEnvironmentVariable("JAVA_OPTS", nodeJavaOptions));
+      CrosswindNode node = fleet.getNodes().getFirst();
+      String expected =
+          measureExport(
+              fleet,
+              "reference",
+              checksum ->
+                  streamThroughJdbc(fleet.getReference()::openAdminConnection, sql, checksum));
+      boolean isCorrect = true;
+      for (int count = 0; count < repeatCount; count++) {
+        isCorrect &=
+            expected.equals(
+                measureExport(
+                    fleet,
+                    "JDBC",
+                    checksum -> streamThroughJdbc(node::openConnection, sql, checksum)));
+        isCorrect &=
+            expected.equals(
+                measureExport(fleet, "HTTP", checksum -> streamThroughHttp(node, sql, checksum)));
+      }
+      System.out.println(isCorrect ? "All exports match the reference" : "An export is WRONG");
+      return isCorrect ? 0 : 1;
+    }
+  }
+
+  /** Prints the export's time beside its two lower bounds, and returns its checksum as text. */
+  private static String measureExport(Fleet fleet, String name, Exporter exporter)
+      throws SQLException {
+    Map<PostgresServer, Double> startCpuSeconds =
+        fleet.getServers().stream()
+            .collect(toMap(server -> server, PostgresServer::readCpuSeconds));
+    Map<Link, Long> startBytes =
+        fleet.getNetwork().readCounters().stream()
+            .collect(toMap(LinkCounters::link, LinkCounters::deliveredBytes));
+    var checksum = new RowChecksum();
+    long startNanos = System.nanoTime();
+    exporter.exportRows(checksum);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    double linkSeconds = 0;
+    for (LinkCounters counters : fleet.getNetwork().readCounters()) {
+      double megabits =
+          (counters.deliveredBytes() - startBytes.getOrDefault(counters.link(), 0L)) * 8 / 1e6;
+      double capacity =
+          fleet.getSpec().topology().getConditions(counters.link()).megabitsPerSecond();
+      linkSeconds = Math.max(linkSeconds, megabits / capacity);
+    }
+    double sourceSeconds =
+        startCpuSeconds.entrySet().stream()
+            .mapToDouble(entry -> entry.getKey().readCpuSeconds() - entry.getValue())
+            .max()
+            .orElseThrow();
+    System.out.printf(
+        "%s: %s in %.2f s; busiest link %.2f s at capacity, busiest source %.2f s of CPU%n",
+        name, checksum, seconds, linkSeconds, sourceSeconds);
+    return checksum.toString();
+  }
+
+  private static void streamThroughJdbc(
+      JdbcClient.Connector connector, String sql, RowChecksum checksum) throws SQLException {
+    try (Connection connection = connector.openConnection();
+        Statement statement = connection.createStatement()) {
+      // pgjdbc honors the fetch size only inside a transaction.
+      connection.setAutoCommit(false);
+      statement.setFetchSize(FETCH_ROW_COUNT);
+      ResultSet resultSet = statement.executeQuery(sql);
+      var values = new @Nullable String[resultSet.getMetaData().getColumnCount()];
+      while (resultSet.next()) {
+        for (int index = 0; index < values.length; index++) {
+          values[index] = resultSet.getString(index + 1);
+        }
+        checksum.accept(Arrays.asList(values));
+      }
+    }
+  }
+
+  private static void streamThroughHttp(CrosswindNode node, String sql, RowChecksum checksum) {
+    try (var client = new HttpQueryClient(node.getHttpUri(), TIMEOUT)) {
+      if (client.streamQuery(sql, checksum) instanceof QueryOutcome.Failed failed) {
+        throw new TestbedException("the export through HTTP failed with " + failed);
+      }
+    }
+  }
+}
