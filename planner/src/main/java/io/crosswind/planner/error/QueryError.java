@@ -61,4 +61,9 @@ public record QueryError(
   public QueryError withMessage(String newMessage) {
     return new QueryError(sqlState, newMessage, detail, hint, position, retryAfterMillis, kind);
   }
+
+  /** Drops a position that refers to other text than the client's. */
+  public QueryError withoutPosition() {
+    return new QueryError(sqlState, message, detail, hint, 0, retryAfterMillis, kind);
+  }
 }

@@ -63,6 +63,14 @@ public final class BatchBuilder {
     }
   }
 
+  /** Appends and finishes a row of a batch that has the same columns. */
+  public void copyRow(Batch source, int sourceRow) {
+    for (int column = 0; column < bytes.length; column++) {
+      copyValue(column, source.columns().get(column), sourceRow);
+    }
+    finishRow();
+  }
+
   public void finishRow() {
     rowCount++;
     if (rowCount == MAX_ROW_COUNT || byteCount >= MAX_BYTE_COUNT) {

@@ -121,11 +121,21 @@ public final class PostgresProcess implements AutoCloseable {
     return server.toHandle();
   }
 
+  public boolean isAlive() {
+    return server.isAlive();
+  }
+
+  /** Waits until the server has exited or {@code timeout} has passed. */
+  void awaitExit(Duration timeout) {
+    awaitCondition(() -> !server.isAlive(), timeout);
+  }
+
   /** Ends the server and deletes its data. */
   @Override
   public void close() {
     try {
       killServer(server.toHandle());
+      awaitExit(STOP_TIMEOUT);
       deleteDirectory(socketDirectory);
       deleteDirectory(dataDirectory);
     } catch (IOException failure) {

@@ -1,0 +1,332 @@
+package io.crosswind.server.local;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SemanticResolver;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.ByteBudget;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.query.AnalyzedQuery;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The private PostgreSQL with the logical schema installed. If the process dies, running stages
+ * fail with a transient error, and the next call starts a new process.
+ */
+public final class LocalDatabase implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(LocalDatabase.class);
+
+  private final Options options;
+  private final ByteBudget tableBudget;
+  private final SemanticResolver resolver = new CurrentResolver();
+
+  /** Analysis holds the read lock; a schema change and a restart hold the write lock. */
+  private final ReentrantReadWriteLock schemaLock = new ReentrantReadWriteLock();
+
+  private final List<String> setupStatements = new ArrayList<>();
+  private Map<String, String> viewDefinitions = Map.of();
+  private volatile BiPredicate<String, TableName> grants = (_, _) -> true;
+  private volatile @Nullable Instance instance;
+  private boolean isClosed;
+
+  /**
+   * Where and within which limits the server runs.
+   *
+   * @param binaryDirectory holds {@code initdb} and {@code postgres}; null to search the machine
+   * @param slotCount how many stages run at once
+   * @param maxTempBytes limits all stages' input tables together, and each stage's temporary files
+   * @param timeZone the time zone of the constants in views
+   */
+  public record Options(
+      Path directory,
+      @Nullable Path binaryDirectory,
+      int slotCount,
+      long maxTempBytes,
+      String timeZone) {}
+
+  /** One server process, and everything that depends on its OIDs. */
+  private static final class Instance {
+    final LocalServer server;
+    final BuiltInFunctions functions;
+    final TypeNames typeNames = new TypeNames();
+    final QueryAnalyzer analyzer;
+    final SchemaInstaller installer;
+    final ReaderRoles readerRoles;
+    volatile LogicalSchema schema;
+    volatile LocalResolver resolver;
+
+    Instance(LocalServer server, Catalog catalog, Map<String, String> views, String timeZone) {
+      this.server = server;
+      functions = new BuiltInFunctions(server);
+      analyzer = new QueryAnalyzer(server, functions, typeNames);
+      installer = new SchemaInstaller(server, analyzer, SessionSettings.createDefault(timeZone));
+      readerRoles = new ReaderRoles(server);
+      schema = installer.installSchema(catalog, views);
+      resolver = new LocalResolver(server, functions, typeNames);
+    }
+
+    void changeSchema(Catalog catalog, Map<String, String> views) {
+      readerRoles.clearRoles();
+      schema = installer.installSchema(catalog, views);
+      resolver = new LocalResolver(server, functions, typeNames);
+    }
+  }
+
+  private LocalDatabase(Options options) {
+    this.options = options;
+    tableBudget = new ByteBudget(options.maxTempBytes());
+  }
+
+  /** Returns a database whose process starts at the first {@link #installCatalog}. */
+  public static LocalDatabase start(Options options) {
+    return new LocalDatabase(options);
+  }
+
+  /**
+   * Makes {@code catalog} the logical schema.
+   *
+   * @param views the SELECT of each view in schema public by name, in dependency order
+   */
+  public void installCatalog(Catalog catalog, Map<String, String> views) {
+    runLocked(
+        schemaLock.writeLock(),
+        () -> {
+          Instance current = instance;
+          boolean hasSameViews =
+              List.copyOf(views.entrySet()).equals(List.copyOf(viewDefinitions.entrySet()));
+          viewDefinitions = new LinkedHashMap<>(views);
+          if (current == null
+              || !current.server.isAlive()
+              || !current.server.locale.equals(catalog.locale())) {
+            return restartServer(catalog);
+          }
+          if (hasSameViews && current.schema.catalog().schemaVersion() == catalog.schemaVersion()) {
+            current.schema = current.schema.withCatalog(catalog);
+            return current;
+          }
+          try {
+            current.changeSchema(catalog, views);
+            return current;
+          } catch (QueryException failure) {
+            logger.warn("cannot change the logical schema in place; restarting", failure);
+            return restartServer(catalog);
+          }
+        });
+  }
+
+  /** Runs {@code sql} as the owner, now if the server is running, and after each start. */
+  public void addSetupStatement(String sql) {
+    runLocked(
+        schemaLock.writeLock(),
+        () -> {
+          if (instance != null) {
+            getInstance().server.executeScriptAsOwner(sql);
+          }
+          return setupStatements.add(sql);
+        });
+  }
+
+  /** Sets which tables {@code information_schema} shows to each user. The default is all. */
+  public void setGrants(BiPredicate<String, TableName> canUserReadTable) {
+    grants = canUserReadTable;
+  }
+
+  /**
+   * Resolves one read-only SELECT, and refuses any other text.
+   *
+   * @param parameterTypeOids the declared types of the first parameters; 0 is inferred
+   */
+  public AnalyzedQuery analyzeQuery(
+      String sql, List<Integer> parameterTypeOids, SessionSettings settings, String user) {
+    AnalyzedQuery query =
+        readSchema(current ->
+            current.analyzer.analyzeQuery(sql, parameterTypeOids, settings, current.schema));
+    return new AnalyzedQuery(
+        sql,
+        CanonicalText.substituteUser(query.canonicalSql(), user),
+        query.columns(),
+        query.parameterTypeOids(),
+        query.parameterTypes(),
+        query.tables(),
+        query.catalog());
+  }
+
+  public SemanticResolver getResolver() {
+    return resolver;
+  }
+
+  /** Waits for a slot, calls {@code onStart} and runs a stage. {@code output} must not block. */
+  public LocalTiming executeStage(
+      Operation.LocalSql operation,
+      List<Input> definitions,
+      List<Spool> finishedInputs,
+      SessionSettings settings,
+      Runnable onStart,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
+    long queuedNanos = System.nanoTime();
+    return useConnection(
+        getInstance().server.stagePool,
+        cancellation,
+        connection -> {
+          long startNanos = System.nanoTime();
+          onStart.run();
+          new StageStatement(connection, cancellation, tableBudget)
+              .execute(operation, definitions, finishedInputs, settings, output);
+          return new LocalTiming(
+              (startNanos - queuedNanos) / 1e9, (System.nanoTime() - startNanos) / 1e9);
+        });
+  }
+
+  /**
+   * Runs a read-only statement that needs no source, without waiting for stages. It is not
+   * analyzed: a client's query must be the {@link AnalyzedQuery#canonicalSql} of one without
+   * tables.
+   *
+   * @param settings parameters that apply to this statement only
+   */
+  public CommandResult executeDirect(
+      Command command, Map<String, String> settings, String user, CancellationToken cancellation) {
+    Map<String, String> parameters = new HashMap<>(settings);
+    parameters.put(
+        "role",
+        readSchema(current ->
+            current.readerRoles.getRole(current.schema, table -> grants.test(user, table))));
+    List<Command> commands = List.of(LocalSettings.createReadOnlyCommand(parameters), command);
+    return useConnection(
+        getInstance().server.readerPool,
+        cancellation,
+        connection -> connection.executePipeline(commands, cancellation).getLast());
+  }
+
+  @Override
+  public void close() {
+    runLocked(
+        schemaLock.writeLock(),
+        () -> {
+          if (instance != null && !isClosed) {
+            instance.server.close();
+          }
+          isClosed = true;
+          return true;
+        });
+  }
+
+  ProcessHandle getProcessHandle() {
+    return getInstance().server.getHandle();
+  }
+
+  private static <T> T useConnection(
+      ConnectionPool pool, CancellationToken cancellation, Function<PostgresConnection, T> action) {
+    try {
+      return pool.useConnection(cancellation, action);
+    } catch (QueryException failure) {
+      throw new QueryException(failure.getError().withoutPosition(), failure);
+    }
+  }
+
+  /** Runs {@code action} while the schema cannot change, and once more if the server died in it. */
+  private <T> T readSchema(Function<Instance, T> action) {
+    Instance first = getInstance();
+    Supplier<T> attempt = () -> action.apply(requireNonNull(instance));
+    try {
+      return runLocked(schemaLock.readLock(), attempt);
+    } catch (QueryException failure) {
+      if (!first.server.isFailureFatal(failure)) {
+        throw failure;
+      }
+      getInstance();
+      return runLocked(schemaLock.readLock(), attempt);
+    }
+  }
+
+  private Instance getInstance() {
+    Instance observed = instance;
+    if (observed == null) {
+      throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "the logical schema is not yet loaded");
+    }
+    if (observed.server.isAlive()) {
+      return observed;
+    }
+    return runLocked(
+        schemaLock.writeLock(),
+        () -> {
+          Instance current = requireNonNull(instance);
+          return current.server.isAlive() ? current : restartServer(current.schema.catalog());
+        });
+  }
+
+  private Instance restartServer(Catalog catalog) {
+    if (isClosed) {
+      throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "the node is shutting down");
+    }
+    if (instance != null) {
+      logger.warn("restarting the private PostgreSQL");
+      instance.server.close();
+    }
+    var server = new LocalServer(options, catalog.locale());
+    try {
+      setupStatements.forEach(server::executeScriptAsOwner);
+      var started = new Instance(server, catalog, viewDefinitions, options.timeZone());
+      instance = started;
+      return started;
+    } catch (RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+  }
+
+  private static <T> T runLocked(Lock lock, Supplier<T> action) {
+    lock.lock();
+    try {
+      return action.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Follows schema changes and restarts. */
+  private final class CurrentResolver implements SemanticResolver {
+    @Override
+    public List<ValueType> describeColumns(String selectSql) {
+      return readSchema(current -> current.resolver.describeColumns(selectSql));
+    }
+
+    @Override
+    public Optional<FunctionProperties> findFunction(String name) {
+      return getInstance().resolver.findFunction(name);
+    }
+
+    @Override
+    public boolean isDeterministicCollation(String collation) {
+      return getInstance().resolver.isDeterministicCollation(collation);
+    }
+  }
+}

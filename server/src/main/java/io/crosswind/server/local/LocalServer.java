@@ -1,0 +1,185 @@
+package io.crosswind.server.local;
+
+import com.google.common.collect.ImmutableMap;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.postgres.ConnectionOptions;
+import io.crosswind.server.postgres.Endpoint;
+import io.crosswind.server.postgres.PostgresConnection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** One run of the private PostgreSQL: its process, its logical database, logins and connections. */
+final class LocalServer implements AutoCloseable {
+  /** Holds objects that are never committed, so that no other session can see them. */
+  static final String WORK_SCHEMA = "pg_crosswind";
+
+  /** Runs source-free statements. It reads the catalog and can create nothing. */
+  static final String READER_LOGIN = "crosswind_reader";
+
+  /** Analyzes queries and runs stages. It has no privilege on the empty logical tables. */
+  private static final String WORKER_LOGIN = "crosswind_worker";
+
+  private static final String DATABASE = "crosswind";
+  private static final Duration CRASH_EXIT_TIMEOUT = Duration.ofSeconds(1);
+  private static final int READER_SLOT_COUNT = 32;
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int ANALYSIS_SLOT_COUNT = Math.clamp(CORE_COUNT, 4, 8);
+
+  private final PostgresProcess process;
+  final DatabaseLocale locale;
+  final ConnectionPool ownerPool;
+  final ConnectionPool analysisPool;
+  final ConnectionPool stagePool;
+  final ConnectionPool readerPool;
+
+  LocalServer(LocalDatabase.Options options, DatabaseLocale locale) {
+    this.locale = locale;
+    process =
+        PostgresProcess.start(
+            Objects.requireNonNullElseGet(
+                options.binaryDirectory(), PostgresInstallation::findBinaryDirectory),
+            options.directory(),
+            createServerSettings(options));
+    ownerPool = createPool(PostgresProcess.SUPERUSER, 1, Map.of("lock_timeout", "10s"));
+    analysisPool =
+        createPool(
+            WORKER_LOGIN,
+            ANALYSIS_SLOT_COUNT,
+            Map.of("statement_timeout", "10s", "check_function_bodies", "off"));
+    // Loading an input is linear, and so is a hash join; a nested loop that was chosen for a
+    // misestimated input is quadratic. See journal/local-stage-execution.md.
+    stagePool = createPool(WORKER_LOGIN, options.slotCount(), Map.of("enable_nestloop", "off"));
+    readerPool = createPool(READER_LOGIN, READER_SLOT_COUNT, Map.of());
+    try {
+      createDatabase();
+    } catch (RuntimeException failure) {
+      close();
+      throw failure;
+    }
+  }
+
+  ProcessHandle getHandle() {
+    return process.getHandle();
+  }
+
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
+  /** Returns whether the process exited. After a backend's crash, it takes a moment to do so. */
+  boolean isFailureFatal(QueryException failure) {
+    if (failure.getError().kind() == QueryError.Kind.TRANSIENT) {
+      process.awaitExit(CRASH_EXIT_TIMEOUT);
+    }
+    return !isAlive();
+  }
+
+  /** Runs one statement as the owner of the logical schema. */
+  CommandResult executeAsOwner(String sql, String... parameters) {
+    return ownerPool.useConnection(
+        new CancellationToken(), connection -> connection.execute(sql, parameters));
+  }
+
+  /** Runs statements as the owner of the logical schema, in one transaction. */
+  void executeScriptAsOwner(String script) {
+    ownerPool.useConnection(
+        new CancellationToken(),
+        connection -> {
+          connection.executeScript(script);
+          return true;
+        });
+  }
+
+  @Override
+  public void close() {
+    List.of(ownerPool, analysisPool, stagePool, readerPool).forEach(ConnectionPool::close);
+    process.close();
+  }
+
+  private static Map<String, String> createServerSettings(LocalDatabase.Options options) {
+    // Cancelled backends take a moment to exit while their replacements connect.
+    int connectionCount = 2 * (options.slotCount() + ANALYSIS_SLOT_COUNT + READER_SLOT_COUNT);
+    return ImmutableMap.<String, String>builder()
+        .put("max_connections", Integer.toString(connectionCount))
+        .put("max_locks_per_transaction", "512")
+        .put("shared_buffers", "256MB")
+        .put("work_mem", "64MB")
+        .put("temp_file_limit", Math.min(options.maxTempBytes() >> 10, Integer.MAX_VALUE) + "kB")
+        .put("max_parallel_workers_per_gather", Integer.toString(Math.min(4, CORE_COUNT / 2)))
+        .put("jit", "off")
+        .put("random_page_cost", "1.1")
+        .put("synchronize_seqscans", "off")
+        .put("default_statistics_target", "10")
+        .put("default_toast_compression", "lz4")
+        .put("default_text_search_config", "pg_catalog.english")
+        .put("search_path", "pg_catalog")
+        .put("client_connection_check_interval", "500ms")
+        .put("client_min_messages", "error")
+        // Neither pg_stat_activity nor the log may show an analyst's text or values.
+        .put("track_activities", "off")
+        .put("update_process_title", "off")
+        .put("log_min_messages", "fatal")
+        .put("log_min_error_statement", "panic")
+        .put("log_checkpoints", "off")
+        .put("restart_after_crash", "off")
+        .put("wal_level", "minimal")
+        .put("max_wal_senders", "0")
+        .put("max_wal_size", "128MB")
+        // Each analysis and each input table leaves dead catalog rows.
+        .put("autovacuum_naptime", "5s")
+        .put("autovacuum_vacuum_threshold", "1000")
+        .put("autovacuum_vacuum_scale_factor", "0.05")
+        .put("autovacuum_vacuum_cost_delay", "0")
+        .buildOrThrow();
+  }
+
+  private void createDatabase() {
+    String icuLocale = locale.icuLocale();
+    try (var connection =
+        PostgresConnection.open(createOptions("postgres", PostgresProcess.SUPERUSER, Map.of()))) {
+      connection.executeScript(
+          "CREATE DATABASE %s TEMPLATE template0 STRATEGY file_copy LC_COLLATE %s LC_CTYPE %s %s"
+              .formatted(
+                  DATABASE,
+                  SqlText.quoteLiteral(locale.collate()),
+                  SqlText.quoteLiteral(locale.ctype()),
+                  icuLocale == null
+                      ? ""
+                      : "LOCALE_PROVIDER icu ICU_LOCALE " + SqlText.quoteLiteral(icuLocale)));
+    } catch (QueryException failure) {
+      throw new QueryException(
+          failure
+              .getError()
+              .withMessage(
+                  "the private PostgreSQL cannot use the logical locale (install it on this node): "
+                      + failure.getMessage()),
+          failure);
+    }
+    executeScriptAsOwner(
+        """
+        CREATE ROLE %1$s LOGIN;
+        CREATE ROLE %2$s LOGIN NOINHERIT;
+        REVOKE TEMPORARY ON DATABASE %3$s FROM PUBLIC;
+        SET LOCAL allow_system_table_mods = on;
+        CREATE SCHEMA %4$s AUTHORIZATION %1$s\
+        """
+            .formatted(WORKER_LOGIN, READER_LOGIN, DATABASE, WORK_SCHEMA));
+  }
+
+  private ConnectionPool createPool(String login, int slotCount, Map<String, String> parameters) {
+    return new ConnectionPool(createOptions(DATABASE, login, parameters), slotCount);
+  }
+
+  private ConnectionOptions createOptions(
+      String database, String login, Map<String, String> parameters) {
+    return new ConnectionOptions(
+        new Endpoint.UnixSocket(process.getSocketPath()), database, login, null, parameters);
+  }
+}

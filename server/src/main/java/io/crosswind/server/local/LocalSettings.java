@@ -1,0 +1,41 @@
+package io.crosswind.server.local;
+
+import com.google.common.base.Ascii;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.postgres.Command;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Applies settings to one transaction, so that pooled connections keep no session state. */
+final class LocalSettings {
+  private LocalSettings() {}
+
+  static Map<String, String> toParameters(SessionSettings settings) {
+    Map<String, String> parameters = new HashMap<>(settings.toStageParameters());
+    parameters.put("search_path", settings.searchPath());
+    return parameters;
+  }
+
+  static Command createCommand(Map<String, String> parameters) {
+    return Command.of(
+            """
+            SELECT pg_catalog.count(pg_catalog.set_config(name, value, true))
+            FROM unnest($1::pg_catalog.text[], $2::pg_catalog.text[]) setting(name, value)\
+            """,
+            ArrayLiterals.encodeStrings(parameters.keySet()),
+            ArrayLiterals.encodeStrings(parameters.values()))
+        .withCaching();
+  }
+
+  /** Returns the command that prepares a transaction for running canonical SQL. */
+  static Command createReadOnlyCommand(Map<String, String> parameters) {
+    Map<String, String> readOnlyParameters = new HashMap<>(parameters);
+    // Built-in names are unqualified in canonical SQL, so pg_catalog has to stay first.
+    readOnlyParameters.computeIfPresent(
+        "search_path",
+        (_, path) -> Ascii.toLowerCase(path).contains("pg_catalog") ? "pg_catalog, " + path : path);
+    readOnlyParameters.put("transaction_read_only", "on");
+    return createCommand(readOnlyParameters);
+  }
+}

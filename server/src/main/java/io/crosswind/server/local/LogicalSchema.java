@@ -1,0 +1,67 @@
+package io.crosswind.server.local;
+
+import com.google.common.collect.ImmutableSet;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.query.AnalyzedQuery;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A catalog as one server holds it.
+ *
+ * @param relationNames the logical tables and views, by OID
+ * @param views the analyzed definition of each view
+ * @param missingRelations why each table or view that could not be created is missing
+ */
+record LogicalSchema(
+    Catalog catalog,
+    Map<Long, TableName> relationNames,
+    Map<TableName, AnalyzedQuery> views,
+    Map<TableName, QueryError> missingRelations) {
+  static final String DEFAULT_SCHEMA = "public";
+
+  LogicalSchema withCatalog(Catalog newCatalog) {
+    return new LogicalSchema(newCatalog, relationNames, views, missingRelations);
+  }
+
+  /** Returns the tables and views among {@code relationOids}, without the system's relations. */
+  Set<TableName> findTables(Set<Long> relationOids) {
+    return relationOids.stream()
+        .map(relationNames::get)
+        .filter(Objects::nonNull)
+        .collect(ImmutableSet.toImmutableSet());
+  }
+
+  /** Returns the canonical SELECT of each view among {@code relationOids}, by name. */
+  Map<String, String> findViewSelects(Set<Long> relationOids) {
+    Map<String, String> selects = new HashMap<>();
+    for (TableName name : findTables(relationOids)) {
+      AnalyzedQuery view = views.get(name);
+      if (view != null) {
+        selects.put(name.name(), view.canonicalSql());
+      }
+    }
+    return selects;
+  }
+
+  /** Replaces "relation does not exist" with the cause if the relation is only unavailable. */
+  QueryError explainMissingRelation(QueryError error) {
+    return Stream.of(catalog.unavailableTables(), missingRelations)
+        .flatMap(causes -> causes.entrySet().stream())
+        .filter(cause -> isNamedInMessage(cause.getKey(), error.message()))
+        .map(cause -> cause.getValue().withKind(QueryError.Kind.PERMANENT))
+        .findFirst()
+        .orElse(error);
+  }
+
+  private static boolean isNamedInMessage(TableName table, String message) {
+    return message.startsWith("relation \"%s.%s\" ".formatted(table.schema(), table.name()))
+        || (table.schema().equals(DEFAULT_SCHEMA)
+            && message.startsWith("relation \"%s\" ".formatted(table.name())));
+  }
+}

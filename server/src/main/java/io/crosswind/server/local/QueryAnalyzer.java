@@ -1,0 +1,166 @@
+package io.crosswind.server.local;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ResultColumn;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Turns a client's text into canonical SQL, and refuses everything but one read-only SELECT. */
+final class QueryAnalyzer {
+  private static final int MAX_SQL_LENGTH = 1 << 20;
+  private static final int MAX_CANONICAL_LENGTH = 8 << 20;
+  private static final int MAX_NESTING_DEPTH = 400;
+  private static final long SELECT_COMMAND_TYPE = 1;
+  private static final String UNDEFINED_TABLE = "42P01";
+  private static final String READ_ONLY_MESSAGE = "Crosswind is read-only: only SELECT can run";
+
+  private final LocalServer server;
+  private final BuiltInFunctions functions;
+  private final TypeNames typeNames;
+
+  QueryAnalyzer(LocalServer server, BuiltInFunctions functions, TypeNames typeNames) {
+    this.server = server;
+    this.functions = functions;
+    this.typeNames = typeNames;
+  }
+
+  AnalyzedQuery analyzeQuery(
+      String sql, List<Integer> parameterTypeOids, SessionSettings settings, LogicalSchema schema) {
+    checkLength("query", sql, MAX_SQL_LENGTH);
+    if (sql.indexOf('\0') >= 0) {
+      throw new QueryException("22021", "invalid byte sequence for encoding \"UTF8\": 0x00");
+    }
+    return server.analysisPool.useConnection(
+        new CancellationToken(),
+        connection ->
+            analyzeQuery(
+                connection, sql, parameterTypeOids, LocalSettings.toParameters(settings), schema));
+  }
+
+  private AnalyzedQuery analyzeQuery(
+      PostgresConnection connection,
+      String sql,
+      List<Integer> parameterTypeOids,
+      Map<String, String> settings,
+      LogicalSchema schema) {
+    CommandResult description =
+        describeStatement(connection, sql, parameterTypeOids, settings, schema);
+    List<ValueType> parameterTypes =
+        description.parameterTypeOids().stream()
+            .map(oid -> typeNames.getType(connection, oid, -1))
+            .toList();
+    QueryTree tree = analyzeSelect(connection, sql, parameterTypes, settings);
+    Map<String, String> viewSelects = schema.findViewSelects(tree.listValues("relid"));
+    if (!viewSelects.isEmpty()) {
+      String expandedSql = CanonicalText.expandViews(tree.canonicalSql(), viewSelects);
+      checkLength("query with its views expanded", expandedSql, MAX_CANONICAL_LENGTH);
+      // A second analysis makes the aliases of the query and of the views distinct.
+      settings.put("search_path", "pg_catalog");
+      tree = analyzeSelect(connection, expandedSql, parameterTypes, settings);
+    }
+    Set<TableName> tables = schema.findTables(tree.listValues("relid"));
+    if (!tables.isEmpty() && tree.listValues("varattno").stream().anyMatch(number -> number < 0)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "system columns such as ctid, xmin and tableoid are not supported on source tables");
+    }
+    List<ResultColumn> columns =
+        description.fields().stream()
+            .map(field ->
+                new ResultColumn(
+                    field.name(),
+                    typeNames.getType(connection, field.typeOid(), field.typeModifier()),
+                    field.typeOid(),
+                    field.typeLength(),
+                    field.typeModifier()))
+            .toList();
+    return new AnalyzedQuery(
+        sql,
+        tree.canonicalSql(),
+        columns,
+        description.parameterTypeOids(),
+        parameterTypes,
+        tables,
+        schema.catalog());
+  }
+
+  /** Parses the unchanged text, so that errors and their positions are PostgreSQL's own. */
+  private static CommandResult describeStatement(
+      PostgresConnection connection,
+      String sql,
+      List<Integer> parameterTypeOids,
+      Map<String, String> settings,
+      LogicalSchema schema) {
+    try {
+      return connection
+          .executePipeline(
+              List.of(
+                  LocalSettings.createCommand(settings),
+                  Command.describeStatement(sql).withParameterTypes(parameterTypeOids)))
+          .getLast();
+    } catch (QueryException failure) {
+      QueryError error = failure.getError();
+      if (error.sqlState().equals(UNDEFINED_TABLE)) {
+        throw new QueryException(schema.explainMissingRelation(error));
+      }
+      throw failure;
+    }
+  }
+
+  private QueryTree analyzeSelect(
+      PostgresConnection connection,
+      String sql,
+      List<ValueType> parameterTypes,
+      Map<String, String> settings) {
+    QueryTree tree;
+    try {
+      tree = QueryTree.analyzeStatement(connection, sql, parameterTypes, settings);
+    } catch (QueryException failure) {
+      // The text has already been parsed alone, so these errors mean that it is a utility command.
+      String message = failure.getError().message();
+      if (message.endsWith("in unquoted SQL function body")
+          || message.startsWith("SELECT ... INTO")
+          || message.startsWith("syntax error")
+          || message.startsWith("cannot insert multiple commands")) {
+        throw new QueryException(SqlState.READ_ONLY_SQL_TRANSACTION, READ_ONLY_MESSAGE);
+      }
+      throw new QueryException(failure.getError().withoutPosition());
+    }
+    if (!tree.listValues("commandType").equals(Set.of(SELECT_COMMAND_TYPE))) {
+      throw new QueryException(SqlState.READ_ONLY_SQL_TRANSACTION, READ_ONLY_MESSAGE);
+    }
+    if (tree.isFlagSet("hasForUpdate")) {
+      throw new QueryException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "Crosswind is read-only: FOR UPDATE and FOR SHARE cannot lock rows");
+    }
+    tree.listValues("funcid").forEach(functions::checkAllowed);
+    checkLength("analyzed query", tree.canonicalSql(), MAX_CANONICAL_LENGTH);
+    int depth = CanonicalText.measureNestingDepth(tree.canonicalSql());
+    if (depth > MAX_NESTING_DEPTH) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the query nests %d levels deep; the limit is %d".formatted(depth, MAX_NESTING_DEPTH));
+    }
+    return tree;
+  }
+
+  private static void checkLength(String subject, String sql, int maxLength) {
+    if (sql.length() > maxLength) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the %s has %d characters; the limit is %d".formatted(subject, sql.length(), maxLength));
+    }
+  }
+}

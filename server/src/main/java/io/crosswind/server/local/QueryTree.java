@@ -1,0 +1,120 @@
+package io.crosswind.server.local;
+
+import static java.util.stream.Collectors.joining;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.postgres.PostgresConnection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * A statement after PostgreSQL's parse analysis.
+ *
+ * @param nodeText the {@code pg_node_tree}. It escapes spaces and braces in names and writes
+ *     constants as numbers, so the text of a query cannot hide a field from a search.
+ * @param canonicalSql the deparsed text under {@code search_path = pg_catalog}
+ */
+record QueryTree(String nodeText, String canonicalSql) {
+  private static final String BODY_PREFIX = "BEGIN ATOMIC\n";
+  private static final String BODY_SUFFIX = ";\nEND";
+  private static final Pattern VARIABLE_TYPE =
+      Pattern.compile(":vartype (\\d+) :vartypmod (-?\\d+) :varcollid (\\d+)");
+
+  /**
+   * Analyzes one statement as the body of a function that is rolled back. Nothing is executed.
+   *
+   * @param sql text that is known to parse as at most one statement
+   */
+  static QueryTree analyzeStatement(
+      PostgresConnection connection,
+      String sql,
+      List<ValueType> parameterTypes,
+      Map<String, String> settings) {
+    // Concurrent transactions would wait for each other on a common name.
+    String function = "analysis_" + connection.getProcessId();
+    String definition =
+        "CREATE FUNCTION %s.%s(%s) RETURNS pg_catalog.void BEGIN ATOMIC\n%s\n;END"
+            .formatted(
+                LocalServer.WORK_SCHEMA,
+                function,
+                parameterTypes.stream().map(ValueType::name).collect(joining(", ")),
+                sql);
+    List<CommandResult> results =
+        connection.executePipeline(
+            List.of(
+                Command.of("BEGIN"),
+                LocalSettings.createCommand(settings),
+                Command.of(definition),
+                // Constants must print in a form that parses back to the same value.
+                LocalSettings.createCommand(
+                    Map.of(
+                        "search_path",
+                        "pg_catalog",
+                        "DateStyle",
+                        "ISO",
+                        "extra_float_digits",
+                        "1")),
+                Command.of(
+                        "SELECT prosqlbody, pg_get_function_sqlbody(oid) FROM pg_proc"
+                            + " WHERE proname = $1",
+                        function)
+                    .withCaching(),
+                Command.of("ROLLBACK")));
+    CommandResult.Row row = results.get(4).getFirstRow();
+    String body = row.getString(1);
+    if (!body.endsWith(BODY_SUFFIX)) {
+      throw new QueryException(SqlState.SYNTAX_ERROR, "the query is empty");
+    }
+    return new QueryTree(
+        row.getString(0),
+        body.substring(BODY_PREFIX.length(), body.length() - BODY_SUFFIX.length()).strip());
+  }
+
+  /** Returns the value of every integer field named {@code fieldName}, at any depth. */
+  Set<Long> listValues(String fieldName) {
+    Set<Long> values = new LinkedHashSet<>();
+    String prefix = " :" + fieldName + " ";
+    for (int start = nodeText.indexOf(prefix);
+        start >= 0;
+        start = nodeText.indexOf(prefix, start)) {
+      start += prefix.length();
+      int end = start;
+      while (nodeText.charAt(end) == '-' || Character.isDigit(nodeText.charAt(end))) {
+        end++;
+      }
+      if (end > start) {
+        values.add(Long.parseLong(nodeText, start, end, 10));
+      }
+    }
+    return values;
+  }
+
+  boolean isFlagSet(String fieldName) {
+    return nodeText.contains(" :" + fieldName + " true ");
+  }
+
+  /** Returns the column types of a statement of the form {@code SELECT * FROM (...) alias}. */
+  List<TypeNames.TypeKey> listColumnTypes() {
+    // The outer target list follows the range table, which holds the subquery.
+    int start = nodeText.lastIndexOf(" :targetList ");
+    while (nodeText.charAt(start + " :targetList ".length()) == ':') {
+      start = nodeText.lastIndexOf(" :targetList ", start - 1);
+    }
+    return VARIABLE_TYPE
+        .matcher(nodeText.substring(start))
+        .results()
+        .map(match ->
+            new TypeNames.TypeKey(
+                Long.parseLong(match.group(1)),
+                Integer.parseInt(match.group(2)),
+                Long.parseLong(match.group(3))))
+        .toList();
+  }
+}

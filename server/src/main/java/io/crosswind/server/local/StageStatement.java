@@ -1,0 +1,177 @@
+package io.crosswind.server.local;
+
+import static java.util.stream.Collectors.joining;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.ByteBudget;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.PostgresConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+
+/**
+ * Runs one stage on one connection. A small input is a set of array parameters. A large input is an
+ * unlogged table that is never committed: parallel workers can read it and other sessions cannot.
+ */
+final class StageStatement {
+  /** Above this, join order needs statistics. See journal/local-stage-execution.md. */
+  private static final long MAX_JOINED_ARRAY_ROW_COUNT = 10_000;
+
+  private static final long MAX_ARRAY_BYTE_COUNT = 4 << 20;
+
+  /** The most comparisons that a correlated subquery may spend on scanning an array. */
+  private static final long MAX_LOOKUP_COMPARISON_COUNT = 100_000;
+
+  private final PostgresConnection connection;
+  private final CancellationToken cancellation;
+  private final ByteBudget tableBudget;
+  private final List<byte[]> parameters = new ArrayList<>();
+  private long reservedByteCount;
+
+  StageStatement(
+      PostgresConnection connection, CancellationToken cancellation, ByteBudget tableBudget) {
+    this.connection = connection;
+    this.cancellation = cancellation;
+    this.tableBudget = tableBudget;
+  }
+
+  /** Leaves a transaction open if an input is a table; the pool's rollback drops the table. */
+  void execute(
+      Operation.LocalSql operation,
+      List<Input> definitions,
+      List<Spool> inputs,
+      SessionSettings settings,
+      Consumer<Batch> output) {
+    Map<String, String> settingValues = LocalSettings.toParameters(settings);
+    long maxRowCount = inputs.stream().mapToLong(Spool::getRowCount).max().orElse(0);
+    String sql = operation.sql();
+    try {
+      for (int index = 0; index < inputs.size(); index++) {
+        String placeholder = Operation.LocalSql.formatInputPlaceholder(index);
+        if (!sql.contains(placeholder)) {
+          continue;
+        }
+        Input definition = definitions.get(index);
+        Spool input = inputs.get(index);
+        boolean isJoined = inputs.size() > 1;
+        String fromItem;
+        if (definition.types().isEmpty()) {
+          fromItem = "(SELECT FROM generate_series(1, %d))".formatted(input.getRowCount());
+        } else if (input.getByteCount() > MAX_ARRAY_BYTE_COUNT
+            || (isJoined && input.getRowCount() > MAX_JOINED_ARRAY_ROW_COUNT)
+            || (!definition.lookupColumns().isEmpty()
+                && input.getRowCount() * maxRowCount > MAX_LOOKUP_COMPARISON_COUNT)) {
+          fromItem =
+              "%s.input_%d_%d".formatted(LocalServer.WORK_SCHEMA, connection.getProcessId(), index);
+          // A parallel scan would lose the order of a lone producer's rows.
+          boolean isOrdered = !isJoined && definition.producerIds().size() == 1;
+          loadTable(fromItem, definition.types(), input, isOrdered, settings);
+          createIndexes(fromItem, definition.lookupColumns());
+        } else {
+          fromItem = bindArrays(definition.types(), input);
+        }
+        sql = sql.replace(placeholder, fromItem);
+      }
+      Command query = Command.of(sql).withOutput(output);
+      parameters.forEach(query::withParameter);
+      connection.executePipeline(
+          List.of(LocalSettings.createReadOnlyCommand(settingValues), query), cancellation);
+    } finally {
+      tableBudget.release(reservedByteCount);
+    }
+  }
+
+  private String bindArrays(List<ValueType> types, Spool input) {
+    List<Batch> batches = new ArrayList<>();
+    input.openReader(cancellation).forEachBatch(batches::add);
+    var columns = new StringJoiner(", ", "(SELECT ", ")");
+    for (int column = 0; column < types.size(); column++) {
+      ValueType type = types.get(column);
+      String name = type.name();
+      // Arrays do not nest, a user type may hide an array, and box has another delimiter.
+      String pattern =
+          name.endsWith("]") || name.endsWith("vector") || name.contains(".") || name.equals("box")
+              ? "unnest($%d::text[])::%s%s AS c%d"
+              : "unnest($%d::%s[])%s AS c%d";
+      columns.add(
+          pattern.formatted(parameters.size() + column + 1, name, formatCollation(type), column));
+    }
+    parameters.addAll(ArrayLiterals.encodeColumns(batches, types.size()));
+    return columns.toString();
+  }
+
+  private void loadTable(
+      String table,
+      List<ValueType> types,
+      Spool input,
+      boolean isOrdered,
+      SessionSettings settings) {
+    reserveSpace(input);
+    var columns = new StringJoiner(", ");
+    for (int column = 0; column < types.size(); column++) {
+      ValueType type = types.get(column);
+      columns.add("c" + column + " " + type.name() + formatCollation(type));
+    }
+    connection.executePipeline(
+        List.of(
+            Command.of("BEGIN"),
+            LocalSettings.createCommand(settings.toStageParameters()),
+            Command.of(
+                "CREATE UNLOGGED TABLE %s (%s)%s"
+                    .formatted(table, columns, isOrdered ? " WITH (parallel_workers = 0)" : "")),
+            Command.of("COPY " + table + " FROM STDIN (FREEZE)")
+                .withCopyInput(writer ->
+                    input
+                        .openReader(cancellation)
+                        .forEachBatch(new CopyEncoder(writer)::writeBatch)),
+            Command.of("ANALYZE " + table)),
+        cancellation);
+  }
+
+  private void createIndexes(String table, List<List<Integer>> lookupColumns) {
+    for (List<Integer> columns : lookupColumns) {
+      String columnList = columns.stream().map(column -> "c" + column).collect(joining(", "));
+      try {
+        connection.executePipeline(
+            List.of(
+                Command.of("SAVEPOINT before_index"),
+                Command.of("CREATE INDEX ON %s (%s)".formatted(table, columnList))),
+            cancellation);
+      } catch (QueryException failure) {
+        if (!connection.isOpen()) {
+          throw failure;
+        }
+        // The index is optional: a type may have no B-tree operators, or a value may be too long.
+        connection.execute("ROLLBACK TO before_index");
+      }
+    }
+  }
+
+  private void reserveSpace(Spool input) {
+    int rowHeaderByteCount = 28;
+    long byteCount = input.getByteCount() + rowHeaderByteCount * input.getRowCount();
+    if (!tableBudget.tryReserve(byteCount)) {
+      throw new QueryException(
+          SqlState.DISK_FULL,
+          "a stage input of %d MB exceeds what is left of the node's temporary space of %d MB"
+              .formatted(byteCount >> 20, tableBudget.getMaxByteCount() >> 20));
+    }
+    reservedByteCount += byteCount;
+  }
+
+  private static String formatCollation(ValueType type) {
+    return type.collation() == null ? "" : " COLLATE " + type.collation();
+  }
+}

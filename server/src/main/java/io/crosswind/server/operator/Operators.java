@@ -1,0 +1,79 @@
+package io.crosswind.server.operator;
+
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchBuilder;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.ByteBudget;
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Runs the operations that need no PostgreSQL. */
+public final class Operators {
+  private final SpoolFactory spoolFactory;
+  private final ByteBudget memoryBudget;
+
+  /** Hash tables share a memory budget of their own, as large as that of the spools. */
+  public Operators(SpoolFactory spoolFactory) {
+    this.spoolFactory = spoolFactory;
+    memoryBudget = new ByteBudget(spoolFactory.getMemoryBudget().getMaxByteCount());
+  }
+
+  public BatchSource applyProjection(BatchSource input, Projection projection) {
+    BatchSource selected =
+        () -> {
+          Batch batch = input.readBatch();
+          return batch == null ? null : batch.selectColumns(projection.columns());
+        };
+    return projection.isKeySet()
+        ? new KeySetSource(selected, projection.columns().size())
+        : selected;
+  }
+
+  /** Runs a key filter, hash join or aggregation to its end on the calling thread. */
+  public void runOperator(
+      Operation operation,
+      List<BatchSource> inputs,
+      List<Input> definitions,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
+    var context = new OperatorContext(spoolFactory, memoryBudget, cancellation);
+    Consumer<Batch> cancellableOutput =
+        batch -> {
+          cancellation.throwIfCancelled();
+          output.accept(batch);
+        };
+    switch (operation) {
+      case Operation.KeyFilter filter ->
+          runOperator(
+              new Operation.HashJoin(
+                  Operation.JoinType.SEMI,
+                  filter.keyColumns(),
+                  Projection.ofAllColumns(filter.keyColumns().size()).columns(),
+                  Projection.ofAllColumns(definitions.getFirst().types().size()).columns()),
+              inputs,
+              definitions,
+              output,
+              cancellation);
+      case Operation.HashJoin join -> {
+        var builder = new BatchBuilder(join.outputColumns().size(), cancellableOutput);
+        new HashJoinOperator(context, join, definitions, builder)
+            .joinRows(inputs.get(0), inputs.get(1), 0);
+        builder.flush();
+      }
+      case Operation.Aggregate aggregate -> {
+        int columnCount = aggregate.groupColumns().size() + aggregate.calls().size();
+        var builder = new BatchBuilder(columnCount, cancellableOutput);
+        new AggregateOperator(context, aggregate, definitions.getFirst(), builder)
+            .aggregateRows(inputs.getFirst(), 0);
+        builder.flush();
+      }
+      case Operation.SourceSql _, Operation.LocalSql _ ->
+          throw new IllegalArgumentException("not a Java operator: " + operation);
+    }
+  }
+}

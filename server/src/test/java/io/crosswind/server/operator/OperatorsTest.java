@@ -1,0 +1,167 @@
+package io.crosswind.server.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Operation.AggregateCall;
+import io.crosswind.planner.plan.Operation.AggregateFunction;
+import io.crosswind.planner.plan.Operation.JoinType;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchBuilder;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.batch.TestBatches;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.local.LocalDatabase;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares each operator with PostgreSQL, in memory and with spills. */
+class OperatorsTest {
+  private static final List<ValueType> TYPES =
+      List.of(ValueType.of("text"), ValueType.of("text"), ValueType.of("numeric"));
+  private static final Input INPUT =
+      new Input(List.of(1L), Projection.ofAllColumns(3), TYPES, false, List.of());
+  private static final List<String> RARE_NUMBERS =
+      Arrays.asList(
+          null,
+          "NaN",
+          "Infinity",
+          "-Infinity",
+          "-9223372036854775808",
+          "999999999999999999",
+          "0.00000000000000000000123",
+          "-0.00000000000000001");
+
+  @TempDir static Path directory;
+  private static LocalDatabase database;
+
+  private final CancellationToken cancellation = new CancellationToken();
+  private final SpoolFactory spoolFactory = new SpoolFactory(directory, 0, 1L << 30);
+  private final Operators operators = new Operators(spoolFactory);
+
+  @BeforeAll
+  static void startDatabase() {
+    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 1, 1L << 30, "UTC"));
+    var locale = new DatabaseLocale("C", "C", null);
+    database.installCatalog(
+        new Catalog(0, locale, Map.of(), Map.of(), List.of(), List.of(), Map.of()), Map.of());
+  }
+
+  @AfterAll
+  static void stopDatabase() {
+    database.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 300, 70_000})
+  void joinsMatchPostgres(int rowCount) {
+    Map<JoinType, String> queries =
+        Map.of(
+            JoinType.INNER, "SELECT b.c2, a.c0, a.c2 FROM @0 a JOIN @1 b USING (c0, c1)",
+            JoinType.LEFT, "SELECT b.c2, a.c0, a.c2 FROM @0 a LEFT JOIN @1 b USING (c0, c1)",
+            JoinType.SEMI, "SELECT * FROM @0 a WHERE (c0, c1) IN (SELECT c0, c1 FROM @1 b)",
+            JoinType.ANTI,
+                "SELECT * FROM @0 a WHERE NOT EXISTS (SELECT FROM @1 b WHERE (a.c0, a.c1) = (c0, c1))");
+    try (Spool probe = createSpool(rowCount + 5, 1);
+        Spool build = createSpool(rowCount, 2)) {
+      List<Integer> keys = List.of(0, 1);
+      queries.forEach((type, sql) -> {
+        var columns = sql.contains("*") ? List.of(0, 1, 2) : List.of(5, 0, 2);
+        assertSameRows(new Operation.HashJoin(type, keys, keys, columns), sql, probe, build);
+      });
+      assertSameRows(new Operation.KeyFilter(keys), queries.get(JoinType.SEMI), probe, build);
+    }
+    assertThat(spoolFactory.getDiskBudget().getUsedByteCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 12, 300, 120_000})
+  void aggregatesMatchPostgres(int rowCount) {
+    List<AggregateCall> calls =
+        Stream.of(AggregateFunction.values())
+            .map(function -> new AggregateCall(function, 2))
+            .toList();
+    String results = "count(*), count(c2), sum(c2), min(c2), max(c2) FROM @0 t";
+    try (Spool input = createSpool(rowCount, 3)) {
+      assertSameRows(new Operation.Aggregate(List.of(), calls), "SELECT " + results, input);
+      assertSameRows(
+          new Operation.Aggregate(List.of(1, 0), calls),
+          "SELECT c1, c0, " + results + " GROUP BY 1, 2",
+          input);
+    }
+  }
+
+  @Test
+  void keySetDropsDuplicatesAndKeepsNullApartFromEmptyText() {
+    try (Spool input = createSpool(40_000, 4)) {
+      BatchSource keys =
+          operators.applyProjection(
+              input.openReader(cancellation), new Projection(List.of(1), true));
+      assertThat(TestBatches.readRows(keys).stream().map(List::getFirst))
+          .containsExactlyInAnyOrder(null, "", "1");
+    }
+  }
+
+  private Spool createSpool(int rowCount, long seed) {
+    var random = new Random(seed);
+    Spool spool = spoolFactory.createSpool();
+    var builder = new BatchBuilder(3, spool::append);
+    for (int row = 0; row < rowCount; row++) {
+      int key = random.nextInt(rowCount / 5 + 1);
+      builder.setString(0, key == 1 ? null : "a key that is longer than two words é" + key);
+      builder.setString(1, Arrays.asList(null, "", "1").get(random.nextInt(3)));
+      // The last digit is not 0, so that no two equal values differ in scale.
+      long digits = 10 * (random.nextLong() >> random.nextInt(5, 64)) + 1;
+      builder.setString(
+          2,
+          random.nextInt(6) == 0
+              ? RARE_NUMBERS.get(random.nextInt(RARE_NUMBERS.size()))
+              : BigDecimal.valueOf(digits, random.nextInt(4)).toPlainString());
+      builder.finishRow();
+    }
+    builder.flush();
+    spool.finish();
+    return spool;
+  }
+
+  private void assertSameRows(Operation operation, String sql, Spool... inputs) {
+    List<Input> definitions = Collections.nCopies(inputs.length, INPUT);
+    List<Batch> expected = new ArrayList<>();
+    database.executeStage(
+        new Operation.LocalSql(sql.replaceAll("@(\\d)", "\0$1\0")),
+        definitions,
+        List.of(inputs),
+        SessionSettings.createDefault("UTC"),
+        () -> {},
+        expected::add,
+        cancellation);
+    List<Batch> actual = new ArrayList<>();
+    List<BatchSource> readers = Stream.of(inputs).map(in -> in.openReader(cancellation)).toList();
+    operators.runOperator(operation, readers, definitions, actual::add, cancellation);
+    assertThat(HashMultiset.create(TestBatches.listRows(actual)))
+        .as(sql)
+        .isEqualTo(HashMultiset.create(TestBatches.listRows(expected)));
+  }
+}
