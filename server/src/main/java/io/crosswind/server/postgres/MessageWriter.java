@@ -3,25 +3,25 @@ package io.crosswind.server.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 
-/** Buffers frontend messages until {@link #flush}. */
-final class MessageWriter {
+/** Buffers protocol messages of either direction until {@link #flush}. */
+public final class MessageWriter {
   private static final int INITIAL_CAPACITY = 8 * 1024;
   private static final int MAX_RETAINED_CAPACITY = 256 * 1024;
-  private static final String CHARACTER_NOT_IN_REPERTOIRE = "22021";
 
   private final OutputStream output;
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY);
   private int lengthOffset;
 
-  MessageWriter(OutputStream output) {
+  public MessageWriter(OutputStream output) {
     this.output = output;
   }
 
-  MessageWriter startMessage(char type) {
+  public MessageWriter startMessage(char type) {
     return writeByte(type).startUntypedMessage();
   }
 
@@ -30,46 +30,46 @@ final class MessageWriter {
     return writeInt(0);
   }
 
-  void finishMessage() {
+  public void finishMessage() {
     buffer.putInt(lengthOffset, buffer.position() - lengthOffset);
   }
 
-  MessageWriter writeByte(int value) {
+  public MessageWriter writeByte(int value) {
     reserveBytes(1).put((byte) value);
     return this;
   }
 
-  MessageWriter writeShort(int value) {
+  public MessageWriter writeShort(int value) {
     reserveBytes(2).putShort((short) value);
     return this;
   }
 
-  MessageWriter writeInt(int value) {
+  public MessageWriter writeInt(int value) {
     reserveBytes(4).putInt(value);
     return this;
   }
 
-  MessageWriter writeBytes(byte[] bytes) {
+  public MessageWriter writeBytes(byte[] bytes) {
     return writeBytes(bytes, 0, bytes.length);
   }
 
-  MessageWriter writeBytes(byte[] bytes, int offset, int length) {
+  public MessageWriter writeBytes(byte[] bytes, int offset, int length) {
     reserveBytes(length).put(bytes, offset, length);
     return this;
   }
 
-  MessageWriter writeString(String text) {
+  public MessageWriter writeString(String text) {
     if (text.indexOf('\0') >= 0) {
-      throw new QueryException(CHARACTER_NOT_IN_REPERTOIRE, "text must not contain U+0000");
+      throw new QueryException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "text must not contain U+0000");
     }
     return writeBytes(text.getBytes(UTF_8)).writeByte(0);
   }
 
-  int getBufferedByteCount() {
+  public int getBufferedByteCount() {
     return buffer.position();
   }
 
-  void flush() throws IOException {
+  public void flush() throws IOException {
     output.write(buffer.array(), 0, buffer.position());
     buffer =
         buffer.capacity() > MAX_RETAINED_CAPACITY

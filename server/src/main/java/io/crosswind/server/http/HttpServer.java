@@ -1,0 +1,177 @@
+package io.crosswind.server.http;
+import com.google.common.base.Throwables;
+
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.session.ApiJson;
+import io.crosswind.server.telemetry.ClusterStatus;
+import io.crosswind.server.config.ConfigException;
+import java.net.InetSocketAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.crosswind.server.session.QueryDispatcher;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import javax.net.ssl.SSLContext;
+import io.crosswind.planner.error.SqlState;
+import java.util.function.Supplier;
+
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import io.javalin.util.JavalinException;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+
+/** Serves a node's HTTP port. */
+public final class HttpServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
+  private static final long MAX_BODY_BYTE_COUNT = 8L << 20;
+  private static final int MAX_CONNECTION_COUNT = 10_000;
+  private static final int LISTEN_BACKLOG = 4096;
+  private static final String HEALTH_PATH = "/v1/health";
+  private static final Map<String, String> RESPONSE_HEADERS =
+      Map.of(
+          "Content-Security-Policy",
+          "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+              + " require-trusted-types-for 'script'",
+          "X-Content-Type-Options", "nosniff",
+          "Cache-Control", "no-store");
+
+  private final Javalin application;
+
+  /** Binds {@code address} and starts serving. {@code tlsContext} is null for no TLS. */
+  public HttpServer(
+      InetSocketAddress address,
+      @Nullable SSLContext tlsContext,
+      QueryDispatcher dispatcher,
+      AccessControl accessControl,
+      Supplier<ClusterStatus> clusterStatus,
+      PrometheusMeterRegistry metrics) {
+    var guard = new RequestGuard(accessControl, address);
+    application =
+        Javalin.create(
+            config -> {
+              config.startup.showJavalinBanner = false;
+              config.startup.showOldJavalinVersionWarning = false;
+              config.startup.startupWatcherEnabled = false;
+              config.concurrency.useVirtualThreads = true;
+              config.http.maxRequestSize = MAX_BODY_BYTE_COUNT;
+              config.http.prefer405over404 = true;
+              config.http.compressionStrategy = CompressionStrategy.NONE;
+              config.jetty.addConnector((server, http) -> createConnector(server, http, address, tlsContext));
+              config.routes.before(
+                  context -> {
+                    RESPONSE_HEADERS.forEach(context::header);
+                    if (!context.path().equals(HEALTH_PATH)) {
+                      guard.checkRequest(context);
+                    }
+                  });
+              config.routes.get(HEALTH_PATH, context -> reportHealth(context, dispatcher));
+              config.routes.get("/v1/cluster", context -> context.json(ApiJson.formatStatus(clusterStatus.get())));
+              config.routes.get(
+                  "/metrics",
+                  context -> context.contentType("text/plain; version=0.0.4; charset=utf-8").result(metrics.scrape()));
+              addQueryRoutes(config.routes, new QueryEndpoints(dispatcher));
+              addErrorHandlers(config.routes);
+            });
+    try {
+      application.start();
+    } catch (JavalinException failure) {
+      throw new ConfigException(
+          "cannot listen on http_port %s: %s"
+              .formatted(address, Throwables.getRootCause(failure).getMessage()),
+          failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    application.stop();
+  }
+
+  private static ServerConnector createConnector(
+      Server server, HttpConfiguration http, InetSocketAddress address, @Nullable SSLContext tlsContext) {
+    SslContextFactory.Server tls = null;
+    if (tlsContext != null) {
+      tls = new SslContextFactory.Server();
+      tls.setSslContext(tlsContext);
+      // Clients verify the host name; a load balancer may use one that the certificate lacks.
+      http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    }
+    var connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+    connector.setHost(address.getHostString());
+    connector.setPort(address.getPort());
+    connector.setAcceptQueueSize(LISTEN_BACKLOG);
+    server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, connector));
+    return connector;
+  }
+
+  private static void addQueryRoutes(RoutesConfig routes, QueryEndpoints queries) {
+    routes.post("/v1/queries", queries::submitQuery);
+    routes.get("/v1/queries", queries::listQueries);
+    routes.get("/v1/queries/{id}", queries::getQuery);
+    routes.get("/v1/queries/{id}/results", queries::getResults);
+    routes.delete("/v1/queries/{id}", queries::cancelQuery);
+  }
+
+  private static void reportHealth(Context context, QueryDispatcher dispatcher) {
+    dispatcher
+        .findUnavailabilityReason()
+        .ifPresentOrElse(
+            reason -> context.status(HttpStatus.SERVICE_UNAVAILABLE).json(Map.of("status", "unavailable", "reason", reason)),
+            () -> context.json(Map.of("status", "ok")));
+  }
+
+  private static void addErrorHandlers(RoutesConfig routes) {
+    routes.exception(ApiException.class, (failure, context) -> sendError(context, failure.status, failure.error));
+    routes.exception(
+        HttpResponseException.class,
+        (failure, context) ->
+            sendError(
+                context,
+                HttpStatus.forStatus(failure.getStatus()),
+                failure.getStatus() == HttpStatus.CONTENT_TOO_LARGE.getCode()
+                    ? QueryError.of(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED, "the request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT))
+                    : QueryError.of(SqlState.PROTOCOL_VIOLATION, String.valueOf(failure.getMessage()))));
+    routes.exception(
+        Exception.class,
+        (failure, context) -> {
+          QueryError error = QueryError.fromThrowable(failure);
+          if (!(failure instanceof QueryException)) {
+            LOGGER.error("{} {} failed", context.method(), context.path(), failure);
+          }
+          sendError(context, getStatus(error), error);
+        });
+  }
+
+  private static HttpStatus getStatus(QueryError error) {
+    return switch (error.sqlState()) {
+      case SqlState.INSUFFICIENT_RESOURCES -> HttpStatus.TOO_MANY_REQUESTS;
+      case SqlState.CANNOT_CONNECT_NOW -> HttpStatus.SERVICE_UNAVAILABLE;
+      case SqlState.INVALID_PASSWORD, SqlState.INVALID_AUTHORIZATION_SPECIFICATION -> HttpStatus.UNAUTHORIZED;
+      case SqlState.INTERNAL_ERROR -> HttpStatus.INTERNAL_SERVER_ERROR;
+      default -> error.kind() == QueryError.Kind.TRANSIENT ? HttpStatus.SERVICE_UNAVAILABLE : HttpStatus.BAD_REQUEST;
+    };
+  }
+
+  private static void sendError(Context context, HttpStatus status, QueryError error) {
+    if (status == HttpStatus.UNAUTHORIZED) {
+      context.header("WWW-Authenticate", "Basic realm=\"Crosswind\", charset=\"UTF-8\"");
+    } else if (status == HttpStatus.TOO_MANY_REQUESTS || status == HttpStatus.SERVICE_UNAVAILABLE) {
+      context.header("Retry-After", Long.toString(Math.max(1, Math.ceilDiv(error.retryAfterMillis(), 1000))));
+    }
+    context.status(status).json(Map.of("error", ApiJson.formatError(error)));
+  }
+}

@@ -1,0 +1,160 @@
+package io.crosswind.server.http;
+
+import io.crosswind.server.session.ApiJson;
+import com.google.common.base.Ascii;
+import io.crosswind.server.batch.Batch;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.List;
+import java.util.Map;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
+import io.crosswind.server.session.QueryDispatcher;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.query.ResultPage;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.TextColumn;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.primitives.Longs;
+import io.javalin.http.ContentType;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+
+/** The handlers under {@code /v1/queries}. */
+final class QueryEndpoints {
+  private static final long MAX_WAIT_MILLIS = 600_000;
+  private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
+  private static final int DEFAULT_LIST_LENGTH = 100;
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private final QueryDispatcher dispatcher;
+
+  QueryEndpoints(QueryDispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
+  void submitQuery(Context context) {
+    long receivedNanos = System.nanoTime();
+    String idempotencyKey = context.header("Idempotency-Key");
+    if (idempotencyKey != null && (idempotencyKey.isEmpty() || idempotencyKey.length() > MAX_IDEMPOTENCY_KEY_LENGTH)) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "Idempotency-Key must have 1 to %d characters".formatted(MAX_IDEMPOTENCY_KEY_LENGTH));
+    }
+    Submission submission = Submission.parseBody(context.bodyAsBytes());
+    QueryReport report =
+        dispatcher.submitQuery(
+            RequestGuard.getClient(context),
+            submission.sql(),
+            submission.parameters(),
+            submission.settings(),
+            idempotencyKey,
+            receivedNanos);
+    context
+        .status(HttpStatus.ACCEPTED)
+        .header("Location", "/v1/queries/" + report.id())
+        .json(JsonNodeFactory.instance.objectNode().put("id", report.id()).put("estimated_ms", report.estimatedMs()));
+  }
+
+  void listQueries(Context context) {
+    List<ObjectNode> queries =
+        dispatcher.listReports(RequestGuard.getClient(context)).stream()
+            .limit(readCount(context, "limit", DEFAULT_LIST_LENGTH))
+            .map(report -> ApiJson.formatReport(report).<ObjectNode>without(List.of("stages", "snapshots", "switches")))
+            .toList();
+    context.json(Map.of("queries", queries));
+  }
+
+  void getQuery(Context context) {
+    context.json(ApiJson.formatReport(getReport(context, Math.min(MAX_WAIT_MILLIS, readCount(context, "wait_ms", 0)))));
+  }
+
+  void cancelQuery(Context context) {
+    dispatcher.cancelQuery(RequestGuard.getClient(context), getReport(context, 0));
+    context.json(ApiJson.formatReport(getReport(context, 0)));
+  }
+
+  void getResults(Context context) throws IOException {
+    QueryReport report = getReport(context, 0);
+    if (report.state() != QueryState.SUCCEEDED) {
+      throw new ApiException(
+          HttpStatus.CONFLICT,
+          Objects.requireNonNullElse(
+              report.error(),
+              QueryError.of(
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  "query %s is %s; wait for it with ?wait_ms=N"
+                      .formatted(report.id(), Ascii.toLowerCase(report.state().name())))));
+    }
+    ResultPage page =
+        dispatcher
+            .readResultPage(RequestGuard.getClient(context), report, context.queryParam("cursor"))
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        HttpStatus.GONE,
+                        SqlState.UNDEFINED_OBJECT,
+                        "the result of query %s has expired, is lost, or went to a SQL client".formatted(report.id())));
+    context.contentType(ContentType.APPLICATION_JSON);
+    try (JsonGenerator json = JSON.createGenerator(context.outputStream())) {
+      json.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+      writePage(page, json);
+    }
+  }
+
+  private static void writePage(ResultPage page, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeArrayFieldStart("columns");
+    for (ResultColumn column : page.columns()) {
+      json.writeStartObject();
+      json.writeStringField("name", column.name());
+      json.writeStringField("type", column.type().name());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("rows");
+    for (Batch batch : page.batches()) {
+      TextColumn[] columns = batch.columns().toArray(TextColumn[]::new);
+      for (int row = 0; row < batch.rowCount(); row++) {
+        json.writeStartArray();
+        for (TextColumn column : columns) {
+          if (column.isNull(row)) {
+            json.writeNull();
+          } else {
+            json.writeUTF8String(column.getBytes(), column.getOffset(row), column.getLength(row));
+          }
+        }
+        json.writeEndArray();
+      }
+    }
+    json.writeEndArray();
+    json.writeStringField("next_cursor", page.nextCursor());
+    json.writeEndObject();
+  }
+
+  private QueryReport getReport(Context context, long waitMillis) {
+    String id = context.pathParam("id");
+    return dispatcher
+        .findReport(RequestGuard.getClient(context), id, waitMillis)
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    HttpStatus.NOT_FOUND, SqlState.UNDEFINED_OBJECT, "query \"%s\" does not exist".formatted(id)));
+  }
+
+  private static long readCount(Context context, String name, long defaultValue) {
+    String text = context.queryParam(name);
+    Long count = text == null ? Long.valueOf(defaultValue) : Longs.tryParse(text);
+    if (count == null || count < 0) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "%s must be an integer of at least 0, got \"%s\"".formatted(name, text));
+    }
+    return count;
+  }
+}

@@ -1,0 +1,135 @@
+package io.crosswind.server.pgwire;
+import java.util.function.IntPredicate;
+
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.crosswind.server.postgres.MessageWriter;
+import io.crosswind.server.session.Notice;
+import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.session.SessionParameters;
+import io.crosswind.server.session.TransactionStatus;
+import java.io.UncheckedIOException;
+
+/** Writes the server's messages. I/O failures are thrown as UncheckedIOException. */
+final class BackendWriter {
+  private static final int FLUSH_BYTE_COUNT = 64 * 1024;
+
+  private final MessageWriter output;
+  private final Map<String, String> reportedParameters = new HashMap<>();
+  private SessionParameters lastParameters = new SessionParameters(Map.of());
+
+  BackendWriter(OutputStream stream) {
+    output = new MessageWriter(stream);
+  }
+
+  /** Starts a message whose fields the caller writes, before {@link #finishMessage}. */
+  MessageWriter startMessage(char type) {
+    return output.startMessage(type);
+  }
+
+  void finishMessage() {
+    output.finishMessage();
+    if (output.getBufferedByteCount() >= FLUSH_BYTE_COUNT) {
+      flush();
+    }
+  }
+
+  void writeEmptyMessage(char type) {
+    startMessage(type);
+    finishMessage();
+  }
+
+  void writeCommandComplete(String commandTag) {
+    startMessage('C').writeString(commandTag);
+    finishMessage();
+  }
+
+  void writeRowDescription(List<ResultColumn> columns, IntPredicate isBinary) {
+    startMessage('T').writeShort(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      ResultColumn column = columns.get(index);
+      // The origin table and attribute number are 0, as for a computed column.
+      output.writeString(column.name()).writeInt(0).writeShort(0);
+      output.writeInt(column.typeOid()).writeShort(column.typeLength()).writeInt(column.typeModifier());
+      output.writeShort(isBinary.test(index) ? 1 : 0);
+    }
+    finishMessage();
+  }
+
+  void writeParameterDescription(List<Integer> typeOids) {
+    startMessage('t').writeShort(typeOids.size());
+    typeOids.forEach(output::writeInt);
+    finishMessage();
+  }
+
+  void sendNotice(Notice notice) {
+    sendReport('N', notice.severity(), QueryError.of(notice.sqlState(), notice.message()));
+  }
+
+  void sendError(QueryError error) {
+    sendReport('E', "ERROR", error);
+  }
+
+  void sendFatalError(QueryError error) {
+    sendReport('E', "FATAL", error);
+  }
+
+  /** Reports the parameters that have changed, then ReadyForQuery. */
+  void sendReady(SessionParameters parameters, TransactionStatus status) {
+    if (!parameters.equals(lastParameters)) {
+      lastParameters = parameters;
+      parameters.getReportedValues().forEach(this::writeParameterIfChanged);
+    }
+    startMessage('Z')
+        .writeByte(
+            switch (status) {
+              case IDLE -> 'I';
+              case IN_BLOCK -> 'T';
+              case FAILED -> 'E';
+            });
+    finishMessage();
+    flush();
+  }
+
+  void flush() {
+    try {
+      if (output.getBufferedByteCount() > 0) {
+        output.flush();
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void writeParameterIfChanged(String name, String value) {
+    if (!value.equals(reportedParameters.put(name, value))) {
+      startMessage('S').writeString(name).writeString(value);
+      finishMessage();
+    }
+  }
+
+  private void sendReport(char type, String severity, QueryError error) {
+    startMessage(type);
+    writeField('S', severity);
+    writeField('V', severity);
+    writeField('C', error.sqlState());
+    writeField('M', error.message());
+    writeField('D', error.detail());
+    writeField('H', error.hint());
+    writeField('P', error.position() > 0 ? Integer.toString(error.position()) : null);
+    output.writeByte(0);
+    finishMessage();
+    flush();
+  }
+
+  private void writeField(char code, @Nullable String value) {
+    if (value != null) {
+      output.writeByte(code).writeString(value.replace('\0', '?'));
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.crosswind.server.pgwire;
+
+import io.crosswind.server.security.AccessControl;
+import java.time.Duration;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.crosswind.planner.error.QueryException;
+import javax.net.ssl.SSLContext;
+import java.util.concurrent.Semaphore;
+import io.crosswind.server.session.Session;
+import io.crosswind.planner.error.SqlState;
+import java.io.UncheckedIOException;
+
+/** The life of one client connection, from the start-up message to the close. */
+final class ClientConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+  private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(30);
+
+  /** What all connections of a server share. */
+  record Services(
+      QueryDispatcher dispatcher,
+      AccessControl accessControl,
+      CancelRegistry cancelRegistry,
+      Semaphore sessionSlots,
+      @Nullable SSLContext tlsContext) {}
+
+  private final ClientSocket socket;
+  private final Services services;
+  private final BackendWriter writer;
+
+  ClientConnection(ClientSocket socket, Services services) {
+    this.socket = socket;
+    this.services = services;
+    writer = new BackendWriter(socket.createOutput());
+  }
+
+  /** Returns once the connection has ended; the caller closes the socket. */
+  void serveClient() {
+    try {
+      try {
+        socket.setTimeout(LOGIN_TIMEOUT);
+        Optional<StartupHandler.Login> login =
+            new StartupHandler(socket, writer, services.accessControl(), services.tlsContext())
+                .acceptClient(services.cancelRegistry()::routeRequest);
+        if (login.isPresent()) {
+          runSession(login.get());
+        }
+      } catch (QueryException failure) {
+        writer.sendFatalError(failure.getError());
+        socket.drainInput();
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      LOGGER.debug("The connection from {} ended: {}", socket.getAddress(), failure.toString());
+    } catch (RuntimeException failure) {
+      LOGGER.error("Serving the connection from {} failed", socket.getAddress(), failure);
+    }
+  }
+
+  private void runSession(StartupHandler.Login login) throws IOException {
+    var session = new Session(services.dispatcher(), login.client(), login.parameters(), writer::sendNotice);
+    if (!services.sessionSlots().tryAcquire()) {
+      throw new QueryException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "too many connections: the limit is %d per node".formatted(PgWireServer.MAX_SESSION_COUNT));
+    }
+    CancelRequest key = services.cancelRegistry().registerSession(session);
+    try (session;
+        var messages = new MessageQueue()) {
+      writer.startMessage('K').writeInt(key.processId()).writeInt(key.secretKey());
+      writer.finishMessage();
+      writer.sendReady(session.getParameters(), session.getStatus());
+      socket.clearTimeout();
+      Thread.startVirtualThread(() -> readMessages(messages, session));
+      var protocol =
+          new QueryProtocol(session, messages, writer, new BinaryFormat(services.dispatcher().getEvaluator()));
+      for (FrontendMessage message = takeMessage(messages, session);
+          message.getType() != 'X';
+          message = takeMessage(messages, session)) {
+        protocol.processMessage(message);
+      }
+    } finally {
+      services.cancelRegistry().removeSession(key);
+      services.sessionSlots().release();
+    }
+  }
+
+  private FrontendMessage takeMessage(MessageQueue messages, Session session) throws IOException {
+    if (session.getObjects().hasUnreadRows()) {
+      socket.setTimeout(ClientSocket.READ_STALL_TIMEOUT);
+    }
+    FrontendMessage message = messages.takeMessage();
+    socket.clearTimeout();
+    return message;
+  }
+
+  private void readMessages(MessageQueue messages, Session session) {
+    try {
+      messages.readMessages(socket.getInput());
+    } catch (IOException disconnect) {
+      session.cancelAllRequests();
+    }
+  }
+}

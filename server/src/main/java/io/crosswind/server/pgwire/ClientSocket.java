@@ -1,0 +1,130 @@
+package io.crosswind.server.pgwire;
+
+import java.time.Duration;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import java.io.OutputStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import java.net.Socket;
+
+import com.ongres.scram.common.util.TlsServerEndpoint;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.FilterOutputStream;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+
+/** A client's TCP connection, with optional TLS and a deadline for the client to make progress. */
+final class ClientSocket {
+  /** How long a client may leave rows unread, in a blocked write or an open cursor. */
+  static final Duration READ_STALL_TIMEOUT = Duration.ofMinutes(15);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientSocket.class);
+  private static final int INPUT_BUFFER_BYTE_COUNT = 4096;
+
+  private final Socket tcpSocket;
+  private Socket socket;
+  private DataInputStream input;
+  private byte @Nullable [] certificateHash;
+  private volatile OptionalLong deadlineNanos = OptionalLong.empty();
+
+  ClientSocket(Socket tcpSocket) throws IOException {
+    this.tcpSocket = tcpSocket;
+    socket = tcpSocket;
+    tcpSocket.setTcpNoDelay(true);
+    tcpSocket.setKeepAlive(true);
+    input = openInput(tcpSocket);
+  }
+
+  DataInputStream getInput() {
+    return input;
+  }
+
+  /** Returns a stream that follows a later switch to TLS, and whose writes have a deadline. */
+  OutputStream createOutput() {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        OptionalLong outerDeadline = deadlineNanos;
+        if (outerDeadline.isEmpty()) {
+          setTimeout(READ_STALL_TIMEOUT);
+        }
+        socket.getOutputStream().write(bytes, offset, length);
+        deadlineNanos = outerDeadline;
+      }
+    };
+  }
+
+  /** Performs the handshake. Plaintext that was already buffered is discarded, never executed. */
+  void startTls(SSLContext context) throws IOException {
+    var tlsSocket = (SSLSocket) context.getSocketFactory().createSocket(tcpSocket, null, true);
+    tlsSocket.startHandshake();
+    socket = tlsSocket;
+    input = openInput(tlsSocket);
+    try {
+      certificateHash =
+          TlsServerEndpoint.getChannelBindingHash(
+              (X509Certificate) tlsSocket.getSession().getLocalCertificates()[0]);
+    } catch (GeneralSecurityException failure) {
+      LOGGER.debug("The certificate's signature algorithm defines no channel binding", failure);
+    }
+  }
+
+  boolean isEncrypted() {
+    return socket instanceof SSLSocket;
+  }
+
+  /** Returns the channel binding data; null if there is none. */
+  byte @Nullable [] getCertificateHash() {
+    return certificateHash;
+  }
+
+  String getAddress() {
+    return tcpSocket.getInetAddress().getHostAddress();
+  }
+
+  void setTimeout(Duration timeout) {
+    deadlineNanos = OptionalLong.of(System.nanoTime() + timeout.toNanos());
+  }
+
+  void clearTimeout() {
+    deadlineNanos = OptionalLong.empty();
+  }
+
+  void abortIfExpired() {
+    OptionalLong deadline = deadlineNanos;
+ if (deadline.isPresent() && System.nanoTime() - deadline.getAsLong() > 0) {
+      LOGGER.info("Closing the connection from {}: the client exceeded a timeout", getAddress());
+      abort();
+    }
+  }
+
+  /** Closes the connection, which fails blocked reads and writes. Thread-safe. */
+  void abort() {
+    try {
+      tcpSocket.close();
+    } catch (IOException failure) {
+      LOGGER.debug("Closing a client socket failed", failure);
+    }
+  }
+
+  /** Ends the output and discards what the client still sends, so that no reset loses an error. */
+  void drainInput() throws IOException {
+    setTimeout(Duration.ofSeconds(2));
+    socket.shutdownOutput();
+    input.transferTo(OutputStream.nullOutputStream());
+  }
+
+  private static DataInputStream openInput(Socket source) throws IOException {
+    return new DataInputStream(new BufferedInputStream(source.getInputStream(), INPUT_BUFFER_BYTE_COUNT));
+  }
+}

@@ -1,0 +1,90 @@
+package io.crosswind.server.pgwire;
+
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.postgres.MessageWriter;
+import io.crosswind.server.session.Portal;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.session.RowSink;
+import java.nio.charset.StandardCharsets;
+import io.crosswind.server.session.Statement;
+import io.crosswind.server.batch.TextColumn;
+
+/** Writes a portal's rows as DataRow messages, or as the CopyData messages of a binary COPY. */
+final class DataRowWriter implements RowSink {
+  private static final byte[] COPY_SIGNATURE =
+      "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
+
+  private final BackendWriter writer;
+  private final Portal portal;
+  private final BinaryFormat binaryFormat;
+  private final Runnable headerWriter;
+  private final boolean isCopy;
+  private boolean needsCopySignature;
+
+  /** {@code headerWriter} runs once the query is accepted. */
+  DataRowWriter(BackendWriter writer, Portal portal, BinaryFormat binaryFormat, Runnable headerWriter) {
+    this.writer = writer;
+    this.portal = portal;
+    this.binaryFormat = binaryFormat;
+    this.headerWriter = headerWriter;
+    isCopy = portal.getStatement() instanceof Statement.Copy;
+    needsCopySignature = isCopy;
+  }
+
+  @Override
+  public void startRows() {
+    headerWriter.run();
+  }
+
+  @Override
+  public void writeRows(Batch batch, int startRow, int endRow) {
+    int columnCount = portal.getColumns().size();
+    TextColumn[] columns = new TextColumn[columnCount];
+    int[] firstRows = new int[columnCount];
+    for (int index = 0; index < columnCount; index++) {
+      TextColumn column = batch.columns().get(index);
+      ResultColumn definition = portal.getColumns().get(index);
+      if (portal.isBinary(index) && !BinaryFormat.isText(definition.typeOid())) {
+        columns[index] =
+            binaryFormat.encodeColumn(definition, column, startRow, endRow, portal.getSettings());
+      } else {
+        columns[index] = column;
+        firstRows[index] = startRow;
+      }
+    }
+    for (int rowOffset = 0; rowOffset < endRow - startRow; rowOffset++) {
+      MessageWriter message = startRow().writeShort(columnCount);
+      for (int index = 0; index < columnCount; index++) {
+        TextColumn column = columns[index];
+        int row = firstRows[index] + rowOffset;
+        int length = column.getLength(row);
+        if (length == 0 && column.isNull(row)) {
+          message.writeInt(-1);
+        } else {
+          message.writeInt(length).writeBytes(column.getBytes(), column.getOffset(row), length);
+        }
+      }
+      writer.finishMessage();
+    }
+    writer.flush();
+  }
+
+  @Override
+  public void finishRows() {
+    if (isCopy) {
+      startRow().writeShort(-1);
+      writer.finishMessage();
+      writer.writeEmptyMessage('c');
+    }
+  }
+
+  private MessageWriter startRow() {
+    MessageWriter message = writer.startMessage(isCopy ? 'd' : 'D');
+    if (needsCopySignature) {
+      // Clients expect the signature, flags and extension length in the first row's message.
+      needsCopySignature = false;
+      message.writeBytes(COPY_SIGNATURE).writeInt(0).writeInt(0);
+    }
+    return message;
+  }
+}

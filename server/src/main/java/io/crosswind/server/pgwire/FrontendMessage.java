@@ -1,0 +1,144 @@
+package io.crosswind.server.pgwire;
+import java.io.DataInputStream;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+
+import java.nio.charset.CharacterCodingException;
+
+/** One message from a client. Reading past its end is a protocol violation. */
+final class FrontendMessage {
+  private final char type;
+  private final ByteBuffer body;
+
+  private FrontendMessage(char type, byte[] body) {
+    this.type = type;
+    this.body = ByteBuffer.wrap(body);
+  }
+
+  static FrontendMessage readMessage(DataInputStream input, int maxLength) throws IOException {
+    return readBody((char) input.readUnsignedByte(), input, maxLength);
+  }
+
+  /** Reads a message without a type byte. */
+  static FrontendMessage readStartupMessage(DataInputStream input, int maxLength)
+      throws IOException {
+    return readBody('\0', input, maxLength);
+  }
+
+  private static FrontendMessage readBody(char type, DataInputStream input, int maxLength)
+      throws IOException {
+    int length = input.readInt();
+    if (length < Integer.BYTES || length > maxLength) {
+      throw new QueryException(
+          type != '\0' && length > maxLength ? SqlState.PROGRAM_LIMIT_EXCEEDED : SqlState.PROTOCOL_VIOLATION,
+          "invalid message length %d: expected 4 to %d bytes".formatted(length, maxLength));
+    }
+    // readNBytes allocates as the data arrives, so a length alone reserves no memory.
+    byte[] body = input.readNBytes(length - Integer.BYTES);
+    if (body.length < length - Integer.BYTES) {
+      throw new EOFException();
+    }
+    return new FrontendMessage(type, body);
+  }
+
+  char getType() {
+    return type;
+  }
+
+  int getLength() {
+    return body.capacity();
+  }
+
+  char readCharacter() {
+    return (char) requireBytes(1).get();
+  }
+
+  int readUnsignedShort() {
+    return Short.toUnsignedInt(requireBytes(Short.BYTES).getShort());
+  }
+
+  int readInt() {
+    return requireBytes(Integer.BYTES).getInt();
+  }
+
+  /** Reads a length and that many bytes; the length -1 is NULL. */
+  byte @Nullable [] readValue() {
+    int length = readInt();
+    return length == -1 ? null : readBytes(length);
+  }
+
+  byte[] readRemainingBytes() {
+    return readBytes(body.remaining());
+  }
+
+  String readString() {
+    int length = 0;
+    while (requireBytes(length + 1).get(body.position() + length) != 0) {
+      length++;
+    }
+    String text = decodeText(readBytes(length));
+    body.get();
+    return text;
+  }
+
+  /** Reads a 16-bit count and that many elements. */
+  <T extends @Nullable Object> List<T> readList(Supplier<T> elementReader) {
+    List<T> elements = new ArrayList<>();
+    for (int remainingCount = readUnsignedShort(); remainingCount > 0; remainingCount--) {
+      elements.add(elementReader.get());
+    }
+    return elements;
+  }
+
+  /** Reads format codes, as true for binary. */
+  List<Boolean> readFormats() {
+    return readList(
+        () -> {
+          int code = readUnsignedShort();
+          if (code > 1) {
+            throw new QueryException(
+                SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
+          }
+          return code == 1;
+        });
+  }
+
+  static String decodeText(byte[] bytes) {
+    QueryError error =
+        QueryError.of(
+            SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
+    try {
+      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      if (text.indexOf('\0') >= 0) {
+        throw new QueryException(error);
+      }
+      return text;
+    } catch (CharacterCodingException failure) {
+      throw new QueryException(error, failure);
+    }
+  }
+
+  private byte[] readBytes(int length) {
+    requireBytes(length);
+    byte[] bytes = new byte[length];
+    body.get(bytes);
+    return bytes;
+  }
+
+  private ByteBuffer requireBytes(int length) {
+    if (length < 0 || length > body.remaining()) {
+      throw new QueryException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
+    }
+    return body;
+  }
+}

@@ -1,0 +1,109 @@
+package io.crosswind.server.pgwire;
+import com.google.common.util.concurrent.Uninterruptibles;
+
+import io.crosswind.server.security.AccessControl;
+import java.util.concurrent.ConcurrentHashMap;
+import io.crosswind.server.config.ConfigException;
+import java.time.Duration;
+import io.crosswind.server.exchange.Exchange;
+import java.util.concurrent.Executors;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.crosswind.server.cluster.Membership;
+import io.micrometer.core.instrument.Metrics;
+import org.jspecify.annotations.Nullable;
+import javax.net.ssl.SSLContext;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.net.ServerSocket;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Accepts PostgreSQL clients on a node's SQL port. */
+public final class PgWireServer implements AutoCloseable {
+  static final int MAX_SESSION_COUNT = 10_000;
+
+  /** Leaves room for cancel requests, and for telling clients that the session limit is reached. */
+  private static final int MAX_SOCKET_COUNT = MAX_SESSION_COUNT + 2000;
+
+  private static final int LISTEN_BACKLOG = 4096;
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Logger LOGGER = LoggerFactory.getLogger(PgWireServer.class);
+
+  private final Set<ClientSocket> sockets =
+      Metrics.gaugeCollectionSize("crosswind.sql.connections", List.of(), ConcurrentHashMap.newKeySet());
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+  private final ClientConnection.Services services;
+  private final ServerSocket listener;
+
+  /** Binds {@code address} and starts serving. {@code tlsContext} is null for no TLS. */
+  public PgWireServer(
+      InetSocketAddress address,
+      @Nullable SSLContext tlsContext,
+      QueryDispatcher dispatcher,
+      AccessControl accessControl,
+      Exchange exchange,
+      Membership membership) {
+    services =
+        new ClientConnection.Services(
+            dispatcher,
+            accessControl,
+            new CancelRegistry(exchange, membership),
+            new Semaphore(MAX_SESSION_COUNT),
+            tlsContext);
+    try {
+      listener = new ServerSocket(address.getPort(), LISTEN_BACKLOG, address.getAddress());
+    } catch (IOException failure) {
+      throw new ConfigException(
+          "cannot listen on sql_port %s: %s".formatted(address, failure.getMessage()), failure);
+    }
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> sockets.forEach(ClientSocket::abortIfExpired), 1, 1, TimeUnit.SECONDS);
+    Thread.ofVirtual().name("sql-listener").start(this::acceptClients);
+  }
+
+  /** Stops listening and closes every connection, which cancels their queries. */
+  @Override
+  public void close() {
+    try {
+      listener.close();
+    } catch (IOException failure) {
+      LOGGER.warn("Closing the SQL port failed", failure);
+    }
+    timer.shutdownNow();
+    sockets.forEach(ClientSocket::abort);
+  }
+
+  private void acceptClients() {
+    while (!listener.isClosed()) {
+      try {
+        var socket = new ClientSocket(listener.accept());
+        if (sockets.size() >= MAX_SOCKET_COUNT) {
+          socket.abort();
+        } else {
+          sockets.add(socket);
+          Thread.startVirtualThread(() -> serveClient(socket));
+        }
+      } catch (IOException failure) {
+        if (!listener.isClosed()) {
+          LOGGER.warn("Accepting a SQL connection failed: {}", failure.toString());
+          Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
+        }
+      }
+    }
+  }
+
+  private void serveClient(ClientSocket socket) {
+    try {
+      new ClientConnection(socket, services).serveClient();
+    } finally {
+      socket.abort();
+      sockets.remove(socket);
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package io.crosswind.server.pgwire;
+import java.util.function.IntPredicate;
+
+import java.util.ArrayList;
+import io.crosswind.server.session.CopyOptions;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.crosswind.server.postgres.MessageWriter;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.crosswind.server.session.Portal;
+import io.crosswind.server.session.PreparedStatement;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.session.RowSink;
+import io.crosswind.server.session.Session;
+import io.crosswind.server.session.SessionObjects;
+import io.crosswind.server.session.SqlFragment;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.session.Statement;
+import io.crosswind.server.session.StatementParser;
+import io.crosswind.server.session.TransactionStatus;
+import java.io.UncheckedIOException;
+
+/** Executes the messages of the simple and the extended query protocol for one session. */
+final class QueryProtocol {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryProtocol.class);
+
+  private final Session session;
+  private final SessionObjects objects;
+  private final MessageQueue messages;
+  private final BackendWriter writer;
+  private final BinaryFormat binaryFormat;
+  private boolean isRequestOpen;
+  private boolean isSkippingToSync;
+
+  QueryProtocol(Session session, MessageQueue messages, BackendWriter writer, BinaryFormat binaryFormat) {
+    this.session = session;
+    this.messages = messages;
+    this.writer = writer;
+    this.binaryFormat = binaryFormat;
+    objects = session.getObjects();
+  }
+
+  /** Executes one message. Throws QueryException only if the connection must end. */
+  void processMessage(FrontendMessage message) throws IOException {
+    char type = message.getType();
+    if ("QPBDECHSFdcf".indexOf(type) < 0) {
+      throw new QueryException(
+          SqlState.PROTOCOL_VIOLATION, "invalid frontend message type %d".formatted((int) type));
+    }
+    if (isSkippingToSync && type != 'S') {
+      return;
+    }
+    if (!isRequestOpen) {
+      isRequestOpen = true;
+      session.startRequest();
+    }
+    try {
+      dispatchMessage(message);
+    } catch (UncheckedIOException failure) {
+      throw failure;
+    } catch (RuntimeException failure) {
+      QueryError error = QueryError.fromThrowable(failure);
+      if (!(failure instanceof QueryException)) {
+        LOGGER.error("Executing a client message failed", failure);
+      }
+      session.abortStatement();
+      writer.sendError(error);
+      isSkippingToSync = true;
+    }
+    if (type == 'S' || type == 'Q' || type == 'F') {
+      isSkippingToSync = false;
+      isRequestOpen = false;
+      session.finishRequest();
+      writer.sendReady(session.getParameters(), session.getStatus());
+    }
+  }
+
+  private void dispatchMessage(FrontendMessage message) throws IOException {
+    switch (message.getType()) {
+      case 'Q' -> executeSimpleQuery(message.readString());
+      case 'P' -> parseStatement(message);
+      case 'B' -> bindPortal(message);
+      case 'D' -> describeObject(message);
+      case 'E' -> executePortal(message);
+      case 'C' -> closeObject(message);
+      case 'H' -> {
+        // The client may pause now, and the pause must not count as query time.
+        isRequestOpen = false;
+        writer.flush();
+      }
+      case 'F' ->
+          throw new QueryException(
+              SqlState.FEATURE_NOT_SUPPORTED, "the function call protocol is not supported");
+      default -> {
+        // Sync needs no work, and PostgreSQL ignores COPY messages outside of COPY FROM.
+      }
+    }
+  }
+
+  private void executeSimpleQuery(String sql) {
+    List<SqlFragment> statements = StatementParser.splitStatements(sql);
+    if (statements.isEmpty()) {
+      writer.writeEmptyMessage('I');
+    }
+    for (SqlFragment text : statements) {
+      PreparedStatement prepared = session.prepareStatement(StatementParser.parseStatement(text), List.of());
+      Portal portal = session.bindPortal("", prepared, List.of(), null);
+      RowSink sink =
+          createSink(
+              portal,
+              () ->
+                  session
+                      .describeColumns(portal)
+                      .ifPresent(columns -> writer.writeRowDescription(columns, portal::isBinary)));
+      writer.writeCommandComplete(session.executePortal(portal, Long.MAX_VALUE, false, sink).orElseThrow());
+    }
+    objects.closePortal("");
+  }
+
+  private void parseStatement(FrontendMessage message) {
+    String name = message.readString();
+    if (name.isEmpty()) {
+ objects.removeStatement(name);}
+    Statement statement = StatementParser.parseSingleStatement(message.readString());
+    objects.addStatement(name, session.prepareStatement(statement, message.readList(message::readInt)));
+    writer.writeEmptyMessage('1');
+  }
+
+  private void bindPortal(FrontendMessage message) {
+    String portalName = message.readString();
+    PreparedStatement prepared = objects.getStatement(message.readString());
+    List<Boolean> formats = message.readFormats();
+    List<byte @Nullable []> values = message.<byte @Nullable []>readList(message::readValue);
+    List<Integer> typeOids = prepared.parameterTypeOids();
+    if (values.size() != typeOids.size() || (formats.size() > 1 && formats.size() != values.size())) {
+      throw new QueryException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters and %d formats, but the statement requires %d"
+              .formatted(values.size(), formats.size(), typeOids.size()));
+    }
+    List<@Nullable String> texts = new ArrayList<>();
+    for (int index = 0; index < values.size(); index++) {
+      byte[] value = values.get(index);
+      if (value == null) {
+        texts.add(null);
+      } else if (!formats.isEmpty() && formats.get(index % formats.size())) {
+        texts.add(binaryFormat.decodeParameter(typeOids.get(index), value, session.getParameters().toSettings()));
+      } else {
+        texts.add(FrontendMessage.decodeText(value));
+      }
+    }
+    session.bindPortal(portalName, prepared, texts, message.readFormats());
+    writer.writeEmptyMessage('2');
+  }
+
+  private void describeObject(FrontendMessage message) {
+    if (readIsStatement(message)) {
+      PreparedStatement prepared = objects.getStatement(message.readString());
+      Optional<List<ResultColumn>> columns = session.describeColumns(prepared);
+      writer.writeParameterDescription(prepared.parameterTypeOids());
+      writeDescription(columns, _ -> false);
+    } else {
+      Portal portal = objects.getPortal(message.readString());
+      writeDescription(session.describeColumns(portal), portal::isBinary);
+    }
+  }
+
+  private void writeDescription(Optional<List<ResultColumn>> columns, IntPredicate isBinary) {
+    columns.ifPresentOrElse(
+        present -> writer.writeRowDescription(present, isBinary), () -> writer.writeEmptyMessage('n'));
+  }
+
+  private void executePortal(FrontendMessage message) throws IOException {
+    Portal portal = objects.getPortal(message.readString());
+    int rowLimit = message.readInt();
+    // Outside a transaction block, Sync closes the portal, so the rows past the limit are not needed.
+    boolean isFinalRead =
+        rowLimit > 0
+            && session.getStatus() == TransactionStatus.IDLE
+            && messages.peekMessage().getType() == 'S';
+    Optional<String> commandTag =
+        session.executePortal(
+            portal, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, isFinalRead, createSink(portal, () -> {}));
+    if (portal.getStatement() instanceof Statement.Empty) {
+      writer.writeEmptyMessage('I');
+    } else {
+      commandTag.ifPresentOrElse(writer::writeCommandComplete, () -> writer.writeEmptyMessage('s'));
+    }
+  }
+
+  private void closeObject(FrontendMessage message) {
+    if (readIsStatement(message)) {
+      objects.removeStatement(message.readString());
+    } else {
+      objects.closePortal(message.readString());
+    }
+    writer.writeEmptyMessage('3');
+  }
+
+  private static boolean readIsStatement(FrontendMessage message) {
+    char kind = message.readCharacter();
+    if (kind != 'S' && kind != 'P') {
+      throw new QueryException(
+          SqlState.PROTOCOL_VIOLATION, "invalid object kind %d: expected S or P".formatted((int) kind));
+    }
+    return kind == 'S';
+  }
+
+  private RowSink createSink(Portal portal, Runnable descriptionWriter) {
+    if (!(portal.getStatement() instanceof Statement.Copy copy)) {
+      return new DataRowWriter(writer, portal, binaryFormat, descriptionWriter);
+    }
+    int formatCode = copy.options().format() == CopyOptions.Format.BINARY ? 1 : 0;
+    Runnable responseWriter =
+        () -> {
+          MessageWriter response =
+              writer.startMessage('H').writeByte(formatCode).writeShort(portal.getColumns().size());
+          portal.getColumns().forEach(_ -> response.writeShort(formatCode));
+          writer.finishMessage();
+        };
+    return formatCode == 1
+        ? new DataRowWriter(writer, portal, binaryFormat, responseWriter)
+        : new CopyTextWriter(writer, portal.getColumns(), copy.options(), responseWriter);
+  }
+}

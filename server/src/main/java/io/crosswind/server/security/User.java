@@ -1,0 +1,36 @@
+package io.crosswind.server.security;
+
+import java.util.List;
+import java.nio.charset.StandardCharsets;
+import io.crosswind.planner.schema.TableName;
+
+/**
+ * What a user may do.
+ *
+ * @param isAdmin whether the user reads every table, and sees and cancels every user's queries
+ */
+public record User(String name, boolean isAdmin, List<Grant> grants) {
+  /** PostgreSQL's limit on an identifier, in bytes. */
+  private static final int MAX_NAME_LENGTH = 63;
+
+  public User {
+    int length = name.getBytes(StandardCharsets.UTF_8).length;
+    if (length == 0 || length > MAX_NAME_LENGTH || !name.matches("[^:\\p{Cntrl}]*")) {
+      throw new IllegalArgumentException(
+          "a user name must have 1 to %d bytes, and no colon or control character"
+              .formatted(MAX_NAME_LENGTH));
+    }
+  }
+
+  public boolean canReadAllTables() {
+    return isAdmin || grants.contains(Grant.ALL_TABLES);
+  }
+
+  public boolean canReadTable(TableName table) {
+    return isAdmin || grants.stream().anyMatch(grant -> grant.coversTable(table));
+  }
+
+  public boolean canSeeQueriesOf(String userName) {
+    return isAdmin || name.equals(userName);
+  }
+}

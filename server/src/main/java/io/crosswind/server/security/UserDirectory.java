@@ -1,0 +1,95 @@
+package io.crosswind.server.security;
+
+import io.crosswind.server.config.ConfigException;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+
+import java.nio.file.attribute.BasicFileAttributes;
+
+/**
+ * The current users. Every lookup checks whether the users file has changed. Without a users file,
+ * every name is an administrator and needs no password.
+ */
+final class UserDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UserDirectory.class);
+
+  private final @Nullable Path file;
+  private Map<String, Account> accounts = Map.of();
+  private String fileVersion = "";
+
+  /** Throws ConfigException if {@code file} is not a valid users file. */
+  UserDirectory(@Nullable Path file) {
+    this.file = file;
+    if (file != null) {
+      fileVersion = readFileVersion(file);
+      accounts = UsersFile.readAccounts(file);
+    }
+  }
+
+  boolean requiresPassword() {
+    return file != null;
+  }
+
+  /** Returns the user's current rights, or throws SQLSTATE 28000 if the user has been removed. */
+  User getUser(String name) {
+    try {
+      return file == null
+          ? new User(name, true, List.of())
+          : findAccount(name)
+              .orElseThrow(
+                  () -> new IllegalArgumentException("user \"%s\" does not exist".formatted(name)))
+              .user();
+    } catch (IllegalArgumentException failure) {
+      throw new QueryException(
+          QueryError.of(
+              SqlState.INVALID_AUTHORIZATION_SPECIFICATION, String.valueOf(failure.getMessage())),
+          failure);
+    }
+  }
+
+  /** Returns the user's verifier, or a mock if there is no such user. */
+  ScramVerifier getVerifier(String name) {
+    return findAccount(name).map(Account::verifier).orElseGet(() -> ScramVerifier.createMock(name));
+  }
+
+
+  synchronized Optional<Account> findAccount(String name) {
+    if (file != null) {
+      reloadIfChanged(file);
+    }
+    return Optional.ofNullable(accounts.get(name));
+  }
+
+  private void reloadIfChanged(Path usersFile) {
+    String currentVersion = readFileVersion(usersFile);
+    if (currentVersion.equals(fileVersion)) {
+      return;
+    }
+    fileVersion = currentVersion;
+    try {
+      accounts = UsersFile.readAccounts(usersFile);
+      LOGGER.info("Loaded {} users from {}", accounts.size(), usersFile);
+    } catch (ConfigException failure) {
+      LOGGER.error("Keeping the previous users: {}", failure.getMessage());
+    }
+  }
+
+  private static String readFileVersion(Path usersFile) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(usersFile, BasicFileAttributes.class);
+      return attributes.fileKey() + " " + attributes.lastModifiedTime() + " " + attributes.size();
+    } catch (IOException failure) {
+      return failure.toString();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.crosswind.server.session;
+
+import com.google.common.base.Ascii;
+import io.crosswind.server.telemetry.ClusterStatus;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Optional;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.server.query.QueryReport;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+
+/** The JSON form of reports, shared by the HTTP API and the system tables. */
+public final class ApiJson {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private ApiJson() {}
+
+  public static ObjectNode formatReport(QueryReport report) {
+    ObjectNode json = MAPPER.valueToTree(report);
+    json.remove("submitted_epoch_ms");
+    json.put("submitted_at", Instant.ofEpochMilli(report.submittedEpochMs()).toString());
+    json.put("state", Ascii.toLowerCase(report.state().name()));
+    json.put("plan_switches", report.switches().size());
+    QueryError error = report.error();
+    return json.set("error", error == null ? null : formatError(error));
+  }
+
+  public static ObjectNode formatError(QueryError error) {
+    ObjectNode json = MAPPER.createObjectNode().put("sqlstate", error.sqlState()).put("message", error.message());
+    Optional.ofNullable(error.detail()).ifPresent(detail -> json.put("detail", detail));
+    Optional.ofNullable(error.hint()).ifPresent(hint -> json.put("hint", hint));
+    return error.position() > 0 ? json.put("position", error.position()) : json;
+  }
+
+  public static ObjectNode formatStatus(ClusterStatus status) {
+    return MAPPER.valueToTree(status);
+  }
+}

@@ -1,0 +1,138 @@
+package io.crosswind.server.session;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+
+import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.ValueType;
+
+/** Has the private PostgreSQL evaluate what needs no source: queries, parameters and formats. */
+public final class LocalEvaluator {
+  private static final long MAX_RESULT_BYTE_COUNT = 1L << 30;
+  private static final int MAX_CACHED_SETTING_COUNT = 1000;
+  private static final int MAX_SETTING_LENGTH = 1024;
+
+  /** The column count, type OID and length that precede the value in record_send's output. */
+  private static final int RECORD_HEADER_BYTE_COUNT = 12;
+
+  private record Assignment(String name, String value, SessionSettings settings) {}
+
+  private final LocalDatabase database;
+  private final SpoolFactory spoolFactory;
+  private final Cache<Assignment, String> normalizedValues =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_SETTING_COUNT).build();
+
+  LocalEvaluator(LocalDatabase database, SpoolFactory spoolFactory) {
+    this.database = database;
+    this.spoolFactory = spoolFactory;
+  }
+
+  /** Starts a query that reads no source. A slow client holds a spool, never a connection. */
+  RowStream startQuery(QueryRequest request, long timeoutMillis, CancellationToken cancellation) {
+    Spool spool = spoolFactory.createSpool();
+    Command command =
+        Command.of(request.query().canonicalSql(), request.parameterValues().toArray(String[]::new))
+            .withParameterTypes(request.query().parameterTypeOids())
+            .withOutput(batch -> appendWithinLimit(spool, batch));
+    Map<String, String> parameters = listParameters(request.settings());
+    parameters.put("statement_timeout", Long.toString(Math.min(timeoutMillis, Integer.MAX_VALUE)));
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            database.executeDirect(command, parameters, request.user(), cancellation);
+            spool.finish();
+          } catch (RuntimeException failure) {
+            spool.fail(QueryError.fromThrowable(failure));
+          }
+        });
+    return new RowStream(
+        spool.openReader(cancellation),
+        cancellation,
+        () -> {
+          if (!spool.isFinished()) {
+            cancellation.cancel(Session.CANCELLED_BY_USER);
+          }
+          spool.close();
+        });
+  }
+
+  /** Returns {@code value} as SHOW would print it after SET, or throws PostgreSQL's error. */
+  String normalizeSetting(String name, String value, SessionSettings settings) {
+    if (value.length() > MAX_SETTING_LENGTH) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the value of \"%s\" exceeds %d characters".formatted(name, MAX_SETTING_LENGTH));
+    }
+    var assignment = new Assignment(name, value, settings);
+    String normalized = normalizedValues.getIfPresent(assignment);
+    if (normalized == null) {
+      normalized = queryValue(Command.of("SELECT pg_catalog.set_config($1, $2, true)", name, value), settings);
+      normalizedValues.put(assignment, normalized);
+    }
+    return normalized;
+  }
+
+  /** Returns the session's value of a parameter, or else the private PostgreSQL's. */
+  String readParameter(String name, SessionParameters parameters) {
+    String value = parameters.values().get(name);
+    return value != null ? value : readServerParameter(name, parameters.toSettings());
+  }
+
+  String readServerParameter(String name, SessionSettings settings) {
+    return queryValue(Command.of("SELECT pg_catalog.current_setting($1)", name), settings);
+  }
+
+  /** Returns text that parses back to the binary {@code value} under {@code settings}. */
+  public String convertToText(int typeOid, byte[] value, SessionSettings settings) {
+    return queryValue(
+        Command.of("SELECT $1").withParameterTypes(List.of(typeOid)).withBinaryParameters().withParameter(value),
+        settings.toPortable());
+  }
+
+  /** Returns the binary format of each text value. */
+  public List<byte[]> convertToBinary(ValueType type, List<String> values, SessionSettings settings) {
+    String sql =
+        "SELECT pg_catalog.encode(pg_catalog.record_send(ROW(value::%s)), 'hex')".formatted(type.name())
+            + " FROM pg_catalog.unnest($1::pg_catalog.text[]) AS value";
+    return executeCommand(Command.of(sql, ArrayLiterals.encodeStrings(values)), settings).getRows().stream()
+        .map(row -> HexFormat.of().parseHex(row.getString(0).substring(2 * RECORD_HEADER_BYTE_COUNT)))
+        .toList();
+  }
+
+  private String queryValue(Command command, SessionSettings settings) {
+    return executeCommand(command, settings).getFirstRow().getString(0);
+  }
+
+  private CommandResult executeCommand(Command command, SessionSettings settings) {
+    return database.executeDirect(command, listParameters(settings), "", new CancellationToken());
+  }
+
+  private static Map<String, String> listParameters(SessionSettings settings) {
+    Map<String, String> parameters = new HashMap<>(settings.toStageParameters());
+    parameters.put("search_path", settings.searchPath());
+    return parameters;
+  }
+
+  private static void appendWithinLimit(Spool spool, Batch batch) {
+    if (spool.getByteCount() > MAX_RESULT_BYTE_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the result of a query that reads no source exceeds %d bytes".formatted(MAX_RESULT_BYTE_COUNT));
+    }
+    spool.append(batch);
+  }
+}

@@ -1,0 +1,101 @@
+package io.crosswind.server.session;
+
+import com.google.common.base.Ascii;
+import io.crosswind.planner.error.QueryException;
+import java.util.Set;
+import io.crosswind.planner.error.SqlState;
+
+import com.google.common.primitives.Longs;
+
+/** Decides which parameters a session may set, and to which values. */
+final class ParameterRules {
+  /** Parameters that take effect. PostgreSQL validates their values. */
+  private static final Set<String> EFFECTIVE_NAMES =
+      Set.of(
+          "timezone", "datestyle", "intervalstyle", "extra_float_digits", "bytea_output",
+          "search_path", "statement_timeout", "application_name", "client_min_messages");
+
+  /** Parameters that tools set and that cannot change an answer. They have no effect. */
+  private static final String IGNORED_NAME_PATTERN =
+      "enable_\\w+|jit\\w*|\\w+_cost|max_parallel_\\w+|tcp_\\w+|(maintenance_)?work_mem|temp_buffers"
+          + "|lock_timeout|idle_\\w+_timeout|row_security|synchronous_commit|synchronize_seqscans"
+          + "|check_function_bodies|escape_string_warning|plan_cache_mode|cursor_tuple_fraction"
+          + "|effective_\\w+|\\w+_collapse_limit|(default_)?transaction_deferrable";
+
+  private ParameterRules() {}
+
+  /** Returns {@code value} as SHOW prints it, or throws the reason that it is refused. */
+  static String normalizeValue(
+      String name, String value, SessionParameters current, LocalEvaluator evaluator) {
+    return switch (name) {
+      case SessionParameters.NOTICES, SessionParameters.FORCE_SWITCHES ->
+          parseBoolean(name, value) ? "on" : "off";
+      case SessionParameters.DISABLED_REWRITES -> value;
+      case SessionParameters.RANDOM_PLAN_SEED -> {
+        if (Longs.tryParse(value) == null) {
+          throw createValueError(name, "an integer", value);
+        }
+        yield value;
+      }
+      case "client_encoding" -> normalizeEncoding(value);
+      case "transaction_isolation", "default_transaction_isolation" -> {
+        validateIsolationLevel(Ascii.toLowerCase(value));
+        yield "read committed";
+      }
+      case "transaction_read_only", "default_transaction_read_only" -> {
+        parseBoolean(name, value);
+        yield "on";
+      }
+      default -> {
+        if (EFFECTIVE_NAMES.contains(name) || name.matches(IGNORED_NAME_PATTERN)) {
+          yield evaluator.normalizeSetting(name, value, current.toSettings());
+        }
+        String fixedValue = evaluator.readParameter(name, current);
+        if (!Ascii.equalsIgnoreCase(value, fixedValue)) {
+          throw new QueryException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "parameter \"%s\" cannot be changed from \"%s\"".formatted(name, fixedValue));
+        }
+        yield fixedValue;
+      }
+    };
+  }
+
+  static boolean parseBoolean(String name, String value) {
+    return switch (Ascii.toLowerCase(value)) {
+      case "on", "true", "t", "yes", "y", "1" -> true;
+      case "off", "false", "f", "no", "n", "0" -> false;
+      default -> throw createValueError(name, "a Boolean value", value);
+    };
+  }
+
+  /** Accepts the encodings that need no conversion from UTF-8. */
+  static String normalizeEncoding(String encoding) {
+    return switch (Ascii.toLowerCase(encoding).replaceAll("[^a-z0-9]", "")) {
+      case "utf8", "unicode" -> "UTF8";
+      case "sqlascii" -> "SQL_ASCII";
+      default ->
+          throw new QueryException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "encoding \"%s\" is not supported; set client_encoding (PGCLIENTENCODING) to UTF8"
+                  .formatted(encoding));
+    };
+  }
+
+  /** Accepts the levels that one snapshot per query provides. */
+  static void validateIsolationLevel(String level) {
+    if (!level.equals("read committed") && !level.equals("read uncommitted")) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          ("isolation level \"%s\" is not supported: each query takes its own snapshot of each"
+                  + " source, which is \"read committed\"")
+              .formatted(level));
+    }
+  }
+
+  private static QueryException createValueError(String name, String expectedType, String value) {
+    return new QueryException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "parameter \"%s\" requires %s, got \"%s\"".formatted(name, expectedType, value));
+  }
+}

@@ -1,0 +1,62 @@
+package io.crosswind.server.session;
+
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.planner.schema.SessionSettings;
+
+/** A statement with its parameter values and, once it runs, its remaining rows. */
+public final class Portal {
+  final PreparedStatement prepared;
+  final List<@Nullable String> parameterValues;
+  final SessionParameters parameters;
+  private final List<ResultColumn> columns;
+  private final BitSet binaryColumns;
+  @Nullable RowStream rows;
+
+  /** The rows that a FETCH portal has sent in all its executions. */
+  long fetchedRowCount;
+
+  /** Whether the portal outlives its transaction if that commits. */
+  boolean isHeld;
+
+  /** Whether the transaction that created the portal has committed. */
+  boolean isCommitted;
+
+  Portal(
+      PreparedStatement prepared,
+      List<@Nullable String> parameterValues,
+      SessionParameters parameters,
+      List<ResultColumn> columns,
+      BitSet binaryColumns) {
+    this.prepared = prepared;
+    this.parameterValues = parameterValues;
+    this.parameters = parameters;
+    this.columns = columns;
+    this.binaryColumns = binaryColumns;
+  }
+
+  public Statement getStatement() {
+    return prepared.statement();
+  }
+
+  /** Returns the columns of the rows that the portal sends, those of COPY included. */
+  public List<ResultColumn> getColumns() {
+    return columns;
+  }
+
+  public boolean isBinary(int column) {
+    return binaryColumns.get(column);
+  }
+
+  public SessionSettings getSettings() {
+    return parameters.toSettings();
+  }
+
+  void closeRows() {
+    if (rows != null) {
+      rows.close();
+    }
+  }
+}

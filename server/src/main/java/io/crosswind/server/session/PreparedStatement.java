@@ -1,0 +1,23 @@
+package io.crosswind.server.session;
+
+import io.crosswind.server.query.AnalyzedQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
+/**
+ * A parsed statement.
+ *
+ * @param query the analysis of a {@link Statement.WithQuery}
+ * @param receivedNanos {@code System.nanoTime()} when the request that analyzed it arrived
+ */
+public record PreparedStatement(
+    Statement statement,
+    List<Integer> parameterTypeOids,
+    @Nullable AnalyzedQuery query,
+    long receivedNanos) {
+
+  AnalyzedQuery getQuery() {
+    return Objects.requireNonNull(query);
+  }
+}

@@ -1,0 +1,243 @@
+package io.crosswind.server.session;
+
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.query.AnalyzedQuery;
+import java.util.ArrayList;
+import com.google.common.base.Ascii;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.security.Client;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.telemetry.ClusterStatus;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.QueryService;
+import io.crosswind.server.query.ResultPage;
+import io.crosswind.server.query.RunningQuery;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.planner.error.SqlState;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import io.crosswind.server.security.User;
+
+/** The one path from a client to the query service. It checks grants and writes the audit log. */
+public final class QueryDispatcher {
+  private static final int MAX_LISTED_QUERY_COUNT = 1000;
+  private static final int MAX_SCANNED_QUERY_COUNT = 10_000;
+
+  private final Supplier<ClusterConfig> config;
+  private final QueryService queryService;
+  private final LocalDatabase database;
+  private final AccessControl accessControl;
+  private final LocalEvaluator evaluator;
+  private final SystemTables systemTables;
+  private final Supplier<String> serverVersion;
+
+  public QueryDispatcher(
+      Supplier<ClusterConfig> config,
+      QueryService queryService,
+      LocalDatabase database,
+      SpoolFactory spoolFactory,
+      AccessControl accessControl,
+      Supplier<ClusterStatus> clusterStatus) {
+    this.config = config;
+    this.queryService = queryService;
+    this.database = database;
+    this.accessControl = accessControl;
+    evaluator = new LocalEvaluator(database, spoolFactory);
+    systemTables = new SystemTables(this::listReports, clusterStatus);
+    serverVersion = Suppliers.memoize(() -> evaluator.readServerParameter("server_version", createDefaultSettings()));
+    database.addSetupStatement(SystemTables.formatDefinitions());
+    database.setGrants(accessControl::canReadTable);
+  }
+
+  public LocalEvaluator getEvaluator() {
+    return evaluator;
+  }
+
+  public Optional<String> findUnavailabilityReason() {
+    return queryService.findUnavailabilityReason();
+  }
+
+  /** Saves and starts one SELECT whose result is stored. */
+  public QueryReport submitQuery(
+      Client client,
+      String sql,
+      List<@Nullable String> parameterValues,
+      Map<String, String> parameters,
+      @Nullable String idempotencyKey,
+      long receivedNanos) {
+    if (!(StatementParser.parseSingleStatement(sql) instanceof Statement.Select select)) {
+      throw new QueryException(SqlState.FEATURE_NOT_SUPPORTED, "sql must be one SELECT statement");
+    }
+    SessionParameters session = createParameters(client, parameters);
+    AnalyzedQuery query = analyzeQuery(client, select.query(), List.of(), session.toSettings());
+    if (parameterValues.size() != query.parameterTypeOids().size()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_PARAMETER,
+          "the query has %d parameters, got %d values"
+              .formatted(query.parameterTypeOids().size(), parameterValues.size()));
+    }
+    QueryRequest request = session.createRequest(client, query, parameterValues, receivedNanos);
+    QueryReport report = queryService.submitQuery(authorizeRequest(client, request), idempotencyKey);
+    recordQuery("query", client, query, report.id());
+    return report;
+  }
+
+  /** Returns the report of a query that the client may see, after waiting for a final state. */
+  public Optional<QueryReport> findReport(Client client, String id, long waitMillis) {
+    User user = accessControl.getUser(client);
+    Optional<QueryReport> report =
+        queryService.findReport(id, 0).filter(found -> user.canSeeQueriesOf(found.user()));
+    boolean needsWait = waitMillis > 0 && report.isPresent() && !report.get().state().isFinal();
+    return needsWait ? queryService.findReport(id, waitMillis) : report;
+  }
+
+  /** Returns the recent queries that the client may see, newest first. */
+  public List<QueryReport> listReports(Client client) {
+    return listReports(accessControl.getUser(client));
+  }
+
+  /** {@code report} must come from {@link #findReport}. */
+  public Optional<ResultPage> readResultPage(Client client, QueryReport report, @Nullable String cursor) {
+    if (cursor == null) {
+      accessControl.recordEvent("read_result", client, Map.of("query_id", report.id()));
+    }
+    return queryService.readResultPage(report.id(), cursor);
+  }
+
+  /** {@code report} must come from {@link #findReport}. */
+  public void cancelQuery(Client client, QueryReport report) {
+    accessControl.recordEvent("cancel", client, Map.of("query_id", report.id()));
+    queryService.cancelQuery(report.id());
+  }
+
+  /** Returns the default parameters with {@code assignments} applied like SET. */
+  SessionParameters createParameters(Client client, Map<String, String> assignments) {
+    var parameters = SessionParameters.createDefault(createDefaultSettings(), serverVersion.get(), client.userName());
+    for (Map.Entry<String, String> assignment : assignments.entrySet()) {
+      String name = Ascii.toLowerCase(assignment.getKey());
+      parameters =
+          parameters.withValue(name, ParameterRules.normalizeValue(name, assignment.getValue(), parameters, evaluator));
+    }
+    return parameters;
+  }
+
+  AnalyzedQuery analyzeQuery(
+      Client client, SqlFragment text, List<Integer> parameterTypeOids, SessionSettings settings) {
+    AnalyzedQuery query;
+    try {
+      query = database.analyzeQuery(text.sql(), parameterTypeOids, settings, client.userName());
+    } catch (QueryException failure) {
+      throw text.relocateError(failure);
+    }
+    accessControl.checkGrants(client, query);
+    return query;
+  }
+
+  /** Returns {@code query} with a LIMIT; empty if it has one already or reads no source. */
+  Optional<AnalyzedQuery> addLimit(Client client, AnalyzedQuery query, long rowCount, SessionSettings settings) {
+    int depth = 0;
+    for (SqlToken token : SqlLexer.tokenizeSql(query.canonicalSql())) {
+      depth += token.getDepthChange();
+      if (depth == 0 && (token.matches("limit") || token.matches("fetch"))) {
+        return Optional.empty();
+      }
+    }
+    var text = new SqlFragment(query.sql() + "\nLIMIT " + rowCount, 0);
+    return query.tables().isEmpty()
+        ? Optional.empty()
+        : Optional.of(analyzeQuery(client, text, query.parameterTypeOids(), settings));
+  }
+
+  /** Starts a query whose rows stream to the client. {@code reporter} gets the two notices. */
+  RowStream startQuery(
+      Client client, QueryRequest request, CancellationToken cancellation, Consumer<String> reporter) {
+    QueryRequest authorized = authorizeRequest(client, request);
+    if (authorized.query().tables().isEmpty()) {
+      long maxMillis = config.get().limits().queryTimeoutMs();
+      long timeoutMillis = request.timeoutMillis() > 0 ? Math.min(request.timeoutMillis(), maxMillis) : maxMillis;
+      return evaluator.startQuery(authorized, timeoutMillis, cancellation);
+    }
+    RunningQuery running = queryService.startQuery(authorized, cancellation);
+    String estimate = "query_id=%s estimated_ms=%d".formatted(running.getId(), running.getEstimatedMillis());
+    try {
+      reporter.accept(estimate);
+    } catch (RuntimeException disconnect) {
+      running.close();
+      throw disconnect;
+    } finally {
+      recordQuery("query", client, request.query(), running.getId());
+    }
+    BatchSource rows =
+        () -> {
+          Batch batch = running.readBatch();
+          if (batch == null) {
+            QueryReport report = running.getReport();
+            reporter.accept(
+                "%s actual_ms=%d plan_switches=%d".formatted(estimate, report.actualMs(), report.switches().size()));
+          }
+          return batch;
+        };
+    return new RowStream(rows, cancellation, running::close);
+  }
+
+  List<String> explainQuery(Client client, QueryRequest request, boolean isAnalyze, CancellationToken cancellation) {
+    QueryRequest authorized = authorizeRequest(client, request);
+    recordQuery(isAnalyze ? "explain_analyze" : "explain", client, request.query(), "");
+    return queryService.explainQuery(authorized, isAnalyze, cancellation);
+  }
+
+  /** Checks the grants as they are now, and substitutes the system tables. */
+  private QueryRequest authorizeRequest(Client client, QueryRequest request) {
+    AnalyzedQuery query = request.query();
+    accessControl.checkGrants(client, query);
+    Optional<SystemTables.Expansion> expansion = systemTables.expandQuery(query, accessControl.getUser(client));
+    if (expansion.isEmpty()) {
+      return request;
+    }
+    AnalyzedQuery expanded =
+        database.analyzeQuery(
+            expansion.get().sql(), expansion.get().parameterTypeOids(), request.settings(), request.user());
+    List<@Nullable String> parameterValues = new ArrayList<>(request.parameterValues());
+    parameterValues.addAll(expansion.get().addedValues());
+    return new QueryRequest(
+        request.user(),
+        new AnalyzedQuery(
+            query.sql(),
+            expanded.canonicalSql(),
+            query.columns(),
+            expanded.parameterTypeOids(),
+            expanded.parameterTypes(),
+            expanded.tables(),
+            expanded.catalog()),
+        parameterValues,
+        request.settings(),
+        request.options(),
+        request.timeoutMillis(),
+        request.receivedNanos());
+  }
+
+  private List<QueryReport> listReports(User user) {
+    return queryService.listReports(user.isAdmin() ? MAX_LISTED_QUERY_COUNT : MAX_SCANNED_QUERY_COUNT).stream()
+        .filter(report -> user.canSeeQueriesOf(report.user()))
+        .limit(MAX_LISTED_QUERY_COUNT)
+        .toList();
+  }
+
+  private void recordQuery(String event, Client client, AnalyzedQuery query, String id) {
+    accessControl.recordEvent(event, client, Map.of("query_id", id, "sql", query.sql()));
+  }
+
+  private SessionSettings createDefaultSettings() {
+    return SessionSettings.createDefault(config.get().postgres().timeZone());
+  }
+}

@@ -1,0 +1,84 @@
+package io.crosswind.server.session;
+
+import java.util.ArrayDeque;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchBuilder;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.crosswind.planner.error.QueryException;
+import java.util.Queue;
+
+/** The rows of a running query, read in slices by one thread. Closing it cancels the query. */
+final class RowStream implements AutoCloseable {
+  private final BatchSource source;
+  private final CancellationToken cancellation;
+  private final Runnable closeAction;
+  private @Nullable Batch batch;
+  private int nextRow;
+  private boolean isClosed;
+
+  RowStream(BatchSource source, CancellationToken cancellation, Runnable closeAction) {
+    this.source = source;
+    this.cancellation = cancellation;
+    this.closeAction = closeAction;
+  }
+
+  static RowStream ofRows(int columnCount, List<List<String>> rows) {
+    Queue<Batch> batches = new ArrayDeque<>();
+    var builder = new BatchBuilder(columnCount, batches::add);
+    for (List<String> row : rows) {
+      for (int column = 0; column < columnCount; column++) {
+        builder.setString(column, row.get(column));
+      }
+      builder.finishRow();
+    }
+    builder.flush();
+    return new RowStream(batches::poll, new CancellationToken(), () -> {});
+  }
+
+  /**
+   * Passes on up to {@code maxRowCount} rows and returns their number. Cancelling {@code request}
+   * meanwhile cancels the query.
+   */
+  long transferRows(long maxRowCount, RowSink sink, CancellationToken request) {
+    long rowCount = 0;
+    try (var _ = request.onCancel(() -> cancellation.cancel(Session.CANCELLED_BY_USER))) {
+      while (rowCount < maxRowCount && !isClosed) {
+        cancellation.throwIfCancelled();
+        if (batch == null || nextRow == batch.rowCount()) {
+          batch = source.readBatch();
+          nextRow = 0;
+        }
+        if (batch == null) {
+          close();
+        } else {
+          int startRow = nextRow;
+          nextRow += (int) Math.min(batch.rowCount() - startRow, maxRowCount - rowCount);
+          sink.writeRows(batch, startRow, nextRow);
+          rowCount += nextRow - startRow;
+        }
+      }
+    } catch (QueryException failure) {
+      // A later read repeats the error, and never looks like the end of the rows.
+      cancellation.cancel(failure.getError());
+      closeAction.run();
+      throw failure;
+    }
+    return rowCount;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      batch = null;
+      closeAction.run();
+    }
+  }
+}

@@ -1,0 +1,372 @@
+package io.crosswind.server.session;
+
+import io.crosswind.server.query.AnalyzedQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import com.google.common.base.Ascii;
+import java.util.BitSet;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.security.Client;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.error.SqlState;
+import java.util.TreeMap;
+import io.crosswind.planner.schema.ValueType;
+
+/** One client's session: it prepares, binds and executes statements. */
+public final class Session implements AutoCloseable {
+  static final QueryError CANCELLED_BY_USER =
+      QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+
+  private static final int TEXT_OID = 25;
+
+  private final QueryDispatcher dispatcher;
+  private final Client client;
+  private final Consumer<Notice> notices;
+  private final SessionParameters initialParameters;
+  private final SessionObjects objects = new SessionObjects();
+  private final Transaction transaction;
+  private volatile CancellationToken request = new CancellationToken();
+  private volatile boolean isDisconnected;
+  private long receivedNanos;
+
+  /** {@code startupParameters} are applied like SET, and become the values that RESET restores. */
+  public Session(
+      QueryDispatcher dispatcher,
+      Client client,
+      Map<String, String> startupParameters,
+      Consumer<Notice> notices) {
+    this.dispatcher = dispatcher;
+    this.client = client;
+    this.notices = notices;
+    initialParameters = dispatcher.createParameters(client, startupParameters);
+ transaction = new Transaction(initialParameters, notices, objects::closeTransactionPortals);
+  }
+
+  public SessionObjects getObjects() {
+    return objects;
+  }
+
+  public SessionParameters getParameters() {
+    return transaction.getParameters();
+  }
+
+  public TransactionStatus getStatus() {
+    return transaction.getStatus();
+  }
+
+  /** Starts the work up to the next synchronization point. Earlier cancellations are forgotten. */
+  public void startRequest() {
+    request = new CancellationToken();
+    if (isDisconnected) {
+      cancelRequest();
+    }
+    startStatement();
+  }
+
+  /** Cancels the current request and every later one. Thread-safe. */
+  public void cancelAllRequests() {
+    isDisconnected = true;
+    cancelRequest();
+  }
+
+  /** Cancels the current request, if there is one. Thread-safe. */
+  public void cancelRequest() {
+    request.cancel(CANCELLED_BY_USER);
+  }
+
+  public void finishRequest() {
+    transaction.commitImplicitTransaction();
+  }
+
+  public void abortStatement() {
+    transaction.abortStatement();
+  }
+
+  public PreparedStatement prepareStatement(Statement statement, List<Integer> parameterTypeOids) {
+    transaction.requireNotFailed(statement);
+    SessionSettings settings = getParameters().toSettings();
+    if (!(statement instanceof Statement.WithQuery withQuery)) {
+      return new PreparedStatement(statement, parameterTypeOids, null, receivedNanos);
+    }
+    AnalyzedQuery query =
+        dispatcher.analyzeQuery(client, withQuery.query(), parameterTypeOids, settings);
+    return new PreparedStatement(statement, query.parameterTypeOids(), query, receivedNanos);
+  }
+
+  /** Returns the columns that Describe reports; empty if the statement returns no rows. */
+  public Optional<List<ResultColumn>> describeColumns(PreparedStatement prepared) {
+    return Optional.ofNullable(
+        switch (prepared.statement()) {
+          case Statement.Select _ -> prepared.getQuery().columns();
+          case Statement.Explain _ -> createTextColumns("QUERY PLAN");
+          case Statement.Show(String name) -> createTextColumns(SessionParameters.getDisplayName(name));
+          case Statement.ShowAll _ -> createTextColumns("name", "setting");
+          case Statement.Fetch fetch when !fetch.isMove() ->
+              objects.getPortal(fetch.cursor()).getColumns();
+          default -> null;
+        });
+  }
+
+  public Optional<List<ResultColumn>> describeColumns(Portal portal) {
+    return describeColumns(portal.prepared);
+  }
+
+  /**
+   * Creates a portal.
+   *
+   * @param binaryFormats none for text, one for all columns or one for each column; null if the
+   *     statement decides, as in the simple protocol
+   */
+  public Portal bindPortal(
+      String name,
+      PreparedStatement statement,
+      List<@Nullable String> parameterValues,
+      @Nullable List<Boolean> binaryFormats) {
+    transaction.requireNotFailed(statement.statement());
+    if (parameterValues.size() != statement.parameterTypeOids().size()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_PARAMETER,
+          "there is no parameter $%d".formatted(statement.parameterTypeOids().size()));
+    }
+    PreparedStatement prepared = refreshAnalysis(statement);
+    List<ResultColumn> columns = describeColumns(prepared).orElse(List.of());
+    List<Boolean> formats = binaryFormats == null ? List.of() : binaryFormats;
+    if (prepared.statement() instanceof Statement.Copy copy) {
+      columns = prepared.getQuery().columns();
+      formats = List.of(copy.options().format() == CopyOptions.Format.BINARY);
+    } else if (binaryFormats == null && prepared.statement() instanceof Statement.Fetch fetch) {
+      formats = List.of(objects.getPortal(fetch.cursor()).isBinary(0));
+    }
+    var portal =
+        new Portal(
+            prepared, parameterValues, getParameters(), columns, expandFormats(formats, columns));
+    objects.addPortal(name, portal);
+    return portal;
+  }
+
+  /**
+   * Runs a portal until it has sent {@code maxRowCount} rows, and returns the command tag; empty if
+   * the portal is suspended.
+   *
+   * @param isFinalRead whether the portal is certain to be closed before another execution
+   */
+  public Optional<String> executePortal(
+      Portal portal, long maxRowCount, boolean isFinalRead, RowSink sink) {
+    request.throwIfCancelled();
+    Statement statement = portal.getStatement();
+    transaction.requireNotFailed(statement);
+    Optional<String> commandTag =
+        switch (statement) {
+          case Statement.Select _ -> executeSelect(portal, maxRowCount, isFinalRead, sink);
+          case Statement.Copy _ -> Optional.of("COPY " + sendRows(portal, Long.MAX_VALUE, sink));
+          case Statement.Explain _ ->
+              Optional.of("EXPLAIN").filter(_ -> sendRows(portal, maxRowCount, sink) < maxRowCount);
+          case Statement.Show _, Statement.ShowAll _ ->
+              Optional.of("SHOW").filter(_ -> sendRows(portal, maxRowCount, sink) < maxRowCount);
+          case Statement.Fetch fetch -> executeFetch(portal, fetch, maxRowCount, sink);
+          case Statement.Declare declare -> Optional.of(declareCursor(portal, declare));
+          case Statement.TransactionControl control -> Optional.of(transaction.executeControl(control));
+          case Statement.StateChange change -> Optional.of(changeState(change));
+          case Statement.Empty _ -> Optional.of("");
+        };
+    startStatement();
+    return commandTag;
+  }
+
+  @Override
+  public void close() {
+    objects.closeAllPortals();
+  }
+
+  private void startStatement() {
+    receivedNanos = System.nanoTime();
+  }
+
+  /** Analyzes a statement of an earlier request again: the catalog or settings may have changed. */
+  private PreparedStatement refreshAnalysis(PreparedStatement prepared) {
+    if (prepared.query() == null || prepared.receivedNanos() == receivedNanos) {
+      return prepared;
+    }
+    PreparedStatement refreshed = prepareStatement(prepared.statement(), prepared.parameterTypeOids());
+    if (!refreshed.getQuery().columns().equals(prepared.getQuery().columns())) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+    }
+    return refreshed;
+  }
+
+  private Optional<String> executeSelect(
+      Portal portal, long maxRowCount, boolean isFinalRead, RowSink sink) {
+    long readLimit = maxRowCount;
+    if (isFinalRead && portal.rows == null) {
+      Optional<AnalyzedQuery> limitedQuery =
+          dispatcher.addLimit(client, portal.prepared.getQuery(), maxRowCount, portal.getSettings());
+      if (limitedQuery.isPresent()) {
+        portal.rows = startQuery(portal, limitedQuery.get());
+        readLimit = Long.MAX_VALUE;
+      }
+    }
+    long rowCount = sendRows(portal, readLimit, sink);
+    return rowCount < maxRowCount ? Optional.of("SELECT " + rowCount) : Optional.empty();
+  }
+
+  private long sendRows(Portal portal, long maxRowCount, RowSink sink) {
+    if (portal.rows == null) {
+      portal.rows = openRows(portal);
+    }
+    sink.startRows();
+    long rowCount = portal.rows.transferRows(maxRowCount, sink, request);
+    sink.finishRows();
+    return rowCount;
+  }
+
+  private RowStream openRows(Portal portal) {
+    return switch (portal.getStatement()) {
+      case Statement.Explain explain -> {
+        QueryRequest query = createRequest(portal, portal.prepared.getQuery());
+        List<String> lines = dispatcher.explainQuery(client, query, explain.isAnalyze(), request);
+        yield RowStream.ofRows(1, lines.stream().map(List::of).toList());
+      }
+      case Statement.Show(String name) ->
+          RowStream.ofRows(
+              1, List.of(List.of(dispatcher.getEvaluator().readParameter(name, getParameters()))));
+      case Statement.ShowAll _ -> {
+        List<List<String>> rows = new ArrayList<>();
+        new TreeMap<>(getParameters().values())
+            .forEach((name, value) -> rows.add(List.of(SessionParameters.getDisplayName(name), value)));
+        yield RowStream.ofRows(2, rows);
+      }
+      default -> startQuery(portal, portal.prepared.getQuery());
+    };
+  }
+
+  private RowStream startQuery(Portal portal, AnalyzedQuery query) {
+    Consumer<String> reporter =
+        message -> {
+          if (getParameters().areNoticesEnabled()) {
+            notices.accept(new Notice("NOTICE", SqlState.SUCCESSFUL_COMPLETION, message));
+          }
+        };
+    var cancellation = new CancellationToken();
+    try (var _ = request.onCancel(() -> cancellation.cancel(CANCELLED_BY_USER))) {
+      return dispatcher.startQuery(client, createRequest(portal, query), cancellation, reporter);
+    }
+  }
+
+  private QueryRequest createRequest(Portal portal, AnalyzedQuery query) {
+    return portal.parameters.createRequest(client, query, portal.parameterValues, receivedNanos);
+  }
+
+  private String declareCursor(Portal portal, Statement.Declare declare) {
+    if (!declare.isHeld()) {
+      transaction.requireBlock("DECLARE CURSOR");
+    }
+    AnalyzedQuery query = portal.prepared.getQuery();
+    var select =
+        new PreparedStatement(
+            new Statement.Select(declare.query()), query.parameterTypeOids(), query, receivedNanos);
+    Portal cursor =
+        bindPortal(declare.cursor(), select, portal.parameterValues, List.of(declare.isBinary()));
+    cursor.isHeld = declare.isHeld();
+    try {
+      cursor.rows = openRows(cursor);
+    } catch (QueryException failure) {
+      objects.closePortal(declare.cursor());
+      throw failure;
+    }
+    return "DECLARE CURSOR";
+  }
+
+  private Optional<String> executeFetch(
+      Portal portal, Statement.Fetch fetch, long maxRowCount, RowSink sink) {
+    Portal cursor = objects.getPortal(fetch.cursor());
+    if (!(cursor.getStatement() instanceof Statement.Select)) {
+      throw new QueryException(
+          SqlState.INVALID_CURSOR_NAME, "portal \"%s\" is not a cursor".formatted(fetch.cursor()));
+    }
+    if (fetch.isMove()) {
+      return Optional.of("MOVE " + sendRows(cursor, fetch.maxRowCount(), (_, _, _) -> {}));
+    }
+    long rowCount =
+        sendRows(cursor, Math.min(maxRowCount, fetch.maxRowCount() - portal.fetchedRowCount), sink);
+    portal.fetchedRowCount += rowCount;
+    return rowCount < maxRowCount ? Optional.of("FETCH " + portal.fetchedRowCount) : Optional.empty();
+  }
+
+  private String changeState(Statement.StateChange statement) {
+    return switch (statement) {
+      case Statement.NoOperation(String commandTag) -> commandTag;
+      case Statement.SetParameter set -> {
+        String value = set.value();
+        String newValue =
+            value == null
+                ? initialParameters.values().get(set.name())
+                : ParameterRules.normalizeValue(set.name(), value, getParameters(), dispatcher.getEvaluator());
+        transaction.changeParameters(values -> values.withValue(set.name(), newValue), set.isLocal());
+        yield set.commandTag();
+      }
+      case Statement.ResetAll _ -> {
+        transaction.changeParameters(_ -> initialParameters, false);
+        yield "RESET";
+      }
+      case Statement.DiscardAll _ -> {
+        if (getStatus() != TransactionStatus.IDLE) {
+          throw new QueryException(
+              SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+        }
+        objects.closeAllPortals();
+        objects.removeAllStatements();
+        transaction.changeParameters(_ -> initialParameters, false);
+        yield "DISCARD ALL";
+      }
+      case Statement.Close(String cursor) when cursor != null -> {
+        objects.getPortal(cursor);
+        objects.closePortal(cursor);
+        yield "CLOSE CURSOR";
+      }
+      case Statement.Close _ -> {
+        objects.closeAllPortals();
+        yield "CLOSE CURSOR ALL";
+      }
+      case Statement.Deallocate(String name) when name != null -> {
+        objects.getStatement(name);
+        objects.removeStatement(name);
+        yield "DEALLOCATE";
+      }
+      case Statement.Deallocate _ -> {
+        objects.removeAllStatements();
+        yield "DEALLOCATE ALL";
+      }
+    };
+  }
+
+
+  private static BitSet expandFormats(List<Boolean> formats, List<ResultColumn> columns) {
+    if (formats.size() > 1 && formats.size() != columns.size()) {
+      throw new QueryException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message has %d result formats but query has %d columns"
+              .formatted(formats.size(), columns.size()));
+    }
+    var binaryColumns = new BitSet();
+    for (int column = 0; column < columns.size() && !formats.isEmpty(); column++) {
+      binaryColumns.set(column, formats.get(column % formats.size()));
+    }
+    return binaryColumns;
+  }
+
+  private static List<ResultColumn> createTextColumns(String... names) {
+    return Arrays.stream(names)
+        .map(name -> new ResultColumn(name, ValueType.of("text"), TEXT_OID, (short) -1, -1))
+        .toList();
+  }
+}

@@ -1,0 +1,109 @@
+package io.crosswind.server.session;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+
+/** A session's prepared statements and portals, within limits. The empty name is the unnamed one. */
+public final class SessionObjects {
+  private static final int MAX_STATEMENT_COUNT = 1000;
+  private static final long MAX_STATEMENT_CHARACTER_COUNT = 8L * StatementParser.MAX_SQL_LENGTH;
+  private static final int MAX_PORTAL_COUNT = 32;
+
+  private final Map<String, PreparedStatement> statements = new HashMap<>();
+  private final Map<String, Portal> portals = new HashMap<>();
+
+  SessionObjects() {}
+
+  public void addStatement(String name, PreparedStatement statement) {
+    if (!name.isEmpty()) {
+      if (statements.containsKey(name)) {
+        throw new QueryException(
+            SqlState.DUPLICATE_PREPARED_STATEMENT,
+            "prepared statement \"%s\" already exists".formatted(name));
+      }
+      long characterCount =
+          statements.values().stream()
+              .map(PreparedStatement::query)
+              .mapToLong(query -> query == null ? 0 : query.sql().length())
+              .sum();
+      if (statements.size() > MAX_STATEMENT_COUNT || characterCount > MAX_STATEMENT_CHARACTER_COUNT) {
+        throw new QueryException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a session may prepare at most %d statements with %d characters in total"
+                .formatted(MAX_STATEMENT_COUNT, MAX_STATEMENT_CHARACTER_COUNT));
+      }
+    }
+    statements.put(name, statement);
+  }
+
+  public PreparedStatement getStatement(String name) {
+    PreparedStatement statement = statements.get(name);
+    if (statement == null) {
+      throw new QueryException(
+          SqlState.INVALID_SQL_STATEMENT_NAME,
+          "prepared statement \"%s\" does not exist".formatted(name));
+    }
+    return statement;
+  }
+
+  public void removeStatement(String name) {
+    statements.remove(name);
+  }
+
+  void removeAllStatements() {
+    statements.clear();
+  }
+
+  void addPortal(String name, Portal portal) {
+    if (name.isEmpty()) {
+      closePortal(name);
+    } else if (portals.containsKey(name)) {
+      throw new QueryException(
+          SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(name));
+    } else if (portals.size() - (portals.containsKey("") ? 1 : 0) >= MAX_PORTAL_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session may have at most %d open cursors".formatted(MAX_PORTAL_COUNT));
+    }
+    portals.put(name, portal);
+  }
+
+  public Portal getPortal(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null) {
+      throw new QueryException(
+          SqlState.INVALID_CURSOR_NAME, "cursor \"%s\" does not exist".formatted(name));
+    }
+    return portal;
+  }
+
+  public void closePortal(String name) {
+    Portal portal = portals.remove(name);
+    if (portal != null) {
+      portal.closeRows();
+    }
+  }
+
+  void closeAllPortals() {
+    List.copyOf(portals.keySet()).forEach(this::closePortal);
+  }
+
+  /** Closes the portals that do not outlive the transaction that has ended. */
+  void closeTransactionPortals(boolean isCommitted) {
+    for (String name : List.copyOf(portals.keySet())) {
+      Portal portal = getPortal(name);
+      portal.isCommitted |= isCommitted;
+      if (!portal.isHeld || !portal.isCommitted) {
+        closePortal(name);
+      }
+    }
+  }
+
+  /** Returns whether any portal holds rows that the client has not read. */
+  public boolean hasUnreadRows() {
+    return portals.values().stream().anyMatch(portal -> portal.rows != null && !portal.rows.isClosed());
+  }
+}

@@ -1,0 +1,128 @@
+package io.crosswind.server.session;
+import io.crosswind.server.security.Client;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryRequest;
+
+import java.util.HashMap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.crosswind.planner.optimizer.PlannerOptions;
+import io.crosswind.planner.schema.SessionSettings;
+import java.util.Set;
+import com.google.common.base.Splitter;
+
+import com.google.common.primitives.Longs;
+
+/**
+ * The immutable values of a session's parameters, by lower-case name.
+ *
+ * @param values as SHOW prints them; a parameter that has no effect is absent until it is set
+ */
+public record SessionParameters(Map<String, String> values) {
+  static final String NOTICES = "crosswind.notices";
+  static final String DISABLED_REWRITES = "crosswind.disabled_rewrites";
+  static final String RANDOM_PLAN_SEED = "crosswind.random_plan_seed";
+  static final String FORCE_SWITCHES = "crosswind.force_switches";
+
+  private static final List<String> REPORTED_NAMES =
+      List.of(
+          "application_name", "client_encoding", "datestyle", "default_transaction_read_only",
+          "integer_datetimes", "intervalstyle", "is_superuser", "server_encoding",
+          "server_version", "session_authorization", "standard_conforming_strings", "timezone");
+  private static final Map<String, String> DISPLAY_NAMES =
+      Map.of("datestyle", "DateStyle", "intervalstyle", "IntervalStyle", "timezone", "TimeZone");
+  private static final Map<String, Long> MILLIS_BY_UNIT =
+      Map.of("", 1L, "ms", 1L, "s", 1000L, "min", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+
+  static SessionParameters createDefault(
+      SessionSettings settings, String serverVersion, String userName) {
+    return new SessionParameters(
+        ImmutableMap.<String, String>builder()
+            .put("timezone", settings.timeZone())
+            .put("datestyle", settings.dateStyle())
+            .put("intervalstyle", settings.intervalStyle())
+            .put("extra_float_digits", Integer.toString(settings.extraFloatDigits()))
+            .put("bytea_output", settings.byteaOutput())
+            .put("search_path", settings.searchPath())
+            .put("statement_timeout", "0")
+            .put("application_name", "")
+            .put("client_min_messages", "notice")
+            .put("client_encoding", "UTF8")
+            .put("server_encoding", "UTF8")
+            .put("server_version", serverVersion)
+            .put("integer_datetimes", "on")
+            .put("standard_conforming_strings", "on")
+            .put("is_superuser", "off")
+            .put("role", "none")
+            .put("session_authorization", userName)
+            .put("transaction_isolation", "read committed")
+            .put("default_transaction_isolation", "read committed")
+            .put("transaction_read_only", "on")
+            .put("default_transaction_read_only", "on")
+            .put(NOTICES, "on")
+            .put(DISABLED_REWRITES, "")
+            .put(RANDOM_PLAN_SEED, "0")
+            .put(FORCE_SWITCHES, "off")
+            .buildOrThrow());
+  }
+
+  static String getDisplayName(String name) {
+    return DISPLAY_NAMES.getOrDefault(name, name);
+  }
+
+  /** Returns a copy with {@code name} changed, or removed if {@code value} is null. */
+  SessionParameters withValue(String name, @Nullable String value) {
+    Map<String, String> changedValues = new HashMap<>(values);
+    changedValues.compute(name, (_, _) -> value);
+    return new SessionParameters(Map.copyOf(changedValues));
+  }
+
+  /** Returns the parameters that the protocol reports to the client, by display name. */
+  public Map<String, String> getReportedValues() {
+    Map<String, String> reportedValues = new LinkedHashMap<>();
+    REPORTED_NAMES.forEach(name -> reportedValues.put(getDisplayName(name), getValue(name)));
+    return reportedValues;
+  }
+
+  public SessionSettings toSettings() {
+    return new SessionSettings(
+        getValue("timezone"),
+        getValue("datestyle"),
+        getValue("intervalstyle"),
+        Integer.parseInt(getValue("extra_float_digits")),
+        getValue("bytea_output"),
+        getValue("search_path"));
+  }
+
+  QueryRequest createRequest(Client client, AnalyzedQuery query, List<@Nullable String> parameterValues, long receivedNanos) {
+ return new QueryRequest(client.userName(), query, parameterValues, toSettings(), toPlannerOptions(), getTimeoutMillis(), receivedNanos);
+ }
+
+ private PlannerOptions toPlannerOptions() {
+    return new PlannerOptions(
+        ImmutableSet.copyOf(Splitter.on(',').trimResults().omitEmptyStrings().split(getValue(DISABLED_REWRITES))),
+        Long.parseLong(getValue(RANDOM_PLAN_SEED)),
+        getValue(FORCE_SWITCHES).equals("on"));
+  }
+
+  private long getTimeoutMillis() {
+    String timeout = getValue("statement_timeout");
+    String unit = timeout.replaceFirst("\\d+", "");
+    long count = Long.parseLong(timeout, 0, timeout.length() - unit.length(), 10);
+    return count * Objects.requireNonNull(MILLIS_BY_UNIT.get(unit));
+  }
+
+  boolean areNoticesEnabled() {
+    return getValue(NOTICES).equals("on")
+        && !Set.of("warning", "error").contains(getValue("client_min_messages"));
+  }
+
+  private String getValue(String name) {
+    return Objects.requireNonNull(values.get(name), name);
+  }
+}

@@ -1,0 +1,160 @@
+package io.crosswind.server.session;
+
+import java.util.ArrayList;
+import com.google.common.base.Ascii;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+import io.crosswind.server.session.SqlToken.Kind;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the token boundaries of a client's SQL text by PostgreSQL's rules, with {@code
+ * standard_conforming_strings} on. Each operator character is a token of its own.
+ */
+final class SqlLexer {
+  private static final Pattern DOLLAR_QUOTE =
+      Pattern.compile("\\$(?:[A-Za-z_\\P{ASCII}][\\w\\P{ASCII}]*+)?\\$");
+  private static final Pattern WORD = Pattern.compile("[A-Za-z_\\P{ASCII}][\\w$\\P{ASCII}]*+");
+  private static final Pattern NUMBER =
+      Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?");
+  private static final Pattern BLANK = Pattern.compile("[ \\t\\n\\r\\f]++|--[^\\n\\r]*+");
+  private static final Pattern ESCAPE =
+      Pattern.compile(
+          "''|\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|u(\\p{XDigit}{4})|(.))", Pattern.DOTALL);
+
+  private final SqlFragment text;
+  private final String sql;
+  private final Matcher matcher;
+  private int index;
+
+  SqlLexer(SqlFragment text) {
+    this.text = text;
+    sql = text.sql();
+    matcher = BLANK.matcher(sql);
+  }
+
+  static List<SqlToken> tokenizeSql(String sql) {
+    var lexer = new SqlLexer(new SqlFragment(sql, 0));
+    List<SqlToken> tokens = new ArrayList<>();
+    for (SqlToken token = lexer.readToken(); token != null; token = lexer.readToken()) {
+      tokens.add(token);
+    }
+    return tokens;
+  }
+
+  /** Returns the next token, or null at the end of the text. */
+  @Nullable SqlToken readToken() {
+    skipBlanks();
+    if (index == sql.length()) {
+      return null;
+    }
+    int start = index;
+    char first = sql.charAt(index);
+    if (first == '"') {
+      String name = readQuoted('"', false).replace("\"\"", "\"");
+      return new SqlToken(Kind.QUOTED_IDENTIFIER, name, start, index);
+    }
+    if (first == '\'') {
+      return new SqlToken(Kind.STRING, readQuoted('\'', false).replace("''", "'"), start, index);
+    }
+    if ((first == 'e' || first == 'E') && sql.startsWith("'", index + 1)) {
+      index++;
+      return new SqlToken(Kind.STRING, decodeEscapes(readQuoted('\'', true)), start, index);
+    }
+    if (first == '$' && consumePattern(DOLLAR_QUOTE)) {
+      String delimiter = matcher.group();
+      int bodyEnd = sql.indexOf(delimiter, index);
+      if (bodyEnd < 0) {
+        throw text.createSyntaxError("unterminated dollar-quoted string", start);
+      }
+      String body = sql.substring(index, bodyEnd);
+      index = bodyEnd + delimiter.length();
+      return new SqlToken(Kind.STRING, body, start, index);
+    }
+    if (consumePattern(WORD)) {
+      return new SqlToken(Kind.WORD, Ascii.toLowerCase(matcher.group()), start, index);
+    }
+    if (consumePattern(NUMBER)) {
+      return new SqlToken(Kind.NUMBER, matcher.group(), start, index);
+    }
+    index++;
+    return new SqlToken(Kind.SYMBOL, String.valueOf(first), start, index);
+  }
+
+  private void skipBlanks() {
+    while (true) {
+      if (sql.startsWith("/*", index)) {
+        skipBlockComment();
+      } else if (!consumePattern(BLANK)) {
+        return;
+      }
+    }
+  }
+
+  private void skipBlockComment() {
+    int start = index;
+    int depth = 0;
+    do {
+      if (index >= sql.length()) {
+        throw text.createSyntaxError("unterminated /* comment", start);
+      } else if (sql.startsWith("/*", index)) {
+        depth++;
+        index += 2;
+      } else if (sql.startsWith("*/", index)) {
+        depth--;
+        index += 2;
+      } else {
+        index++;
+      }
+    } while (depth > 0);
+  }
+
+  private boolean consumePattern(Pattern pattern) {
+    if (!matcher.usePattern(pattern).region(index, sql.length()).lookingAt()) {
+      return false;
+    }
+    index = matcher.end();
+    return true;
+  }
+
+  /** Returns the undecoded text between the quotes. */
+  private String readQuoted(char quote, boolean hasBackslashEscapes) {
+    int start = index++;
+    while (index < sql.length()) {
+      char character = sql.charAt(index++);
+      if (character == '\\' && hasBackslashEscapes) {
+        index++;
+      } else if (character == quote) {
+        if (index == sql.length() || sql.charAt(index) != quote) {
+          return sql.substring(start + 1, index - 1);
+        }
+        index++;
+      }
+    }
+    throw text.createSyntaxError(
+        quote == '"' ? "unterminated quoted identifier" : "unterminated quoted string", start);
+  }
+
+  private static String decodeEscapes(String body) {
+    return ESCAPE
+        .matcher(body)
+        .replaceAll(
+            escape -> {
+              String decoded;
+              if (escape.group(1) != null) {
+                decoded = Character.toString(Integer.parseInt(escape.group(1), 8));
+              } else if (escape.group(2) != null || escape.group(3) != null) {
+                decoded = Character.toString(Integer.parseInt(escape.group().substring(2), 16));
+              } else {
+                decoded = escape.group().substring(1);
+                int controlIndex = "bfnrt".indexOf(decoded);
+                if (controlIndex >= 0) {
+                  decoded = "\b\f\n\r\t".substring(controlIndex, controlIndex + 1);
+                }
+              }
+              return Matcher.quoteReplacement(decoded);
+            });
+  }
+}

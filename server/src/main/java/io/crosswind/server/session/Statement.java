@@ -1,0 +1,63 @@
+package io.crosswind.server.session;
+
+import org.jspecify.annotations.Nullable;
+
+/** One statement of a client. Only the private PostgreSQL parses the text of a query. */
+public sealed interface Statement {
+  /** A statement that contains a query. */
+  sealed interface WithQuery extends Statement {
+    SqlFragment query();
+  }
+
+  /** A statement that changes the state of the transaction. */
+  sealed interface TransactionControl extends Statement {}
+
+  /** A statement that changes parameters, cursors or prepared statements. */
+  sealed interface StateChange extends Statement {}
+
+  record Empty() implements Statement {}
+
+  /** A statement that concerns state which Crosswind does not have. */
+  record NoOperation(String commandTag) implements StateChange {}
+
+  record Select(SqlFragment query) implements WithQuery {}
+
+  record Explain(SqlFragment query, boolean isAnalyze) implements WithQuery {}
+
+  record Copy(SqlFragment query, CopyOptions options) implements WithQuery {}
+
+  record Declare(SqlFragment query, String cursor, boolean isBinary, boolean isHeld)
+      implements WithQuery {}
+
+  /** FETCH or MOVE, forward only. */
+  record Fetch(String cursor, long maxRowCount, boolean isMove) implements Statement {}
+
+  /** Closes a cursor, or all if {@code cursor} is null. */
+  record Close(@Nullable String cursor) implements StateChange {}
+
+  /** Removes a prepared statement, or all if {@code name} is null. */
+  record Deallocate(@Nullable String name) implements StateChange {}
+
+  /** SET or RESET. A null {@code value} is the session's default. */
+  record SetParameter(String name, @Nullable String value, boolean isLocal, String commandTag)
+      implements StateChange {}
+
+  record ResetAll() implements StateChange {}
+
+  record DiscardAll() implements StateChange {}
+
+  record Show(String name) implements Statement {}
+
+  record ShowAll() implements Statement {}
+
+  record Begin(String commandTag) implements TransactionControl {}
+
+  /** COMMIT or ROLLBACK. */
+  record End(boolean isCommit, boolean isChained) implements TransactionControl {}
+
+  record Savepoint(String name) implements TransactionControl {}
+
+  record Release(String savepoint) implements TransactionControl {}
+
+  record RollbackTo(String savepoint) implements TransactionControl {}
+}

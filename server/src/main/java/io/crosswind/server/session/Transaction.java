@@ -1,0 +1,155 @@
+package io.crosswind.server.session;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.List;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.util.function.UnaryOperator;
+
+/**
+ * A session's transaction block and savepoints, and the parameter values that they scope. Outside a
+ * block, the statements up to the next synchronization point form an implicit transaction.
+ */
+final class Transaction {
+  private static final int MAX_SAVEPOINT_COUNT = 10_000;
+
+  /**
+   * @param effective the values in force, SET LOCAL included
+   * @param pending the values that remain after COMMIT
+   */
+  private record Values(SessionParameters effective, SessionParameters pending) {}
+
+  private record Savepoint(String name, Values values) {}
+
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final Consumer<Notice> notices;
+  private final Consumer<Boolean> endListener;
+  private SessionParameters committed;
+  private Values values;
+  private TransactionStatus status = TransactionStatus.IDLE;
+
+  /** {@code endListener} learns of the end of each transaction, and whether it committed. */
+  Transaction(SessionParameters parameters, Consumer<Notice> notices, Consumer<Boolean> endListener) {
+    this.notices = notices;
+    this.endListener = endListener;
+    committed = parameters;
+    values = new Values(parameters, parameters);
+  }
+
+  TransactionStatus getStatus() {
+    return status;
+  }
+
+  SessionParameters getParameters() {
+    return values.effective();
+  }
+
+  void changeParameters(UnaryOperator<SessionParameters> change, boolean isLocal) {
+    values =
+        new Values(
+            change.apply(values.effective()),
+            isLocal ? values.pending() : change.apply(values.pending()));
+  }
+
+  void requireNotFailed(Statement statement) {
+    if (status == TransactionStatus.FAILED
+        && !(statement instanceof Statement.End
+            || statement instanceof Statement.RollbackTo
+            || statement instanceof Statement.Empty)) {
+      throw new QueryException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  void requireBlock(String command) {
+    if (status == TransactionStatus.IDLE) {
+      throw new QueryException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+  }
+
+  /** Returns the command tag. */
+  String executeControl(Statement.TransactionControl statement) {
+    return switch (statement) {
+      case Statement.Begin(String commandTag) -> {
+        if (status != TransactionStatus.IDLE) {
+          sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+        }
+        status = TransactionStatus.IN_BLOCK;
+        yield commandTag;
+      }
+      case Statement.End(boolean isCommit, boolean isChained) -> endBlock(isCommit, isChained);
+      case Statement.Savepoint(String name) -> {
+        requireBlock("SAVEPOINT");
+        if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+          savepoints.removeFirst();
+        }
+        savepoints.add(new Savepoint(name, values));
+        yield "SAVEPOINT";
+      }
+      case Statement.Release(String name) -> {
+        requireBlock("RELEASE SAVEPOINT");
+        savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+        yield "RELEASE";
+      }
+      case Statement.RollbackTo(String name) -> {
+        requireBlock("ROLLBACK TO SAVEPOINT");
+        savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+        values = savepoints.getLast().values();
+        status = TransactionStatus.IN_BLOCK;
+        yield "ROLLBACK";
+      }
+    };
+  }
+
+  void commitImplicitTransaction() {
+    if (status == TransactionStatus.IDLE) {
+      endTransaction(true);
+    }
+  }
+
+  void abortStatement() {
+    if (status == TransactionStatus.IDLE) {
+      endTransaction(false);
+    } else {
+      status = TransactionStatus.FAILED;
+    }
+  }
+
+  private String endBlock(boolean isCommit, boolean isChained) {
+    if (isChained) {
+      requireBlock("AND CHAIN");
+    } else if (status == TransactionStatus.IDLE) {
+      sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+    }
+    boolean isCommitted = isCommit && status != TransactionStatus.FAILED;
+    endTransaction(isCommitted);
+    status = isChained ? TransactionStatus.IN_BLOCK : TransactionStatus.IDLE;
+    return isCommitted ? "COMMIT" : "ROLLBACK";
+  }
+
+  private void endTransaction(boolean isCommitted) {
+    if (isCommitted) {
+      committed = values.pending();
+    }
+    values = new Values(committed, committed);
+    savepoints.clear();
+    endListener.accept(isCommitted);
+  }
+
+  private int findSavepointIndex(String name) {
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    throw new QueryException(
+        SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist".formatted(name));
+  }
+
+  private void sendWarning(String sqlState, String message) {
+    notices.accept(new Notice("WARNING", sqlState, message));
+  }
+}
