@@ -83,7 +83,8 @@ public final class HttpServer implements AutoCloseable {
                   "/metrics",
                   context -> context.contentType("text/plain; version=0.0.4; charset=utf-8").result(metrics.scrape()));
               addQueryRoutes(config.routes, new QueryEndpoints(dispatcher));
-              addErrorHandlers(config.routes);
+              ConsoleAssets.addRoutes(config.routes);
+addErrorHandlers(config.routes);
             });
     try {
       application.start();

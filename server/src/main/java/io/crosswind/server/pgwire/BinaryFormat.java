@@ -1,4 +1,5 @@
 package io.crosswind.server.pgwire;
+import io.crosswind.server.session.LocalEvaluator;
 
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;

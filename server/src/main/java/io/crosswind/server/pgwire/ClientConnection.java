@@ -1,4 +1,5 @@
 package io.crosswind.server.pgwire;
+import io.crosswind.server.session.QueryDispatcher;
 
 import io.crosswind.server.security.AccessControl;
 import java.time.Duration;

@@ -1,4 +1,5 @@
 package io.crosswind.server.pgwire;
+import io.crosswind.server.session.QueryDispatcher;
 import com.google.common.util.concurrent.Uninterruptibles;
 
 import io.crosswind.server.security.AccessControl;

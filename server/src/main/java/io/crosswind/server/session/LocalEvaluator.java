@@ -1,4 +1,5 @@
 package io.crosswind.server.session;
+import io.crosswind.server.local.LocalDatabase;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 

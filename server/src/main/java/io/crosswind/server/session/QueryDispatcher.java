@@ -1,4 +1,5 @@
 package io.crosswind.server.session;
+import io.crosswind.server.local.LocalDatabase;
 
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.query.AnalyzedQuery;
