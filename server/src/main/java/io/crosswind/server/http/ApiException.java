@@ -1,7 +1,7 @@
 package io.crosswind.server.http;
-import io.javalin.http.HttpStatus;
 
 import io.crosswind.planner.error.QueryError;
+import io.javalin.http.HttpStatus;
 
 /** An error together with its HTTP status. */
 final class ApiException extends RuntimeException {

@@ -1,22 +1,14 @@
 package io.crosswind.server.http;
-import com.google.common.base.Throwables;
 
-import io.crosswind.server.security.AccessControl;
-import io.crosswind.server.session.ApiJson;
-import io.crosswind.server.telemetry.ClusterStatus;
-import io.crosswind.server.config.ConfigException;
-import java.net.InetSocketAddress;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.crosswind.server.session.QueryDispatcher;
+import com.google.common.base.Throwables;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
-import javax.net.ssl.SSLContext;
 import io.crosswind.planner.error.SqlState;
-import java.util.function.Supplier;
-
+import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.session.ApiJson;
+import io.crosswind.server.session.QueryDispatcher;
+import io.crosswind.server.telemetry.ClusterStatus;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
@@ -25,6 +17,10 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.util.JavalinException;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
@@ -32,6 +28,9 @@ import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves a node's HTTP port. */
 public final class HttpServer implements AutoCloseable {
@@ -45,8 +44,10 @@ public final class HttpServer implements AutoCloseable {
           "Content-Security-Policy",
           "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
               + " require-trusted-types-for 'script'",
-          "X-Content-Type-Options", "nosniff",
-          "Cache-Control", "no-store");
+          "X-Content-Type-Options",
+          "nosniff",
+          "Cache-Control",
+          "no-store");
 
   private final Javalin application;
 
@@ -60,32 +61,35 @@ public final class HttpServer implements AutoCloseable {
       PrometheusMeterRegistry metrics) {
     var guard = new RequestGuard(accessControl, address);
     application =
-        Javalin.create(
-            config -> {
-              config.startup.showJavalinBanner = false;
-              config.startup.showOldJavalinVersionWarning = false;
-              config.startup.startupWatcherEnabled = false;
-              config.concurrency.useVirtualThreads = true;
-              config.http.maxRequestSize = MAX_BODY_BYTE_COUNT;
-              config.http.prefer405over404 = true;
-              config.http.compressionStrategy = CompressionStrategy.NONE;
-              config.jetty.addConnector((server, http) -> createConnector(server, http, address, tlsContext));
-              config.routes.before(
-                  context -> {
-                    RESPONSE_HEADERS.forEach(context::header);
-                    if (!context.path().equals(HEALTH_PATH)) {
-                      guard.checkRequest(context);
-                    }
-                  });
-              config.routes.get(HEALTH_PATH, context -> reportHealth(context, dispatcher));
-              config.routes.get("/v1/cluster", context -> context.json(ApiJson.formatStatus(clusterStatus.get())));
-              config.routes.get(
-                  "/metrics",
-                  context -> context.contentType("text/plain; version=0.0.4; charset=utf-8").result(metrics.scrape()));
-              addQueryRoutes(config.routes, new QueryEndpoints(dispatcher));
-              ConsoleAssets.addRoutes(config.routes);
-addErrorHandlers(config.routes);
-            });
+        Javalin.create(config -> {
+          config.startup.showJavalinBanner = false;
+          config.startup.showOldJavalinVersionWarning = false;
+          config.startup.startupWatcherEnabled = false;
+          config.concurrency.useVirtualThreads = true;
+          config.http.maxRequestSize = MAX_BODY_BYTE_COUNT;
+          config.http.prefer405over404 = true;
+          config.http.compressionStrategy = CompressionStrategy.NONE;
+          config.jetty.addConnector(
+              (server, http) -> createConnector(server, http, address, tlsContext));
+          config.routes.before(context -> {
+            RESPONSE_HEADERS.forEach(context::header);
+            if (!context.path().equals(HEALTH_PATH)) {
+              guard.checkRequest(context);
+            }
+          });
+          config.routes.get(HEALTH_PATH, context -> reportHealth(context, dispatcher));
+          config.routes.get(
+              "/v1/cluster", context -> context.json(ApiJson.formatStatus(clusterStatus.get())));
+          config.routes.get(
+              "/metrics",
+              context ->
+                  context
+                      .contentType("text/plain; version=0.0.4; charset=utf-8")
+                      .result(metrics.scrape()));
+          addQueryRoutes(config.routes, new QueryEndpoints(dispatcher));
+          ConsoleAssets.addRoutes(config.routes);
+          addErrorHandlers(config.routes);
+        });
     try {
       application.start();
     } catch (JavalinException failure) {
@@ -102,7 +106,10 @@ addErrorHandlers(config.routes);
   }
 
   private static ServerConnector createConnector(
-      Server server, HttpConfiguration http, InetSocketAddress address, @Nullable SSLContext tlsContext) {
+      Server server,
+      HttpConfiguration http,
+      InetSocketAddress address,
+      @Nullable SSLContext tlsContext) {
     SslContextFactory.Server tls = null;
     if (tlsContext != null) {
       tls = new SslContextFactory.Server();
@@ -130,12 +137,17 @@ addErrorHandlers(config.routes);
     dispatcher
         .findUnavailabilityReason()
         .ifPresentOrElse(
-            reason -> context.status(HttpStatus.SERVICE_UNAVAILABLE).json(Map.of("status", "unavailable", "reason", reason)),
+            reason ->
+                context
+                    .status(HttpStatus.SERVICE_UNAVAILABLE)
+                    .json(Map.of("status", "unavailable", "reason", reason)),
             () -> context.json(Map.of("status", "ok")));
   }
 
   private static void addErrorHandlers(RoutesConfig routes) {
-    routes.exception(ApiException.class, (failure, context) -> sendError(context, failure.status, failure.error));
+    routes.exception(
+        ApiException.class,
+        (failure, context) -> sendError(context, failure.status, failure.error));
     routes.exception(
         HttpResponseException.class,
         (failure, context) ->
@@ -144,8 +156,10 @@ addErrorHandlers(config.routes);
                 HttpStatus.forStatus(failure.getStatus()),
                 failure.getStatus() == HttpStatus.CONTENT_TOO_LARGE.getCode()
                     ? QueryError.of(
-                        SqlState.PROGRAM_LIMIT_EXCEEDED, "the request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT))
-                    : QueryError.of(SqlState.PROTOCOL_VIOLATION, String.valueOf(failure.getMessage()))));
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT))
+                    : QueryError.of(
+                        SqlState.PROTOCOL_VIOLATION, String.valueOf(failure.getMessage()))));
     routes.exception(
         Exception.class,
         (failure, context) -> {
@@ -161,9 +175,13 @@ addErrorHandlers(config.routes);
     return switch (error.sqlState()) {
       case SqlState.INSUFFICIENT_RESOURCES -> HttpStatus.TOO_MANY_REQUESTS;
       case SqlState.CANNOT_CONNECT_NOW -> HttpStatus.SERVICE_UNAVAILABLE;
-      case SqlState.INVALID_PASSWORD, SqlState.INVALID_AUTHORIZATION_SPECIFICATION -> HttpStatus.UNAUTHORIZED;
+      case SqlState.INVALID_PASSWORD, SqlState.INVALID_AUTHORIZATION_SPECIFICATION ->
+          HttpStatus.UNAUTHORIZED;
       case SqlState.INTERNAL_ERROR -> HttpStatus.INTERNAL_SERVER_ERROR;
-      default -> error.kind() == QueryError.Kind.TRANSIENT ? HttpStatus.SERVICE_UNAVAILABLE : HttpStatus.BAD_REQUEST;
+      default ->
+          error.kind() == QueryError.Kind.TRANSIENT
+              ? HttpStatus.SERVICE_UNAVAILABLE
+              : HttpStatus.BAD_REQUEST;
     };
   }
 
@@ -171,7 +189,8 @@ addErrorHandlers(config.routes);
     if (status == HttpStatus.UNAUTHORIZED) {
       context.header("WWW-Authenticate", "Basic realm=\"Crosswind\", charset=\"UTF-8\"");
     } else if (status == HttpStatus.TOO_MANY_REQUESTS || status == HttpStatus.SERVICE_UNAVAILABLE) {
-      context.header("Retry-After", Long.toString(Math.max(1, Math.ceilDiv(error.retryAfterMillis(), 1000))));
+      context.header(
+          "Retry-After", Long.toString(Math.max(1, Math.ceilDiv(error.retryAfterMillis(), 1000))));
     }
     context.status(status).json(Map.of("error", ApiJson.formatError(error)));
   }

@@ -1,30 +1,29 @@
 package io.crosswind.server.http;
 
-import io.crosswind.server.session.ApiJson;
-import com.google.common.base.Ascii;
-import io.crosswind.server.batch.Batch;
-import java.io.IOException;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.util.List;
-import java.util.Map;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Objects;
-import io.crosswind.server.session.QueryDispatcher;
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
-import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.batch.TextColumn;
-
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.common.primitives.Longs;
+import io.crosswind.server.session.ApiJson;
+import io.crosswind.server.session.QueryDispatcher;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** The handlers under {@code /v1/queries}. */
 final class QueryEndpoints {
@@ -42,7 +41,8 @@ final class QueryEndpoints {
   void submitQuery(Context context) {
     long receivedNanos = System.nanoTime();
     String idempotencyKey = context.header("Idempotency-Key");
-    if (idempotencyKey != null && (idempotencyKey.isEmpty() || idempotencyKey.length() > MAX_IDEMPOTENCY_KEY_LENGTH)) {
+    if (idempotencyKey != null
+        && (idempotencyKey.isEmpty() || idempotencyKey.length() > MAX_IDEMPOTENCY_KEY_LENGTH)) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE,
           "Idempotency-Key must have 1 to %d characters".formatted(MAX_IDEMPOTENCY_KEY_LENGTH));
@@ -59,20 +59,28 @@ final class QueryEndpoints {
     context
         .status(HttpStatus.ACCEPTED)
         .header("Location", "/v1/queries/" + report.id())
-        .json(JsonNodeFactory.instance.objectNode().put("id", report.id()).put("estimated_ms", report.estimatedMs()));
+        .json(
+            JsonNodeFactory.instance
+                .objectNode()
+                .put("id", report.id())
+                .put("estimated_ms", report.estimatedMs()));
   }
 
   void listQueries(Context context) {
     List<ObjectNode> queries =
         dispatcher.listReports(RequestGuard.getClient(context)).stream()
             .limit(readCount(context, "limit", DEFAULT_LIST_LENGTH))
-            .map(report -> ApiJson.formatReport(report).<ObjectNode>without(List.of("stages", "snapshots", "switches")))
+            .map(report ->
+                ApiJson.formatReport(report)
+                    .<ObjectNode>without(List.of("stages", "snapshots", "switches")))
             .toList();
     context.json(Map.of("queries", queries));
   }
 
   void getQuery(Context context) {
-    context.json(ApiJson.formatReport(getReport(context, Math.min(MAX_WAIT_MILLIS, readCount(context, "wait_ms", 0)))));
+    context.json(
+        ApiJson.formatReport(
+            getReport(context, Math.min(MAX_WAIT_MILLIS, readCount(context, "wait_ms", 0)))));
   }
 
   void cancelQuery(Context context) {
@@ -95,12 +103,12 @@ final class QueryEndpoints {
     ResultPage page =
         dispatcher
             .readResultPage(RequestGuard.getClient(context), report, context.queryParam("cursor"))
-            .orElseThrow(
-                () ->
-                    new ApiException(
-                        HttpStatus.GONE,
-                        SqlState.UNDEFINED_OBJECT,
-                        "the result of query %s has expired, is lost, or went to a SQL client".formatted(report.id())));
+            .orElseThrow(() ->
+                new ApiException(
+                    HttpStatus.GONE,
+                    SqlState.UNDEFINED_OBJECT,
+                    "the result of query %s has expired, is lost, or went to a SQL client"
+                        .formatted(report.id())));
     context.contentType(ContentType.APPLICATION_JSON);
     try (JsonGenerator json = JSON.createGenerator(context.outputStream())) {
       json.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
@@ -142,10 +150,11 @@ final class QueryEndpoints {
     String id = context.pathParam("id");
     return dispatcher
         .findReport(RequestGuard.getClient(context), id, waitMillis)
-        .orElseThrow(
-            () ->
-                new ApiException(
-                    HttpStatus.NOT_FOUND, SqlState.UNDEFINED_OBJECT, "query \"%s\" does not exist".formatted(id)));
+        .orElseThrow(() ->
+            new ApiException(
+                HttpStatus.NOT_FOUND,
+                SqlState.UNDEFINED_OBJECT,
+                "query \"%s\" does not exist".formatted(id)));
   }
 
   private static long readCount(Context context, String name, long defaultValue) {
@@ -153,7 +162,8 @@ final class QueryEndpoints {
     Long count = text == null ? Long.valueOf(defaultValue) : Longs.tryParse(text);
     if (count == null || count < 0) {
       throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE, "%s must be an integer of at least 0, got \"%s\"".formatted(name, text));
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s must be an integer of at least 0, got \"%s\"".formatted(name, text));
     }
     return count;
   }

@@ -1,19 +1,18 @@
 package io.crosswind.server.http;
 
-import io.crosswind.server.security.AccessControl;
 import com.google.common.base.Ascii;
-import io.crosswind.server.security.Client;
-import java.net.InetSocketAddress;
-import java.util.Objects;
-import java.util.Optional;
-import io.crosswind.planner.error.QueryException;
-import java.util.Set;
-import io.crosswind.planner.error.SqlState;
-
 import com.google.common.net.InetAddresses;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.security.Client;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.javalin.security.BasicAuthCredentials;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 
 /** Authenticates a request, and refuses one that another site made a browser send. */
 final class RequestGuard {
@@ -39,12 +38,15 @@ final class RequestGuard {
 
   private void checkOrigin(Context context) {
     String origin = context.header("Origin");
-    boolean isForeignOrigin = origin != null && !origin.replaceFirst("^https?://", "").equals(context.host());
+    boolean isForeignOrigin =
+        origin != null && !origin.replaceFirst("^https?://", "").equals(context.host());
     String fetchSite = Objects.requireNonNullElse(context.header("Sec-Fetch-Site"), "none");
     // A link from another site may open the console, which changes nothing.
-    boolean isForeignSite = !Set.of("none", "same-origin").contains(fetchSite) && !context.path().equals("/");
+    boolean isForeignSite =
+        !Set.of("none", "same-origin").contains(fetchSite) && !context.path().equals("/");
     if (isForeignOrigin || isForeignSite) {
-      throw new ApiException(HttpStatus.FORBIDDEN, SqlState.INSUFFICIENT_PRIVILEGE, "cross-site requests are refused");
+      throw new ApiException(
+          HttpStatus.FORBIDDEN, SqlState.INSUFFICIENT_PRIVILEGE, "cross-site requests are refused");
     }
     // Without passwords only the address protects a loopback node, and DNS rebinding evades that.
     String host = context.req().getServerName();
@@ -63,15 +65,17 @@ final class RequestGuard {
   private Client authenticateClient(Context context) {
     Optional<BasicAuthCredentials> credentials = readCredentials(context);
     var client =
-        new Client(credentials.map(BasicAuthCredentials::getUsername).orElse(ANONYMOUS_USER), "http", context.ip());
+        new Client(
+            credentials.map(BasicAuthCredentials::getUsername).orElse(ANONYMOUS_USER),
+            "http",
+            context.ip());
     if (accessControl.requiresPassword()) {
       String password =
           credentials
-              .orElseThrow(
-                  () ->
-                      new QueryException(
-                          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                          "send a user name and password with HTTP Basic authentication"))
+              .orElseThrow(() ->
+                  new QueryException(
+                      SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                      "send a user name and password with HTTP Basic authentication"))
               .getPassword();
       accessControl.verifyPassword(client, password);
     }

@@ -1,22 +1,21 @@
 package io.crosswind.server.http;
 
-import java.util.ArrayList;
-import java.io.IOException;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
-import java.nio.charset.StandardCharsets;
-
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 
 /**
  * The body of {@code POST /v1/queries}.
@@ -29,7 +28,9 @@ record Submission(String sql, List<@Nullable String> parameters, Map<String, Str
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+              DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
@@ -38,25 +39,37 @@ record Submission(String sql, List<@Nullable String> parameters, Map<String, Str
     try {
       root = MAPPER.readTree(body);
     } catch (IOException failure) {
-      String reason = failure instanceof JacksonException json ? json.getOriginalMessage() : failure.getMessage();
+      String reason =
+          failure instanceof JacksonException json
+              ? json.getOriginalMessage()
+              : failure.getMessage();
       throw new QueryException(
-          QueryError.of(SqlState.INVALID_PARAMETER_VALUE, "the request body is not valid JSON: " + reason), failure);
+          QueryError.of(
+              SqlState.INVALID_PARAMETER_VALUE, "the request body is not valid JSON: " + reason),
+          failure);
     }
-    checkCondition(root.path("sql").isTextual(), "the request body must be an object with the string \"sql\"");
+    checkCondition(
+        root.path("sql").isTextual(), "the request body must be an object with the string \"sql\"");
     root.fieldNames()
-        .forEachRemaining(
-            key -> checkCondition(KEYS.contains(key), "unknown key \"%s\"; expected one of %s".formatted(key, KEYS)));
-    checkCondition(!root.has("parameters") || root.get("parameters").isArray(), "\"parameters\" must be an array");
-    checkCondition(!root.has("settings") || root.get("settings").isObject(), "\"settings\" must be an object");
+        .forEachRemaining(key ->
+            checkCondition(
+                KEYS.contains(key), "unknown key \"%s\"; expected one of %s".formatted(key, KEYS)));
+    checkCondition(
+        !root.has("parameters") || root.get("parameters").isArray(),
+        "\"parameters\" must be an array");
+    checkCondition(
+        !root.has("settings") || root.get("settings").isObject(), "\"settings\" must be an object");
     List<@Nullable String> parameters = new ArrayList<>();
-    root.path("parameters").forEach(value -> parameters.add(value.isNull() ? null : readText(value)));
+    root.path("parameters")
+        .forEach(value -> parameters.add(value.isNull() ? null : readText(value)));
     Map<String, String> settings = new LinkedHashMap<>();
     root.path("settings").forEachEntry((name, value) -> settings.put(name, readText(value)));
     return new Submission(readText(root.get("sql")), parameters, settings);
   }
 
   private static String readText(JsonNode value) {
-    checkCondition(value.isValueNode(), "expected a string, number or Boolean, got " + value.getNodeType());
+    checkCondition(
+        value.isValueNode(), "expected a string, number or Boolean, got " + value.getNodeType());
     String text = value.asText();
     checkCondition(
         text.indexOf('\0') < 0 && StandardCharsets.UTF_8.newEncoder().canEncode(text),

@@ -1,19 +1,19 @@
 package io.crosswind.server.pgwire;
-import java.util.function.IntPredicate;
 
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.crosswind.server.postgres.MessageWriter;
-import io.crosswind.server.session.Notice;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.session.Notice;
 import io.crosswind.server.session.SessionParameters;
 import io.crosswind.server.session.TransactionStatus;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the server's messages. I/O failures are thrown as UncheckedIOException. */
 final class BackendWriter {
@@ -55,7 +55,10 @@ final class BackendWriter {
       ResultColumn column = columns.get(index);
       // The origin table and attribute number are 0, as for a computed column.
       output.writeString(column.name()).writeInt(0).writeShort(0);
-      output.writeInt(column.typeOid()).writeShort(column.typeLength()).writeInt(column.typeModifier());
+      output
+          .writeInt(column.typeOid())
+          .writeShort(column.typeLength())
+          .writeInt(column.typeModifier());
       output.writeShort(isBinary.test(index) ? 1 : 0);
     }
     finishMessage();

@@ -1,16 +1,16 @@
 package io.crosswind.server.pgwire;
-import io.crosswind.server.session.LocalEvaluator;
 
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.batch.TextColumn;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.session.LocalEvaluator;
 import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import io.crosswind.server.query.ResultColumn;
-import io.crosswind.planner.schema.SessionSettings;
 import java.util.Set;
-import io.crosswind.server.batch.TextColumn;
+import java.util.stream.IntStream;
 
 /**
  * Converts between PostgreSQL's text and binary formats. Frequent types are converted in Java, and
@@ -22,7 +22,8 @@ final class BinaryFormat {
   private static final int INT4 = 23;
 
   /** name, text, json, pg_node_tree, unknown, bpchar, varchar and void. */
-  private static final Set<Integer> TEXT_TYPE_OIDS = Set.of(19, 25, 114, 194, 705, 1042, 1043, 2278);
+  private static final Set<Integer> TEXT_TYPE_OIDS =
+      Set.of(19, 25, 114, 194, 705, 1042, 1043, 2278);
 
   private final LocalEvaluator evaluator;
 
@@ -52,7 +53,11 @@ final class BinaryFormat {
 
   /** Returns the rows from {@code startRow} up to {@code endRow} in binary format. */
   TextColumn encodeColumn(
-      ResultColumn definition, TextColumn text, int startRow, int endRow, SessionSettings settings) {
+      ResultColumn definition,
+      TextColumn text,
+      int startRow,
+      int endRow,
+      SessionSettings settings) {
     var encoder = new ColumnEncoder(text, startRow, endRow);
     Optional<TextColumn> encoded =
         encoder.encodeValues(definition.typeOid(), settings.dateStyle().startsWith("ISO"));
@@ -60,8 +65,12 @@ final class BinaryFormat {
       return encoded.get();
     }
     List<String> values =
-        IntStream.range(startRow, endRow).mapToObj(text::getString).filter(Objects::nonNull).toList();
-    Iterator<byte[]> converted = evaluator.convertToBinary(definition.type(), values, settings).iterator();
+        IntStream.range(startRow, endRow)
+            .mapToObj(text::getString)
+            .filter(Objects::nonNull)
+            .toList();
+    Iterator<byte[]> converted =
+        evaluator.convertToBinary(definition.type(), values, settings).iterator();
     return encoder.collectValues(() -> encoder.appendBytes(converted.next()));
   }
 }

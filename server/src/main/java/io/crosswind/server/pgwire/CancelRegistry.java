@@ -1,13 +1,13 @@
 package io.crosswind.server.pgwire;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentHashMap;
-import io.crosswind.server.exchange.Exchange;
-import java.util.Map;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.config.NodeConfig;
-import java.security.SecureRandom;
+import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.session.Session;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Routes a cancel request to its session, on whichever node that is. The upper bits of a process ID

@@ -1,5 +1,4 @@
 package io.crosswind.server.pgwire;
 
-
 /** The key that a client received at start-up and presents to cancel its current statement. */
 public record CancelRequest(int processId, int secretKey) {}

@@ -1,19 +1,19 @@
 package io.crosswind.server.pgwire;
-import io.crosswind.server.session.QueryDispatcher;
 
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.security.AccessControl;
-import java.time.Duration;
+import io.crosswind.server.session.QueryDispatcher;
+import io.crosswind.server.session.Session;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.crosswind.planner.error.QueryException;
-import javax.net.ssl.SSLContext;
-import java.util.concurrent.Semaphore;
-import io.crosswind.server.session.Session;
-import io.crosswind.planner.error.SqlState;
-import java.io.UncheckedIOException;
 
 /** The life of one client connection, from the start-up message to the close. */
 final class ClientConnection {
@@ -61,11 +61,13 @@ final class ClientConnection {
   }
 
   private void runSession(StartupHandler.Login login) throws IOException {
-    var session = new Session(services.dispatcher(), login.client(), login.parameters(), writer::sendNotice);
+    var session =
+        new Session(services.dispatcher(), login.client(), login.parameters(), writer::sendNotice);
     if (!services.sessionSlots().tryAcquire()) {
       throw new QueryException(
           SqlState.TOO_MANY_CONNECTIONS,
-          "too many connections: the limit is %d per node".formatted(PgWireServer.MAX_SESSION_COUNT));
+          "too many connections: the limit is %d per node"
+              .formatted(PgWireServer.MAX_SESSION_COUNT));
     }
     CancelRequest key = services.cancelRegistry().registerSession(session);
     try (session;
@@ -76,7 +78,8 @@ final class ClientConnection {
       socket.clearTimeout();
       Thread.startVirtualThread(() -> readMessages(messages, session));
       var protocol =
-          new QueryProtocol(session, messages, writer, new BinaryFormat(services.dispatcher().getEvaluator()));
+          new QueryProtocol(
+              session, messages, writer, new BinaryFormat(services.dispatcher().getEvaluator()));
       for (FrontendMessage message = takeMessage(messages, session);
           message.getType() != 'X';
           message = takeMessage(messages, session)) {

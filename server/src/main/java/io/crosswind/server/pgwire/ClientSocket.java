@@ -1,22 +1,20 @@
 package io.crosswind.server.pgwire;
 
-import java.time.Duration;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import java.io.OutputStream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
-import java.net.Socket;
-
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
-import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.OptionalLong;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A client's TCP connection, with optional TLS and a deadline for the client to make progress. */
 final class ClientSocket {
@@ -102,7 +100,7 @@ final class ClientSocket {
 
   void abortIfExpired() {
     OptionalLong deadline = deadlineNanos;
- if (deadline.isPresent() && System.nanoTime() - deadline.getAsLong() > 0) {
+    if (deadline.isPresent() && System.nanoTime() - deadline.getAsLong() > 0) {
       LOGGER.info("Closing the connection from {}: the client exceeded a timeout", getAddress());
       abort();
     }
@@ -125,6 +123,7 @@ final class ClientSocket {
   }
 
   private static DataInputStream openInput(Socket source) throws IOException {
-    return new DataInputStream(new BufferedInputStream(source.getInputStream(), INPUT_BUFFER_BYTE_COUNT));
+    return new DataInputStream(
+        new BufferedInputStream(source.getInputStream(), INPUT_BUFFER_BYTE_COUNT));
   }
 }

@@ -1,11 +1,10 @@
 package io.crosswind.server.pgwire;
 
-import java.util.BitSet;
-import java.nio.ByteBuffer;
-import java.util.Optional;
-import io.crosswind.server.batch.TextColumn;
-
 import com.fasterxml.jackson.core.io.NumberInput;
+import io.crosswind.server.batch.TextColumn;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Optional;
 
 /**
  * Encodes rows of one column from PostgreSQL's own text output to its binary format, without
@@ -55,11 +54,16 @@ final class ColumnEncoder {
           case 21 /* int2 */ -> () -> reserveBytes(2).putShort((short) readInteger());
           case 23, 26 /* int4, oid */ -> () -> reserveBytes(4).putInt((int) readInteger());
           case 700 /* float4 */ ->
-              () -> reserveBytes(4).putFloat(NumberInput.parseFloat(floatCharacters, 0, copyFloat(), true));
+              () ->
+                  reserveBytes(4)
+                      .putFloat(NumberInput.parseFloat(floatCharacters, 0, copyFloat(), true));
           case 701 /* float8 */ ->
-              () -> reserveBytes(8).putDouble(NumberInput.parseDouble(floatCharacters, 0, copyFloat(), true));
+              () ->
+                  reserveBytes(8)
+                      .putDouble(NumberInput.parseDouble(floatCharacters, 0, copyFloat(), true));
           case 1082 /* date */ -> hasIsoDates ? this::encodeDate : null;
-          case 1114, 1184 /* timestamp, timestamptz */ -> hasIsoDates ? this::encodeTimestamp : null;
+          case 1114, 1184 /* timestamp, timestamptz */ ->
+              hasIsoDates ? this::encodeTimestamp : null;
           case 1700 /* numeric */ -> this::encodeNumeric;
           default -> null;
         };

@@ -1,17 +1,17 @@
 package io.crosswind.server.pgwire;
 
-import java.util.Arrays;
-import io.crosswind.server.batch.Batch;
-import io.crosswind.server.session.CopyOptions;
-import java.util.List;
-import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.query.ResultColumn;
-import io.crosswind.server.session.RowSink;
-import java.util.Set;
 import io.crosswind.planner.error.SqlState;
-import java.nio.charset.StandardCharsets;
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.TextColumn;
+import io.crosswind.server.postgres.MessageWriter;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.session.CopyOptions;
+import io.crosswind.server.session.RowSink;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 
 /** Writes the rows of COPY TO STDOUT in text or CSV format, byte for byte as PostgreSQL does. */
 final class CopyTextWriter implements RowSink {
@@ -29,7 +29,10 @@ final class CopyTextWriter implements RowSink {
   private final byte[] specialBytes = new byte[256];
 
   CopyTextWriter(
-      BackendWriter writer, List<ResultColumn> columns, CopyOptions options, Runnable headerWriter) {
+      BackendWriter writer,
+      List<ResultColumn> columns,
+      CopyOptions options,
+      Runnable headerWriter) {
     this.writer = writer;
     this.columns = columns;
     this.options = options;
@@ -81,7 +84,11 @@ final class CopyTextWriter implements RowSink {
           message.writeBytes(nullText);
         } else {
           writeValue(
-              message, column.getBytes(), column.getOffset(row), column.getOffset(row + 1), isQuoteForced[index]);
+              message,
+              column.getBytes(),
+              column.getOffset(row),
+              column.getOffset(row + 1),
+              isQuoteForced[index]);
         }
       }
       finishRow(message);
@@ -105,7 +112,8 @@ final class CopyTextWriter implements RowSink {
     writer.finishMessage();
   }
 
-  private void writeValue(MessageWriter message, byte[] bytes, int start, int end, boolean isForced) {
+  private void writeValue(
+      MessageWriter message, byte[] bytes, int start, int end, boolean isForced) {
     if (!isCsv) {
       int runStart = start;
       for (int index = findSpecialByte(bytes, start, end);

@@ -1,13 +1,13 @@
 package io.crosswind.server.pgwire;
 
 import io.crosswind.server.batch.Batch;
-import io.crosswind.server.postgres.MessageWriter;
-import io.crosswind.server.session.Portal;
-import io.crosswind.server.query.ResultColumn;
-import io.crosswind.server.session.RowSink;
-import java.nio.charset.StandardCharsets;
-import io.crosswind.server.session.Statement;
 import io.crosswind.server.batch.TextColumn;
+import io.crosswind.server.postgres.MessageWriter;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.session.Portal;
+import io.crosswind.server.session.RowSink;
+import io.crosswind.server.session.Statement;
+import java.nio.charset.StandardCharsets;
 
 /** Writes a portal's rows as DataRow messages, or as the CopyData messages of a binary COPY. */
 final class DataRowWriter implements RowSink {
@@ -22,7 +22,8 @@ final class DataRowWriter implements RowSink {
   private boolean needsCopySignature;
 
   /** {@code headerWriter} runs once the query is accepted. */
-  DataRowWriter(BackendWriter writer, Portal portal, BinaryFormat binaryFormat, Runnable headerWriter) {
+  DataRowWriter(
+      BackendWriter writer, Portal portal, BinaryFormat binaryFormat, Runnable headerWriter) {
     this.writer = writer;
     this.portal = portal;
     this.binaryFormat = binaryFormat;

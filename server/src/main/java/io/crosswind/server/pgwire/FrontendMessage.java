@@ -1,19 +1,18 @@
 package io.crosswind.server.pgwire;
-import java.io.DataInputStream;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.io.EOFException;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
-
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One message from a client. Reading past its end is a protocol violation. */
 final class FrontendMessage {
@@ -40,7 +39,9 @@ final class FrontendMessage {
     int length = input.readInt();
     if (length < Integer.BYTES || length > maxLength) {
       throw new QueryException(
-          type != '\0' && length > maxLength ? SqlState.PROGRAM_LIMIT_EXCEEDED : SqlState.PROTOCOL_VIOLATION,
+          type != '\0' && length > maxLength
+              ? SqlState.PROGRAM_LIMIT_EXCEEDED
+              : SqlState.PROTOCOL_VIOLATION,
           "invalid message length %d: expected 4 to %d bytes".formatted(length, maxLength));
     }
     // readNBytes allocates as the data arrives, so a length alone reserves no memory.
@@ -102,15 +103,14 @@ final class FrontendMessage {
 
   /** Reads format codes, as true for binary. */
   List<Boolean> readFormats() {
-    return readList(
-        () -> {
-          int code = readUnsignedShort();
-          if (code > 1) {
-            throw new QueryException(
-                SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
-          }
-          return code == 1;
-        });
+    return readList(() -> {
+      int code = readUnsignedShort();
+      if (code > 1) {
+        throw new QueryException(
+            SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
+      }
+      return code == 1;
+    });
   }
 
   static String decodeText(byte[] bytes) {

@@ -1,16 +1,15 @@
 package io.crosswind.server.pgwire;
 
-import java.util.concurrent.BlockingQueue;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryException;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.util.concurrent.LinkedBlockingQueue;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.crosswind.planner.error.QueryException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.DataInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a client's messages ahead of their execution, so that a disconnect is noticed while a query

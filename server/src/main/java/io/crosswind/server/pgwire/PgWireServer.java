@@ -1,27 +1,27 @@
 package io.crosswind.server.pgwire;
-import io.crosswind.server.session.QueryDispatcher;
-import com.google.common.util.concurrent.Uninterruptibles;
 
-import io.crosswind.server.security.AccessControl;
-import java.util.concurrent.ConcurrentHashMap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.config.ConfigException;
-import java.time.Duration;
 import io.crosswind.server.exchange.Exchange;
-import java.util.concurrent.Executors;
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.session.QueryDispatcher;
+import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.crosswind.server.cluster.Membership;
-import io.micrometer.core.instrument.Metrics;
-import org.jspecify.annotations.Nullable;
-import javax.net.ssl.SSLContext;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.net.ServerSocket;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts PostgreSQL clients on a node's SQL port. */
 public final class PgWireServer implements AutoCloseable {
@@ -35,7 +35,8 @@ public final class PgWireServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PgWireServer.class);
 
   private final Set<ClientSocket> sockets =
-      Metrics.gaugeCollectionSize("crosswind.sql.connections", List.of(), ConcurrentHashMap.newKeySet());
+      Metrics.gaugeCollectionSize(
+          "crosswind.sql.connections", List.of(), ConcurrentHashMap.newKeySet());
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
   private final ClientConnection.Services services;

@@ -1,29 +1,29 @@
 package io.crosswind.server.pgwire;
-import java.util.function.IntPredicate;
 
-import java.util.ArrayList;
-import io.crosswind.server.session.CopyOptions;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.crosswind.server.postgres.MessageWriter;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.crosswind.server.session.Portal;
-import io.crosswind.server.session.PreparedStatement;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.session.CopyOptions;
+import io.crosswind.server.session.Portal;
+import io.crosswind.server.session.PreparedStatement;
 import io.crosswind.server.session.RowSink;
 import io.crosswind.server.session.Session;
 import io.crosswind.server.session.SessionObjects;
 import io.crosswind.server.session.SqlFragment;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.session.Statement;
 import io.crosswind.server.session.StatementParser;
 import io.crosswind.server.session.TransactionStatus;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Executes the messages of the simple and the extended query protocol for one session. */
 final class QueryProtocol {
@@ -37,7 +37,8 @@ final class QueryProtocol {
   private boolean isRequestOpen;
   private boolean isSkippingToSync;
 
-  QueryProtocol(Session session, MessageQueue messages, BackendWriter writer, BinaryFormat binaryFormat) {
+  QueryProtocol(
+      Session session, MessageQueue messages, BackendWriter writer, BinaryFormat binaryFormat) {
     this.session = session;
     this.messages = messages;
     this.writer = writer;
@@ -108,7 +109,8 @@ final class QueryProtocol {
       writer.writeEmptyMessage('I');
     }
     for (SqlFragment text : statements) {
-      PreparedStatement prepared = session.prepareStatement(StatementParser.parseStatement(text), List.of());
+      PreparedStatement prepared =
+          session.prepareStatement(StatementParser.parseStatement(text), List.of());
       Portal portal = session.bindPortal("", prepared, List.of(), null);
       RowSink sink =
           createSink(
@@ -117,7 +119,8 @@ final class QueryProtocol {
                   session
                       .describeColumns(portal)
                       .ifPresent(columns -> writer.writeRowDescription(columns, portal::isBinary)));
-      writer.writeCommandComplete(session.executePortal(portal, Long.MAX_VALUE, false, sink).orElseThrow());
+      writer.writeCommandComplete(
+          session.executePortal(portal, Long.MAX_VALUE, false, sink).orElseThrow());
     }
     objects.closePortal("");
   }
@@ -125,9 +128,11 @@ final class QueryProtocol {
   private void parseStatement(FrontendMessage message) {
     String name = message.readString();
     if (name.isEmpty()) {
- objects.removeStatement(name);}
+      objects.removeStatement(name);
+    }
     Statement statement = StatementParser.parseSingleStatement(message.readString());
-    objects.addStatement(name, session.prepareStatement(statement, message.readList(message::readInt)));
+    objects.addStatement(
+        name, session.prepareStatement(statement, message.readList(message::readInt)));
     writer.writeEmptyMessage('1');
   }
 
@@ -137,7 +142,8 @@ final class QueryProtocol {
     List<Boolean> formats = message.readFormats();
     List<byte @Nullable []> values = message.<byte @Nullable []>readList(message::readValue);
     List<Integer> typeOids = prepared.parameterTypeOids();
-    if (values.size() != typeOids.size() || (formats.size() > 1 && formats.size() != values.size())) {
+    if (values.size() != typeOids.size()
+        || (formats.size() > 1 && formats.size() != values.size())) {
       throw new QueryException(
           SqlState.PROTOCOL_VIOLATION,
           "bind message supplies %d parameters and %d formats, but the statement requires %d"
@@ -149,7 +155,9 @@ final class QueryProtocol {
       if (value == null) {
         texts.add(null);
       } else if (!formats.isEmpty() && formats.get(index % formats.size())) {
-        texts.add(binaryFormat.decodeParameter(typeOids.get(index), value, session.getParameters().toSettings()));
+        texts.add(
+            binaryFormat.decodeParameter(
+                typeOids.get(index), value, session.getParameters().toSettings()));
       } else {
         texts.add(FrontendMessage.decodeText(value));
       }
@@ -172,20 +180,25 @@ final class QueryProtocol {
 
   private void writeDescription(Optional<List<ResultColumn>> columns, IntPredicate isBinary) {
     columns.ifPresentOrElse(
-        present -> writer.writeRowDescription(present, isBinary), () -> writer.writeEmptyMessage('n'));
+        present -> writer.writeRowDescription(present, isBinary),
+        () -> writer.writeEmptyMessage('n'));
   }
 
   private void executePortal(FrontendMessage message) throws IOException {
     Portal portal = objects.getPortal(message.readString());
     int rowLimit = message.readInt();
-    // Outside a transaction block, Sync closes the portal, so the rows past the limit are not needed.
+    // Outside a transaction block, Sync closes the portal, so the rows past the limit are not
+    // needed.
     boolean isFinalRead =
         rowLimit > 0
             && session.getStatus() == TransactionStatus.IDLE
             && messages.peekMessage().getType() == 'S';
     Optional<String> commandTag =
         session.executePortal(
-            portal, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, isFinalRead, createSink(portal, () -> {}));
+            portal,
+            rowLimit > 0 ? rowLimit : Long.MAX_VALUE,
+            isFinalRead,
+            createSink(portal, () -> {}));
     if (portal.getStatement() instanceof Statement.Empty) {
       writer.writeEmptyMessage('I');
     } else {
@@ -206,7 +219,8 @@ final class QueryProtocol {
     char kind = message.readCharacter();
     if (kind != 'S' && kind != 'P') {
       throw new QueryException(
-          SqlState.PROTOCOL_VIOLATION, "invalid object kind %d: expected S or P".formatted((int) kind));
+          SqlState.PROTOCOL_VIOLATION,
+          "invalid object kind %d: expected S or P".formatted((int) kind));
     }
     return kind == 'S';
   }

@@ -1,27 +1,26 @@
 package io.crosswind.server.pgwire;
 
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.server.security.AccessControl;
-import java.util.ArrayList;
 import io.crosswind.server.security.Client;
-import java.util.function.Consumer;
-import java.util.HashSet;
+import io.crosswind.server.security.ScramExchange;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.crosswind.server.postgres.MessageWriter;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import io.crosswind.planner.error.QueryException;
-import javax.net.ssl.SSLContext;
-import io.crosswind.server.security.ScramExchange;
 import java.util.Set;
-import io.crosswind.planner.error.SqlState;
-import java.nio.charset.StandardCharsets;
-
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a new connection through encryption, the start-up message and authentication. */
 final class StartupHandler {
@@ -47,7 +46,10 @@ final class StartupHandler {
   private final @Nullable SSLContext tlsContext;
 
   StartupHandler(
-      ClientSocket socket, BackendWriter writer, AccessControl accessControl, @Nullable SSLContext tlsContext) {
+      ClientSocket socket,
+      BackendWriter writer,
+      AccessControl accessControl,
+      @Nullable SSLContext tlsContext) {
     this.socket = socket;
     this.writer = writer;
     this.accessControl = accessControl;
@@ -81,7 +83,8 @@ final class StartupHandler {
     if (version >>> 16 != MAJOR_VERSION) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "unsupported frontend protocol %d.%d: server supports 3.0".formatted(version >>> 16, minorVersion));
+          "unsupported frontend protocol %d.%d: server supports 3.0"
+              .formatted(version >>> 16, minorVersion));
     }
     Map<String, String> parameters = new LinkedHashMap<>();
     List<String> protocolExtensions = new ArrayList<>();
@@ -97,7 +100,10 @@ final class StartupHandler {
     }
     if (minorVersion > 0 || !protocolExtensions.isEmpty()) {
       MessageWriter negotiation =
-          writer.startMessage('v').writeInt(MAJOR_VERSION << 16).writeInt(protocolExtensions.size());
+          writer
+              .startMessage('v')
+              .writeInt(MAJOR_VERSION << 16)
+              .writeInt(protocolExtensions.size());
       protocolExtensions.forEach(negotiation::writeString);
       writer.finishMessage();
     }
@@ -110,13 +116,15 @@ final class StartupHandler {
     Matcher option = OPTION.matcher(options);
     int end = 0;
     while (option.find()) {
-      parameters.put(option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"));
+      parameters.put(
+          option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"));
       end = option.end();
     }
     if (!options.substring(end).isBlank()) {
       throw new QueryException(
           SqlState.SYNTAX_ERROR,
-          "invalid connection option \"%s\": expected -c name=value".formatted(options.substring(end)));
+          "invalid connection option \"%s\": expected -c name=value"
+              .formatted(options.substring(end)));
     }
     return parameters;
   }
@@ -139,7 +147,8 @@ final class StartupHandler {
     if (!database.equals(DATABASE_NAME)) {
       throw new QueryException(
           SqlState.INVALID_CATALOG_NAME,
-          "database \"%s\" does not exist: the only database is \"%s\"".formatted(database, DATABASE_NAME));
+          "database \"%s\" does not exist: the only database is \"%s\""
+              .formatted(database, DATABASE_NAME));
     }
     return new Login(client, parameters);
   }
@@ -152,7 +161,8 @@ final class StartupHandler {
     first.readInt();
     sendAuthentication(
         AUTHENTICATION_SASL_CONTINUE,
-        scram.processFirstMessage(mechanism, FrontendMessage.decodeText(first.readRemainingBytes())));
+        scram.processFirstMessage(
+            mechanism, FrontendMessage.decodeText(first.readRemainingBytes())));
     String signature =
         scram
             .processFinalMessage(FrontendMessage.decodeText(readSaslMessage().readRemainingBytes()))

@@ -60,7 +60,8 @@ public final class MessageWriter {
 
   public MessageWriter writeString(String text) {
     if (text.indexOf('\0') >= 0) {
-      throw new QueryException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "text must not contain U+0000");
+      throw new QueryException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "text must not contain U+0000");
     }
     return writeBytes(text.getBytes(UTF_8)).writeByte(0);
   }

@@ -1,12 +1,12 @@
 package io.crosswind.server.security;
 
-import io.crosswind.server.query.AnalyzedQuery;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.query.AnalyzedQuery;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what a client may do, and writes each decision to the audit log. */
 public final class AccessControl implements AutoCloseable {
@@ -52,10 +52,14 @@ public final class AccessControl implements AutoCloseable {
   }
 
   public boolean canReadTable(String userName, TableName table) {
- return !users.requiresPassword() || users.findAccount(userName).filter(account -> account.user().canReadTable(table)).isPresent();
- }
+    return !users.requiresPassword()
+        || users
+            .findAccount(userName)
+            .filter(account -> account.user().canReadTable(table))
+            .isPresent();
+  }
 
- /** Throws SQLSTATE 42501 unless the client may read every table of {@code query}. */
+  /** Throws SQLSTATE 42501 unless the client may read every table of {@code query}. */
   public void checkGrants(Client client, AnalyzedQuery query) {
     User user = getUser(client);
     for (TableName table : query.tables()) {

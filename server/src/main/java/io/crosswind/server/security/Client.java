@@ -1,6 +1,5 @@
 package io.crosswind.server.security;
 
-
 /**
  * The authenticated origin of a request.
  *

@@ -12,13 +12,17 @@ public record Grant(String schema, String table) {
   private static final String WILDCARD = "*";
   static final Grant ALL_TABLES = new Grant(WILDCARD, WILDCARD);
 
-  /** Parses {@code TABLE} (in schema public), {@code SCHEMA.TABLE}, {@code SCHEMA.*} or {@code *}. */
+  /**
+   * Parses {@code TABLE} (in schema public), {@code SCHEMA.TABLE}, {@code SCHEMA.*} or {@code *}.
+   */
   public static Grant parse(String text) {
     if (text.equals(WILDCARD)) {
       return ALL_TABLES;
     }
     int dotIndex = text.indexOf('.');
-    var grant = new Grant(dotIndex < 0 ? "public" : text.substring(0, dotIndex), text.substring(dotIndex + 1));
+    var grant =
+        new Grant(
+            dotIndex < 0 ? "public" : text.substring(0, dotIndex), text.substring(dotIndex + 1));
     if (!grant.schema.matches("[^*,]+") || !grant.table.matches("\\*|[^*,]+")) {
       throw new IllegalArgumentException(
           "expected TABLE, SCHEMA.TABLE, SCHEMA.* or *, got \"%s\"".formatted(text));

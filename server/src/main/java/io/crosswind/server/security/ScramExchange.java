@@ -1,22 +1,21 @@
 package io.crosswind.server.security;
 
-import java.util.Base64;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import io.crosswind.planner.error.QueryException;
-import java.security.SecureRandom;
-import io.crosswind.planner.error.SqlState;
-import java.nio.charset.StandardCharsets;
-
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256_PLUS;
 
 import com.google.common.primitives.Bytes;
 import com.ongres.scram.common.ScramFunctions;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The server's side of one SCRAM-SHA-256 authentication (RFC 5802, RFC 7677). */
 public final class ScramExchange {
@@ -54,7 +53,8 @@ public final class ScramExchange {
         || isDowngraded) {
       throw new QueryException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-          "SCRAM mechanism or channel binding was not offered; expected one of " + listMechanisms());
+          "SCRAM mechanism or channel binding was not offered; expected one of "
+              + listMechanisms());
     }
     byte[] binding = parts.group(1).getBytes(StandardCharsets.US_ASCII);
     if (isBound) {

@@ -1,15 +1,14 @@
 package io.crosswind.server.security;
 
-import java.util.Arrays;
-import java.util.Base64;
-import java.security.SecureRandom;
-import java.nio.charset.StandardCharsets;
-
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -55,7 +54,8 @@ public final class ScramVerifier {
   /** Returns a verifier that no password matches, so that an unknown user looks like any other. */
   static ScramVerifier createMock(String userName) {
     byte[] digest =
-        ScramFunctions.hmac(SCRAM_SHA_256, MOCK_SALT_KEY, userName.getBytes(StandardCharsets.UTF_8));
+        ScramFunctions.hmac(
+            SCRAM_SHA_256, MOCK_SALT_KEY, userName.getBytes(StandardCharsets.UTF_8));
     byte[] key = ScramFunctions.salt(digest.length, RANDOM);
     return new ScramVerifier(ITERATION_COUNT, Arrays.copyOf(digest, SALT_LENGTH), key, key);
   }

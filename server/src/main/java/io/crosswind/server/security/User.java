@@ -1,8 +1,8 @@
 package io.crosswind.server.security;
 
-import java.util.List;
-import java.nio.charset.StandardCharsets;
 import io.crosswind.planner.schema.TableName;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /**
  * What a user may do.

@@ -1,20 +1,19 @@
 package io.crosswind.server.security;
 
-import io.crosswind.server.config.ConfigException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-
+import io.crosswind.server.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The current users. Every lookup checks whether the users file has changed. Without a users file,
@@ -61,7 +60,6 @@ final class UserDirectory {
   ScramVerifier getVerifier(String name) {
     return findAccount(name).map(Account::verifier).orElseGet(() -> ScramVerifier.createMock(name));
   }
-
 
   synchronized Optional<Account> findAccount(String name) {
     if (file != null) {

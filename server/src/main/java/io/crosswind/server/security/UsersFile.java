@@ -1,20 +1,19 @@
 package io.crosswind.server.security;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.Collection;
-import java.nio.file.Files;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.crosswind.server.config.YamlValue;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
-import io.crosswind.server.config.YamlValue;
-
-import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /** Reads and writes the YAML file that lists the users. */
 public final class UsersFile {
@@ -64,7 +63,10 @@ public final class UsersFile {
     if (Files.exists(file)) {
       // Keeps the owner and mode, so that the server can still read a file that root has changed.
       Files.copy(
-          file, temporaryFile, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+          file,
+          temporaryFile,
+          StandardCopyOption.REPLACE_EXISTING,
+          StandardCopyOption.COPY_ATTRIBUTES);
     }
     Files.write(
         temporaryFile,

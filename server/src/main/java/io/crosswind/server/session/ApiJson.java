@@ -1,15 +1,14 @@
 package io.crosswind.server.session;
 
-import com.google.common.base.Ascii;
-import io.crosswind.server.telemetry.ClusterStatus;
-import java.time.Instant;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Optional;
+import com.google.common.base.Ascii;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.query.QueryReport;
-
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.crosswind.server.telemetry.ClusterStatus;
+import java.time.Instant;
+import java.util.Optional;
 
 /** The JSON form of reports, shared by the HTTP API and the system tables. */
 public final class ApiJson {
@@ -29,7 +28,8 @@ public final class ApiJson {
   }
 
   public static ObjectNode formatError(QueryError error) {
-    ObjectNode json = MAPPER.createObjectNode().put("sqlstate", error.sqlState()).put("message", error.message());
+    ObjectNode json =
+        MAPPER.createObjectNode().put("sqlstate", error.sqlState()).put("message", error.message());
     Optional.ofNullable(error.detail()).ifPresent(detail -> json.put("detail", detail));
     Optional.ofNullable(error.hint()).ifPresent(hint -> json.put("hint", hint));
     return error.position() > 0 ? json.put("position", error.position()) : json;

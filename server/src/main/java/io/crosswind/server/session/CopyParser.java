@@ -1,18 +1,17 @@
 package io.crosswind.server.session;
-import io.crosswind.planner.sql.SqlText;
 
-import java.util.stream.Collectors;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.session.CopyOptions.Format;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.crosswind.planner.error.QueryException;
 import java.util.Set;
-import io.crosswind.planner.error.SqlState;
-import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
-
-import io.crosswind.server.session.CopyOptions.Format;
+import java.util.stream.Collectors;
 
 /** Parses {@code COPY ... TO STDOUT}, with an option list or the older keyword options. */
 final class CopyParser {
@@ -24,7 +23,13 @@ final class CopyParser {
           Format.TEXT, Set.of("format", "encoding", "header", "delimiter", "null"),
           Format.CSV,
               Set.of(
-                  "format", "encoding", "header", "delimiter", "null", "quote", "escape",
+                  "format",
+                  "encoding",
+                  "header",
+                  "delimiter",
+                  "null",
+                  "quote",
+                  "escape",
                   "force_quote"));
 
   private final TokenCursor tokens;
@@ -75,7 +80,9 @@ final class CopyParser {
   }
 
   private static String joinQuoted(List<String> identifiers, String separator) {
-    return identifiers.stream().map(SqlText::quoteIdentifier).collect(Collectors.joining(separator));
+    return identifiers.stream()
+        .map(SqlText::quoteIdentifier)
+        .collect(Collectors.joining(separator));
   }
 
   private void parseListedOption() {
@@ -145,7 +152,13 @@ final class CopyParser {
     if (reservedCharacters.indexOf(delimiter) >= 0) {
       throw createValueError("delimiter cannot be \"%c\"".formatted(delimiter));
     }
-    if (nullText.chars().anyMatch(character -> character == delimiter || character == '\r' || character == '\n' || (isCsv && character == quote))) {
+    if (nullText
+        .chars()
+        .anyMatch(character ->
+            character == delimiter
+                || character == '\r'
+                || character == '\n'
+                || (isCsv && character == quote))) {
       throw createValueError("null text cannot contain the delimiter, the quote or a line break");
     }
     return new CopyOptions(

@@ -1,25 +1,25 @@
 package io.crosswind.server.session;
-import io.crosswind.server.local.LocalDatabase;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-
-import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.query.QueryRequest;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.query.QueryRequest;
-import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.server.batch.Spool;
-import io.crosswind.server.batch.SpoolFactory;
-import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.schema.ValueType;
 
 /** Has the private PostgreSQL evaluate what needs no source: queries, parameters and formats. */
 public final class LocalEvaluator {
@@ -51,15 +51,14 @@ public final class LocalEvaluator {
             .withOutput(batch -> appendWithinLimit(spool, batch));
     Map<String, String> parameters = listParameters(request.settings());
     parameters.put("statement_timeout", Long.toString(Math.min(timeoutMillis, Integer.MAX_VALUE)));
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            database.executeDirect(command, parameters, request.user(), cancellation);
-            spool.finish();
-          } catch (RuntimeException failure) {
-            spool.fail(QueryError.fromThrowable(failure));
-          }
-        });
+    Thread.startVirtualThread(() -> {
+      try {
+        database.executeDirect(command, parameters, request.user(), cancellation);
+        spool.finish();
+      } catch (RuntimeException failure) {
+        spool.fail(QueryError.fromThrowable(failure));
+      }
+    });
     return new RowStream(
         spool.openReader(cancellation),
         cancellation,
@@ -81,7 +80,9 @@ public final class LocalEvaluator {
     var assignment = new Assignment(name, value, settings);
     String normalized = normalizedValues.getIfPresent(assignment);
     if (normalized == null) {
-      normalized = queryValue(Command.of("SELECT pg_catalog.set_config($1, $2, true)", name, value), settings);
+      normalized =
+          queryValue(
+              Command.of("SELECT pg_catalog.set_config($1, $2, true)", name, value), settings);
       normalizedValues.put(assignment, normalized);
     }
     return normalized;
@@ -100,17 +101,25 @@ public final class LocalEvaluator {
   /** Returns text that parses back to the binary {@code value} under {@code settings}. */
   public String convertToText(int typeOid, byte[] value, SessionSettings settings) {
     return queryValue(
-        Command.of("SELECT $1").withParameterTypes(List.of(typeOid)).withBinaryParameters().withParameter(value),
+        Command.of("SELECT $1")
+            .withParameterTypes(List.of(typeOid))
+            .withBinaryParameters()
+            .withParameter(value),
         settings.toPortable());
   }
 
   /** Returns the binary format of each text value. */
-  public List<byte[]> convertToBinary(ValueType type, List<String> values, SessionSettings settings) {
+  public List<byte[]> convertToBinary(
+      ValueType type, List<String> values, SessionSettings settings) {
     String sql =
-        "SELECT pg_catalog.encode(pg_catalog.record_send(ROW(value::%s)), 'hex')".formatted(type.name())
+        "SELECT pg_catalog.encode(pg_catalog.record_send(ROW(value::%s)), 'hex')"
+                .formatted(type.name())
             + " FROM pg_catalog.unnest($1::pg_catalog.text[]) AS value";
-    return executeCommand(Command.of(sql, ArrayLiterals.encodeStrings(values)), settings).getRows().stream()
-        .map(row -> HexFormat.of().parseHex(row.getString(0).substring(2 * RECORD_HEADER_BYTE_COUNT)))
+    return executeCommand(Command.of(sql, ArrayLiterals.encodeStrings(values)), settings)
+        .getRows()
+        .stream()
+        .map(row ->
+            HexFormat.of().parseHex(row.getString(0).substring(2 * RECORD_HEADER_BYTE_COUNT)))
         .toList();
   }
 
@@ -132,7 +141,8 @@ public final class LocalEvaluator {
     if (spool.getByteCount() > MAX_RESULT_BYTE_COUNT) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the result of a query that reads no source exceeds %d bytes".formatted(MAX_RESULT_BYTE_COUNT));
+          "the result of a query that reads no source exceeds %d bytes"
+              .formatted(MAX_RESULT_BYTE_COUNT));
     }
     spool.append(batch);
   }

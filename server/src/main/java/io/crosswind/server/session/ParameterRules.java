@@ -1,19 +1,25 @@
 package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
-import io.crosswind.planner.error.QueryException;
-import java.util.Set;
-import io.crosswind.planner.error.SqlState;
-
 import com.google.common.primitives.Longs;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.util.Set;
 
 /** Decides which parameters a session may set, and to which values. */
 final class ParameterRules {
   /** Parameters that take effect. PostgreSQL validates their values. */
   private static final Set<String> EFFECTIVE_NAMES =
       Set.of(
-          "timezone", "datestyle", "intervalstyle", "extra_float_digits", "bytea_output",
-          "search_path", "statement_timeout", "application_name", "client_min_messages");
+          "timezone",
+          "datestyle",
+          "intervalstyle",
+          "extra_float_digits",
+          "bytea_output",
+          "search_path",
+          "statement_timeout",
+          "application_name",
+          "client_min_messages");
 
   /** Parameters that tools set and that cannot change an answer. They have no effect. */
   private static final String IGNORED_NAME_PATTERN =

@@ -1,10 +1,10 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.query.ResultColumn;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.crosswind.server.query.ResultColumn;
-import io.crosswind.planner.schema.SessionSettings;
 
 /** A statement with its parameter values and, once it runs, its remaining rows. */
 public final class Portal {

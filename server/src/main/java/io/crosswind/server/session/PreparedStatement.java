@@ -2,8 +2,8 @@ package io.crosswind.server.session;
 
 import io.crosswind.server.query.AnalyzedQuery;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed statement.

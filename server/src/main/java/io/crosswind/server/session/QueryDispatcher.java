@@ -1,33 +1,33 @@
 package io.crosswind.server.session;
-import io.crosswind.server.local.LocalDatabase;
 
-import io.crosswind.server.security.AccessControl;
-import io.crosswind.server.query.AnalyzedQuery;
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.security.Client;
 import io.crosswind.server.config.ClusterConfig;
-import io.crosswind.server.telemetry.ClusterStatus;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.RunningQuery;
-import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.server.batch.SpoolFactory;
-import io.crosswind.planner.error.SqlState;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
+import io.crosswind.server.telemetry.ClusterStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The one path from a client to the query service. It checks grants and writes the audit log. */
 public final class QueryDispatcher {
@@ -55,7 +55,9 @@ public final class QueryDispatcher {
     this.accessControl = accessControl;
     evaluator = new LocalEvaluator(database, spoolFactory);
     systemTables = new SystemTables(this::listReports, clusterStatus);
-    serverVersion = Suppliers.memoize(() -> evaluator.readServerParameter("server_version", createDefaultSettings()));
+    serverVersion =
+        Suppliers.memoize(
+            () -> evaluator.readServerParameter("server_version", createDefaultSettings()));
     database.addSetupStatement(SystemTables.formatDefinitions());
     database.setGrants(accessControl::canReadTable);
   }
@@ -88,7 +90,8 @@ public final class QueryDispatcher {
               .formatted(query.parameterTypeOids().size(), parameterValues.size()));
     }
     QueryRequest request = session.createRequest(client, query, parameterValues, receivedNanos);
-    QueryReport report = queryService.submitQuery(authorizeRequest(client, request), idempotencyKey);
+    QueryReport report =
+        queryService.submitQuery(authorizeRequest(client, request), idempotencyKey);
     recordQuery("query", client, query, report.id());
     return report;
   }
@@ -108,7 +111,8 @@ public final class QueryDispatcher {
   }
 
   /** {@code report} must come from {@link #findReport}. */
-  public Optional<ResultPage> readResultPage(Client client, QueryReport report, @Nullable String cursor) {
+  public Optional<ResultPage> readResultPage(
+      Client client, QueryReport report, @Nullable String cursor) {
     if (cursor == null) {
       accessControl.recordEvent("read_result", client, Map.of("query_id", report.id()));
     }
@@ -123,11 +127,15 @@ public final class QueryDispatcher {
 
   /** Returns the default parameters with {@code assignments} applied like SET. */
   SessionParameters createParameters(Client client, Map<String, String> assignments) {
-    var parameters = SessionParameters.createDefault(createDefaultSettings(), serverVersion.get(), client.userName());
+    var parameters =
+        SessionParameters.createDefault(
+            createDefaultSettings(), serverVersion.get(), client.userName());
     for (Map.Entry<String, String> assignment : assignments.entrySet()) {
       String name = Ascii.toLowerCase(assignment.getKey());
       parameters =
-          parameters.withValue(name, ParameterRules.normalizeValue(name, assignment.getValue(), parameters, evaluator));
+          parameters.withValue(
+              name,
+              ParameterRules.normalizeValue(name, assignment.getValue(), parameters, evaluator));
     }
     return parameters;
   }
@@ -145,7 +153,8 @@ public final class QueryDispatcher {
   }
 
   /** Returns {@code query} with a LIMIT; empty if it has one already or reads no source. */
-  Optional<AnalyzedQuery> addLimit(Client client, AnalyzedQuery query, long rowCount, SessionSettings settings) {
+  Optional<AnalyzedQuery> addLimit(
+      Client client, AnalyzedQuery query, long rowCount, SessionSettings settings) {
     int depth = 0;
     for (SqlToken token : SqlLexer.tokenizeSql(query.canonicalSql())) {
       depth += token.getDepthChange();
@@ -161,15 +170,20 @@ public final class QueryDispatcher {
 
   /** Starts a query whose rows stream to the client. {@code reporter} gets the two notices. */
   RowStream startQuery(
-      Client client, QueryRequest request, CancellationToken cancellation, Consumer<String> reporter) {
+      Client client,
+      QueryRequest request,
+      CancellationToken cancellation,
+      Consumer<String> reporter) {
     QueryRequest authorized = authorizeRequest(client, request);
     if (authorized.query().tables().isEmpty()) {
       long maxMillis = config.get().limits().queryTimeoutMs();
-      long timeoutMillis = request.timeoutMillis() > 0 ? Math.min(request.timeoutMillis(), maxMillis) : maxMillis;
+      long timeoutMillis =
+          request.timeoutMillis() > 0 ? Math.min(request.timeoutMillis(), maxMillis) : maxMillis;
       return evaluator.startQuery(authorized, timeoutMillis, cancellation);
     }
     RunningQuery running = queryService.startQuery(authorized, cancellation);
-    String estimate = "query_id=%s estimated_ms=%d".formatted(running.getId(), running.getEstimatedMillis());
+    String estimate =
+        "query_id=%s estimated_ms=%d".formatted(running.getId(), running.getEstimatedMillis());
     try {
       reporter.accept(estimate);
     } catch (RuntimeException disconnect) {
@@ -184,14 +198,16 @@ public final class QueryDispatcher {
           if (batch == null) {
             QueryReport report = running.getReport();
             reporter.accept(
-                "%s actual_ms=%d plan_switches=%d".formatted(estimate, report.actualMs(), report.switches().size()));
+                "%s actual_ms=%d plan_switches=%d"
+                    .formatted(estimate, report.actualMs(), report.switches().size()));
           }
           return batch;
         };
     return new RowStream(rows, cancellation, running::close);
   }
 
-  List<String> explainQuery(Client client, QueryRequest request, boolean isAnalyze, CancellationToken cancellation) {
+  List<String> explainQuery(
+      Client client, QueryRequest request, boolean isAnalyze, CancellationToken cancellation) {
     QueryRequest authorized = authorizeRequest(client, request);
     recordQuery(isAnalyze ? "explain_analyze" : "explain", client, request.query(), "");
     return queryService.explainQuery(authorized, isAnalyze, cancellation);
@@ -201,13 +217,17 @@ public final class QueryDispatcher {
   private QueryRequest authorizeRequest(Client client, QueryRequest request) {
     AnalyzedQuery query = request.query();
     accessControl.checkGrants(client, query);
-    Optional<SystemTables.Expansion> expansion = systemTables.expandQuery(query, accessControl.getUser(client));
+    Optional<SystemTables.Expansion> expansion =
+        systemTables.expandQuery(query, accessControl.getUser(client));
     if (expansion.isEmpty()) {
       return request;
     }
     AnalyzedQuery expanded =
         database.analyzeQuery(
-            expansion.get().sql(), expansion.get().parameterTypeOids(), request.settings(), request.user());
+            expansion.get().sql(),
+            expansion.get().parameterTypeOids(),
+            request.settings(),
+            request.user());
     List<@Nullable String> parameterValues = new ArrayList<>(request.parameterValues());
     parameterValues.addAll(expansion.get().addedValues());
     return new QueryRequest(
@@ -228,7 +248,9 @@ public final class QueryDispatcher {
   }
 
   private List<QueryReport> listReports(User user) {
-    return queryService.listReports(user.isAdmin() ? MAX_LISTED_QUERY_COUNT : MAX_SCANNED_QUERY_COUNT).stream()
+    return queryService
+        .listReports(user.isAdmin() ? MAX_LISTED_QUERY_COUNT : MAX_SCANNED_QUERY_COUNT)
+        .stream()
         .filter(report -> user.canSeeQueriesOf(report.user()))
         .limit(MAX_LISTED_QUERY_COUNT)
         .toList();

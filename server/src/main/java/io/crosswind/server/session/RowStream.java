@@ -1,14 +1,14 @@
 package io.crosswind.server.session;
 
-import java.util.ArrayDeque;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
+import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.crosswind.planner.error.QueryException;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a running query, read in slices by one thread. Closing it cancels the query. */
 final class RowStream implements AutoCloseable {

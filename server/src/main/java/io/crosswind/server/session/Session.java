@@ -1,25 +1,24 @@
 package io.crosswind.server.session;
 
-import io.crosswind.server.query.AnalyzedQuery;
-import java.util.ArrayList;
-import java.util.Arrays;
-import com.google.common.base.Ascii;
-import java.util.BitSet;
-import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.security.Client;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.ResultColumn;
-import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.security.Client;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import io.crosswind.planner.schema.ValueType;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client's session: it prepares, binds and executes statements. */
 public final class Session implements AutoCloseable {
@@ -48,7 +47,7 @@ public final class Session implements AutoCloseable {
     this.client = client;
     this.notices = notices;
     initialParameters = dispatcher.createParameters(client, startupParameters);
- transaction = new Transaction(initialParameters, notices, objects::closeTransactionPortals);
+    transaction = new Transaction(initialParameters, notices, objects::closeTransactionPortals);
   }
 
   public SessionObjects getObjects() {
@@ -108,7 +107,8 @@ public final class Session implements AutoCloseable {
         switch (prepared.statement()) {
           case Statement.Select _ -> prepared.getQuery().columns();
           case Statement.Explain _ -> createTextColumns("QUERY PLAN");
-          case Statement.Show(String name) -> createTextColumns(SessionParameters.getDisplayName(name));
+          case Statement.Show(String name) ->
+              createTextColumns(SessionParameters.getDisplayName(name));
           case Statement.ShowAll _ -> createTextColumns("name", "setting");
           case Statement.Fetch fetch when !fetch.isMove() ->
               objects.getPortal(fetch.cursor()).getColumns();
@@ -174,7 +174,8 @@ public final class Session implements AutoCloseable {
               Optional.of("SHOW").filter(_ -> sendRows(portal, maxRowCount, sink) < maxRowCount);
           case Statement.Fetch fetch -> executeFetch(portal, fetch, maxRowCount, sink);
           case Statement.Declare declare -> Optional.of(declareCursor(portal, declare));
-          case Statement.TransactionControl control -> Optional.of(transaction.executeControl(control));
+          case Statement.TransactionControl control ->
+              Optional.of(transaction.executeControl(control));
           case Statement.StateChange change -> Optional.of(changeState(change));
           case Statement.Empty _ -> Optional.of("");
         };
@@ -196,7 +197,8 @@ public final class Session implements AutoCloseable {
     if (prepared.query() == null || prepared.receivedNanos() == receivedNanos) {
       return prepared;
     }
-    PreparedStatement refreshed = prepareStatement(prepared.statement(), prepared.parameterTypeOids());
+    PreparedStatement refreshed =
+        prepareStatement(prepared.statement(), prepared.parameterTypeOids());
     if (!refreshed.getQuery().columns().equals(prepared.getQuery().columns())) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
@@ -209,7 +211,8 @@ public final class Session implements AutoCloseable {
     long readLimit = maxRowCount;
     if (isFinalRead && portal.rows == null) {
       Optional<AnalyzedQuery> limitedQuery =
-          dispatcher.addLimit(client, portal.prepared.getQuery(), maxRowCount, portal.getSettings());
+          dispatcher.addLimit(
+              client, portal.prepared.getQuery(), maxRowCount, portal.getSettings());
       if (limitedQuery.isPresent()) {
         portal.rows = startQuery(portal, limitedQuery.get());
         readLimit = Long.MAX_VALUE;
@@ -242,7 +245,8 @@ public final class Session implements AutoCloseable {
       case Statement.ShowAll _ -> {
         List<List<String>> rows = new ArrayList<>();
         new TreeMap<>(getParameters().values())
-            .forEach((name, value) -> rows.add(List.of(SessionParameters.getDisplayName(name), value)));
+            .forEach(
+                (name, value) -> rows.add(List.of(SessionParameters.getDisplayName(name), value)));
         yield RowStream.ofRows(2, rows);
       }
       default -> startQuery(portal, portal.prepared.getQuery());
@@ -299,7 +303,9 @@ public final class Session implements AutoCloseable {
     long rowCount =
         sendRows(cursor, Math.min(maxRowCount, fetch.maxRowCount() - portal.fetchedRowCount), sink);
     portal.fetchedRowCount += rowCount;
-    return rowCount < maxRowCount ? Optional.of("FETCH " + portal.fetchedRowCount) : Optional.empty();
+    return rowCount < maxRowCount
+        ? Optional.of("FETCH " + portal.fetchedRowCount)
+        : Optional.empty();
   }
 
   private String changeState(Statement.StateChange statement) {
@@ -310,8 +316,10 @@ public final class Session implements AutoCloseable {
         String newValue =
             value == null
                 ? initialParameters.values().get(set.name())
-                : ParameterRules.normalizeValue(set.name(), value, getParameters(), dispatcher.getEvaluator());
-        transaction.changeParameters(values -> values.withValue(set.name(), newValue), set.isLocal());
+                : ParameterRules.normalizeValue(
+                    set.name(), value, getParameters(), dispatcher.getEvaluator());
+        transaction.changeParameters(
+            values -> values.withValue(set.name(), newValue), set.isLocal());
         yield set.commandTag();
       }
       case Statement.ResetAll _ -> {
@@ -348,7 +356,6 @@ public final class Session implements AutoCloseable {
       }
     };
   }
-
 
   private static BitSet expandFormats(List<Boolean> formats, List<ResultColumn> columns) {
     if (formats.size() > 1 && formats.size() != columns.size()) {

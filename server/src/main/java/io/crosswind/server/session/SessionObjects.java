@@ -1,12 +1,14 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 
-/** A session's prepared statements and portals, within limits. The empty name is the unnamed one. */
+/**
+ * A session's prepared statements and portals, within limits. The empty name is the unnamed one.
+ */
 public final class SessionObjects {
   private static final int MAX_STATEMENT_COUNT = 1000;
   private static final long MAX_STATEMENT_CHARACTER_COUNT = 8L * StatementParser.MAX_SQL_LENGTH;
@@ -29,7 +31,8 @@ public final class SessionObjects {
               .map(PreparedStatement::query)
               .mapToLong(query -> query == null ? 0 : query.sql().length())
               .sum();
-      if (statements.size() > MAX_STATEMENT_COUNT || characterCount > MAX_STATEMENT_CHARACTER_COUNT) {
+      if (statements.size() > MAX_STATEMENT_COUNT
+          || characterCount > MAX_STATEMENT_CHARACTER_COUNT) {
         throw new QueryException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "a session may prepare at most %d statements with %d characters in total"
@@ -104,6 +107,7 @@ public final class SessionObjects {
 
   /** Returns whether any portal holds rows that the client has not read. */
   public boolean hasUnreadRows() {
-    return portals.values().stream().anyMatch(portal -> portal.rows != null && !portal.rows.isClosed());
+    return portals.values().stream()
+        .anyMatch(portal -> portal.rows != null && !portal.rows.isClosed());
   }
 }

@@ -1,22 +1,20 @@
 package io.crosswind.server.session;
-import io.crosswind.server.security.Client;
-import io.crosswind.server.query.AnalyzedQuery;
-import io.crosswind.server.query.QueryRequest;
 
-import java.util.HashMap;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import io.crosswind.planner.optimizer.PlannerOptions;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.security.Client;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.crosswind.planner.optimizer.PlannerOptions;
-import io.crosswind.planner.schema.SessionSettings;
 import java.util.Set;
-import com.google.common.base.Splitter;
-
-import com.google.common.primitives.Longs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable values of a session's parameters, by lower-case name.
@@ -31,9 +29,18 @@ public record SessionParameters(Map<String, String> values) {
 
   private static final List<String> REPORTED_NAMES =
       List.of(
-          "application_name", "client_encoding", "datestyle", "default_transaction_read_only",
-          "integer_datetimes", "intervalstyle", "is_superuser", "server_encoding",
-          "server_version", "session_authorization", "standard_conforming_strings", "timezone");
+          "application_name",
+          "client_encoding",
+          "datestyle",
+          "default_transaction_read_only",
+          "integer_datetimes",
+          "intervalstyle",
+          "is_superuser",
+          "server_encoding",
+          "server_version",
+          "session_authorization",
+          "standard_conforming_strings",
+          "timezone");
   private static final Map<String, String> DISPLAY_NAMES =
       Map.of("datestyle", "DateStyle", "intervalstyle", "IntervalStyle", "timezone", "TimeZone");
   private static final Map<String, Long> MILLIS_BY_UNIT =
@@ -99,13 +106,25 @@ public record SessionParameters(Map<String, String> values) {
         getValue("search_path"));
   }
 
-  QueryRequest createRequest(Client client, AnalyzedQuery query, List<@Nullable String> parameterValues, long receivedNanos) {
- return new QueryRequest(client.userName(), query, parameterValues, toSettings(), toPlannerOptions(), getTimeoutMillis(), receivedNanos);
- }
+  QueryRequest createRequest(
+      Client client,
+      AnalyzedQuery query,
+      List<@Nullable String> parameterValues,
+      long receivedNanos) {
+    return new QueryRequest(
+        client.userName(),
+        query,
+        parameterValues,
+        toSettings(),
+        toPlannerOptions(),
+        getTimeoutMillis(),
+        receivedNanos);
+  }
 
- private PlannerOptions toPlannerOptions() {
+  private PlannerOptions toPlannerOptions() {
     return new PlannerOptions(
-        ImmutableSet.copyOf(Splitter.on(',').trimResults().omitEmptyStrings().split(getValue(DISABLED_REWRITES))),
+        ImmutableSet.copyOf(
+            Splitter.on(',').trimResults().omitEmptyStrings().split(getValue(DISABLED_REWRITES))),
         Long.parseLong(getValue(RANDOM_PLAN_SEED)),
         getValue(FORCE_SWITCHES).equals("on"));
   }

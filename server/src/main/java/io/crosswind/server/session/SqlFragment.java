@@ -27,7 +27,8 @@ public record SqlFragment(String sql, int characterOffset) {
   }
 
   SqlFragment getSubstring(int start, int end) {
-    return new SqlFragment(sql.substring(start, end), characterOffset + sql.codePointCount(0, start));
+    return new SqlFragment(
+        sql.substring(start, end), characterOffset + sql.codePointCount(0, start));
   }
 
   private static QueryError copyWithPosition(QueryError error, int position) {

@@ -1,13 +1,12 @@
 package io.crosswind.server.session;
 
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import io.crosswind.server.session.SqlToken.Kind;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the token boundaries of a client's SQL text by PostgreSQL's rules, with {@code
@@ -140,21 +139,20 @@ final class SqlLexer {
   private static String decodeEscapes(String body) {
     return ESCAPE
         .matcher(body)
-        .replaceAll(
-            escape -> {
-              String decoded;
-              if (escape.group(1) != null) {
-                decoded = Character.toString(Integer.parseInt(escape.group(1), 8));
-              } else if (escape.group(2) != null || escape.group(3) != null) {
-                decoded = Character.toString(Integer.parseInt(escape.group().substring(2), 16));
-              } else {
-                decoded = escape.group().substring(1);
-                int controlIndex = "bfnrt".indexOf(decoded);
-                if (controlIndex >= 0) {
-                  decoded = "\b\f\n\r\t".substring(controlIndex, controlIndex + 1);
-                }
-              }
-              return Matcher.quoteReplacement(decoded);
-            });
+        .replaceAll(escape -> {
+          String decoded;
+          if (escape.group(1) != null) {
+            decoded = Character.toString(Integer.parseInt(escape.group(1), 8));
+          } else if (escape.group(2) != null || escape.group(3) != null) {
+            decoded = Character.toString(Integer.parseInt(escape.group().substring(2), 16));
+          } else {
+            decoded = escape.group().substring(1);
+            int controlIndex = "bfnrt".indexOf(decoded);
+            if (controlIndex >= 0) {
+              decoded = "\b\f\n\r\t".substring(controlIndex, controlIndex + 1);
+            }
+          }
+          return Matcher.quoteReplacement(decoded);
+        });
   }
 }

@@ -1,6 +1,5 @@
 package io.crosswind.server.session;
 
-
 /**
  * A token of a client's SQL text.
  *

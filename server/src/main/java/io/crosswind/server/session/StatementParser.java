@@ -1,14 +1,14 @@
 package io.crosswind.server.session;
-import io.crosswind.planner.sql.SqlText;
 
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.crosswind.planner.error.QueryException;
-import java.util.Set;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.sql.SqlText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Splits a client's SQL text into statements and recognizes each. */
 public final class StatementParser {
@@ -17,9 +17,32 @@ public final class StatementParser {
 
   private static final Set<String> WRITE_KEYWORDS =
       Set.of(
-          "insert", "update", "delete", "merge", "truncate", "create", "alter", "drop", "grant",
-          "revoke", "comment", "call", "do", "vacuum", "analyze", "analyse", "cluster", "reindex",
-          "refresh", "reassign", "security", "import", "lock", "notify", "checkpoint", "load");
+          "insert",
+          "update",
+          "delete",
+          "merge",
+          "truncate",
+          "create",
+          "alter",
+          "drop",
+          "grant",
+          "revoke",
+          "comment",
+          "call",
+          "do",
+          "vacuum",
+          "analyze",
+          "analyse",
+          "cluster",
+          "reindex",
+          "refresh",
+          "reassign",
+          "security",
+          "import",
+          "lock",
+          "notify",
+          "checkpoint",
+          "load");
   private static final Set<String> UNSUPPORTED_KEYWORDS = Set.of("listen", "prepare", "execute");
   private static final Set<String> BACKWARD_DIRECTIONS =
       Set.of("prior", "first", "last", "absolute", "relative", "backward", "-");
@@ -40,7 +63,8 @@ public final class StatementParser {
           "SQL text has %d characters, the limit is %d".formatted(sql.length(), MAX_SQL_LENGTH));
     }
     // Editors on Windows start a file with a byte order mark, which clients pass on.
-    var lexer = new SqlLexer(new SqlFragment(sql.startsWith("\uFEFF") ? " " + sql.substring(1) : sql, 0));
+    var lexer =
+        new SqlLexer(new SqlFragment(sql.startsWith("\uFEFF") ? " " + sql.substring(1) : sql, 0));
     List<SqlFragment> statements = new ArrayList<>();
     int start = 0;
     int characterOffset = 0;
@@ -66,8 +90,7 @@ public final class StatementParser {
     List<SqlFragment> statements = splitStatements(sql);
     if (statements.size() > 1) {
       throw new QueryException(
-          SqlState.SYNTAX_ERROR,
-          "expected one statement, got %d".formatted(statements.size()));
+          SqlState.SYNTAX_ERROR, "expected one statement, got %d".formatted(statements.size()));
     }
     return statements.isEmpty() ? new Statement.Empty() : parseStatement(statements.getFirst());
   }

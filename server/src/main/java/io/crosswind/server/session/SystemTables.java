@@ -1,26 +1,26 @@
 package io.crosswind.server.session;
 
-import io.crosswind.server.query.AnalyzedQuery;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.security.User;
 import io.crosswind.server.telemetry.ClusterStatus;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.function.Function;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Optional;
-import io.crosswind.server.query.QueryReport;
 import java.util.Set;
-import io.crosswind.planner.sql.SqlText;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.TreeMap;
-import io.crosswind.server.security.User;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Gives the tables of schema {@code crosswind} their rows, and hides from {@code pg_catalog} the
@@ -69,7 +69,8 @@ final class SystemTables {
   static String formatDefinitions() {
     var script = new StringBuilder("CREATE SCHEMA crosswind;");
     new TreeMap<>(COLUMNS_BY_TABLE)
-        .forEach((table, columns) -> script.append("CREATE TABLE crosswind.%s (%s);".formatted(table, columns)));
+        .forEach((table, columns) ->
+            script.append("CREATE TABLE crosswind.%s (%s);".formatted(table, columns)));
     return script
         + "GRANT USAGE ON SCHEMA crosswind TO PUBLIC;"
         + "GRANT SELECT ON ALL TABLES IN SCHEMA crosswind TO PUBLIC";
@@ -100,9 +101,12 @@ final class SystemTables {
         continue;
       }
       valuesByRelation.computeIfAbsent(
-          name, _ -> isSystemTable ? formatRows(name, user) : formatHiddenTables(query.catalog(), user));
+          name,
+          _ -> isSystemTable ? formatRows(name, user) : formatHiddenTables(query.catalog(), user));
       int parameterNumber =
-          query.parameterTypeOids().size() + List.copyOf(valuesByRelation.keySet()).indexOf(name) + 1;
+          query.parameterTypeOids().size()
+              + List.copyOf(valuesByRelation.keySet()).indexOf(name)
+              + 1;
       expanded.append(sql, copiedEnd, first.start()).append(formatSubquery(name, parameterNumber));
       if (lastIndex + 1 == tokens.size() || !isAlias(sql, tokens.get(lastIndex + 1))) {
         expanded.append(' ').append(name);
@@ -115,11 +119,12 @@ final class SystemTables {
     List<Integer> typeOids = new ArrayList<>(query.parameterTypeOids());
     typeOids.addAll(Collections.nCopies(valuesByRelation.size(), JSON_OID));
     return Optional.of(
-        new Expansion(expanded + sql.substring(copiedEnd), typeOids, List.copyOf(valuesByRelation.values())));
+        new Expansion(
+            expanded + sql.substring(copiedEnd), typeOids, List.copyOf(valuesByRelation.values())));
   }
 
   /** Canonical SQL qualifies every column, so a bare name after these tokens is a relation. */
-  private static boolean isFromItem( List<SqlToken> tokens, int firstIndex, int lastIndex) {
+  private static boolean isFromItem(List<SqlToken> tokens, int firstIndex, int lastIndex) {
     SqlToken previous = tokens.get(firstIndex - 1);
     return Stream.of("from", "join", ",", "(").anyMatch(previous::matches)
         && !isSymbolAt(tokens, lastIndex + 1, ".");
@@ -137,9 +142,11 @@ final class SystemTables {
   private static String formatSubquery(String relation, int parameterNumber) {
     String columns = COLUMNS_BY_TABLE.get(relation);
     if (columns != null) {
-      return "(SELECT * FROM json_to_recordset($%d) AS system_rows (%s))".formatted(parameterNumber, columns);
+      return "(SELECT * FROM json_to_recordset($%d) AS system_rows (%s))"
+          .formatted(parameterNumber, columns);
     }
-    String hiddenTables = "SELECT to_regclass(json_array_elements_text($%d))::oid".formatted(parameterNumber);
+    String hiddenTables =
+        "SELECT to_regclass(json_array_elements_text($%d))::oid".formatted(parameterNumber);
     String oidColumn = TABLE_OID_COLUMNS.get(relation);
     if (oidColumn == null) {
       return ("(SELECT * FROM pg_catalog.%s WHERE to_regclass(format('%%I.%%I', schemaname, tablename))::oid"
@@ -161,7 +168,9 @@ final class SystemTables {
 
   private String formatRows(String table, User user) {
     if (!table.equals("queries")) {
-      return ApiJson.formatStatus(clusterStatus.get()).get(table.equals("links") ? "links" : "servers").toString();
+      return ApiJson.formatStatus(clusterStatus.get())
+          .get(table.equals("links") ? "links" : "servers")
+          .toString();
     }
     ArrayNode rows = JsonNodeFactory.instance.arrayNode();
     for (QueryReport report : reports.apply(user)) {

@@ -1,13 +1,12 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.session.SqlToken.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
-import io.crosswind.planner.error.QueryException;
-
-import io.crosswind.server.session.SqlToken.Kind;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the tokens of one statement, and reports syntax errors as PostgreSQL does. */
 final class TokenCursor {
@@ -105,7 +104,7 @@ final class TokenCursor {
     for (int depth = 1; depth > 0; depth += token.getDepthChange()) {
       token = readToken(_ -> true);
     }
-    return text.getSubstring(opening.end(), token.start());
+    return text.getSubstring(/* start= */ opening.end(), /* end= */ token.start());
   }
 
   /** Returns the text from the next token on. The cursor must not be used afterwards. */

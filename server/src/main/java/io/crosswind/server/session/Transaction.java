@@ -1,10 +1,10 @@
 package io.crosswind.server.session;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.List;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -30,7 +30,8 @@ final class Transaction {
   private TransactionStatus status = TransactionStatus.IDLE;
 
   /** {@code endListener} learns of the end of each transaction, and whether it committed. */
-  Transaction(SessionParameters parameters, Consumer<Notice> notices, Consumer<Boolean> endListener) {
+  Transaction(
+      SessionParameters parameters, Consumer<Notice> notices, Consumer<Boolean> endListener) {
     this.notices = notices;
     this.endListener = endListener;
     committed = parameters;
@@ -75,7 +76,8 @@ final class Transaction {
     return switch (statement) {
       case Statement.Begin(String commandTag) -> {
         if (status != TransactionStatus.IDLE) {
-          sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+          sendWarning(
+              SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
         status = TransactionStatus.IN_BLOCK;
         yield commandTag;
@@ -146,7 +148,8 @@ final class Transaction {
       }
     }
     throw new QueryException(
-        SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist".formatted(name));
+        SqlState.INVALID_SAVEPOINT_SPECIFICATION,
+        "savepoint \"%s\" does not exist".formatted(name));
   }
 
   private void sendWarning(String sqlState, String message) {

@@ -1,6 +1,5 @@
 package io.crosswind.server.session;
 
-
 /** Whether a session is in a transaction block, and whether that block has had an error. */
 public enum TransactionStatus {
   IDLE,
