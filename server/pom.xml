@@ -63,7 +63,7 @@
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-grpc</artifactId>
+      <artifactId>ratis-metrics-default</artifactId>
       <version>3.3.1</version>
     </dependency>
     <dependency>

@@ -25,6 +25,9 @@ public interface Membership {
   /** Returns a number that increases whenever the server's gateway changes. */
   long getGatewayEpoch(String server);
 
-  /** {@code listener} runs after any of the above changes, and must not block. */
+  /** Returns the recent minimum round trip; Integer.MAX_VALUE if the direct link is down. */
+int getRttMillis(String node);
+
+/** {@code listener} runs after liveness, draining or a gateway changes, and must not block. */
   void addListener(Runnable listener);
 }

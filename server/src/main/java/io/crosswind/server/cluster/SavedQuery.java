@@ -17,4 +17,8 @@ public record SavedQuery(
     SessionSettings settings,
     boolean isStored,
     @Nullable String idempotencyKey,
-    List<String> resultNodes) {}
+    List<String> resultNodes) {
+SavedQuery withReport(QueryReport newReport, List<String> newResultNodes) {
+return new SavedQuery(newReport, settings, isStored, idempotencyKey, newResultNodes);
+}
+}

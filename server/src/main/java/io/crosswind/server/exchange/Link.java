@@ -1,5 +1,8 @@
 package io.crosswind.server.exchange;
 
+import java.util.Queue;
+import java.util.Collections;
+import com.google.common.collect.EvictingQueue;
 import io.crosswind.server.config.NodeConfig;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +31,9 @@ final class Link {
   private static final long BACKLOG_BYTES_PER_BBR_LANE = 4 << 20;
 
   /** Below this round trip TCP repairs a loss too quickly for a second copy to matter. */
-  private static final long MIN_COPIED_RTT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int MIN_COPIED_RTT_MILLIS = 5;
+
+private static final int RTT_WINDOW_SAMPLE_COUNT = 40;
 
   private final Transport transport;
   private final NodeConfig peer;
@@ -42,7 +47,8 @@ final class Link {
   private long lastEchoedMicros;
   private long lastReceiveNanos = System.nanoTime();
   private int silentTickCount;
-  private volatile long rttNanos;
+  private final Queue<Long> recentRttNanos = EvictingQueue.create(RTT_WINDOW_SAMPLE_COUNT);
+private volatile int minRttMillis = Integer.MAX_VALUE;
   private volatile boolean isRecentlyHeard;
   private long lastCopyId;
   private int nextStripeIndex;
@@ -62,9 +68,9 @@ final class Link {
     return counters;
   }
 
-  long getRttNanos() {
-    return rttNanos;
-  }
+  int getMinRttMillis() {
+return isResponsive() ? minRttMillis : Integer.MAX_VALUE;
+}
 
   boolean hasLane(int index) {
     return lanes[index] != null;
@@ -213,9 +219,10 @@ final class Link {
     lastHeartbeat = heartbeat;
     lastHeartbeatMicros = transport.readClockMicros();
     if (heartbeat.echoMicros() != 0) {
-      rttNanos =
-          TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));
-      transport.getObserver().recordRoundTrip(peer.id(), rttNanos);
+      long rttNanos = TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));
+      recentRttNanos.add(rttNanos);
+minRttMillis = (int) TimeUnit.NANOSECONDS.toMillis(Collections.min(recentRttNanos));
+transport.getObserver().recordRoundTrip(peer.id(), rttNanos);
     }
     if (isChanged) {
       transport.updateReachability();
@@ -235,7 +242,7 @@ final class Link {
    */
   private void sendWhole(int laneIndex, int copyLaneIndex, long ackId, byte[] bytes) {
     boolean shouldCopy =
-        (meter.isLossy() || lastHeartbeat.isLossy()) && rttNanos >= MIN_COPIED_RTT_NANOS;
+        (meter.isLossy() || lastHeartbeat.isLossy()) && minRttMillis >= MIN_COPIED_RTT_MILLIS;
     Frame frame = new Frame.Whole(shouldCopy ? ++lastCopyId : 0, ackId, bytes);
     writeFrame(laneIndex, frame);
     if (shouldCopy) {

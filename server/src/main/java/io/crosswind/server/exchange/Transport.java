@@ -226,7 +226,7 @@ final class Transport implements AutoCloseable {
     }
     return links.values().stream()
         .filter(link -> canRelay(link, node))
-        .min(Comparator.comparingLong(Link::getRttNanos))
+        .min(Comparator.comparingInt(Link::getMinRttMillis))
         .map(link -> link.getPeer().id())
         .orElse(null);
   }

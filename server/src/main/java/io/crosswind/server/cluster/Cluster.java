@@ -1,0 +1,130 @@
+package io.crosswind.server.cluster;
+
+import io.crosswind.server.config.ClusterConfig;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.cluster.raft.RaftVoter;
+import io.crosswind.server.exchange.TcpExchange;
+/** Creates and runs the parts of this package for one node. */
+public final class Cluster implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+  private static final Duration FAST_INTERVAL = Duration.ofMillis(25);
+  private static final Duration LEADER_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration VOTE_DELAY = Duration.ofMillis(1_500);
+
+  private interface LeaderTask {
+    void run(RaftVoter.State state) throws IOException;
+  }
+
+  private final TcpExchange exchange;
+  private final String region;
+  private final ClusterState state = new ClusterState();
+  private final RegionProber regionProber = new RegionProber();
+  private final GossipMembership membership;
+  private final RaftVoter voter;
+  private final VoterSupervisor supervisor;
+  private final ReplicatedQueryLog queryLog;
+  private final TakeoverScheduler takeovers;
+  private final LeaderDuties duties;
+  private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
+
+  /** The query log is stored in {@code dataDirectory/query-log}. */
+  public Cluster(ClusterConfig config, String nodeId, Path dataDirectory, TcpExchange exchange) {
+    this.exchange = exchange;
+    region = config.getNode(nodeId).region();
+    membership = new GossipMembership(config, nodeId, exchange);
+    voter = new RaftVoter(nodeId, dataDirectory.resolve("query-log"), exchange, state, this::isElectable);
+    supervisor = new VoterSupervisor(voter, membership);
+    LeaderPlacement placement = new LeaderPlacement();
+    LogService log = new LogService(exchange, voter, state, membership, placement::recordSave);
+    queryLog = new ReplicatedQueryLog(exchange, membership, state);
+    takeovers = new TakeoverScheduler(exchange, membership, state, log);
+    duties = new LeaderDuties(voter, state, membership, log, placement);
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public QueryLog getQueryLog() {
+    return queryLog;
+  }
+
+  /** Returns the node that leads the query log, if one is known. */
+  public Optional<String> findLeader() {
+    return membership.findLeader();
+  }
+
+  /** Returns at once; {@link QueryLog#hasQuorum} becomes true when a leader is elected. */
+  public void start() {
+    tasks.add(new PeriodicTask("cluster-status", FAST_INTERVAL, this::publishStatus));
+    tasks.add(new PeriodicTask("voter-supervision", FAST_INTERVAL, supervisor::superviseVoter));
+    tasks.add(new PeriodicTask("region-probes", PROBE_INTERVAL, () -> regionProber.probeRegions(membership.getConfig(), region)));
+    startLeaderTask("takeovers", _ -> takeovers.scheduleTakeovers());
+    startLeaderTask("gateway-assignment", _ -> duties.assignGateways());
+    startLeaderTask(
+        "log-maintenance",
+        raft -> {
+          duties.expireQueries(raft.leaderTerm());
+          duties.reconcileVoters(raft.voters());
+          duties.moveLeadership(raft.voters());
+        });
+  }
+
+  /** Applies changed nodes, voters, sources and limits, here and in the exchange. */
+  public void updateConfig(ClusterConfig config) {
+    exchange.updateNodes(config.nodes());
+    membership.updateConfig(config);
+  }
+
+  /** Makes the cluster move this node's servers and leadership to other nodes. */
+  public void beginDrain() {
+    membership.beginDrain();
+  }
+
+  @Override
+  public void close() {
+    queryLog.close();
+    tasks.forEach(PeriodicTask::close);
+    supervisor.close();
+  }
+
+  /**
+   * Raft is safe only if no voter forgets an entry, which one with an old or empty disk does. A log
+   * that ends before an index that any node knows to be committed therefore gets no vote.
+   */
+  private boolean isElectable(long lastIndex) {
+    return membership.isViewComplete(VOTE_DELAY) && lastIndex >= membership.getHighestCommittedIndex();
+  }
+
+  private void publishStatus() {
+    membership.offerGateways(state.getGateways());
+    membership.publishStatus(voter.getState(), regionProber.getRttMillis());
+    // Records when a leader was last seen, which the answer depends on during an election.
+    queryLog.hasQuorum();
+  }
+
+  private void startLeaderTask(String name, LeaderTask task) {
+    Runnable guardedTask =
+        () -> {
+          RaftVoter.State raft = voter.getState();
+          try {
+            if (raft.leaderTerm() > 0) {
+              task.run(raft);
+            }
+          } catch (IOException | QueryException failure) {
+            LOG.info("{} will be retried: {}", name, failure.toString());
+          }
+        };
+    tasks.add(new PeriodicTask(name, LEADER_INTERVAL, guardedTask));
+  }
+}

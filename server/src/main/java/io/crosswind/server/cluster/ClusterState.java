@@ -1,0 +1,222 @@
+package io.crosswind.server.cluster;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.exchange.RecordCodec;
+import io.crosswind.server.cluster.raft.ReplicatedState;
+import java.util.Set;
+/** The state that Raft replicates: the queries within the retention time, and the gateways. */
+final class ClusterState implements ReplicatedState {
+  private static final int FORMAT_VERSION = 1;
+
+  private record Entry(int formatVersion, Command command) {}
+
+  private record SnapshotHeader(int formatVersion, long clockMillis, GatewayTable gateways, int queryCount) {}
+
+  private record IdempotencyKey(String user, String key) {}
+
+  /** In the order of their saves. */
+  private final LinkedHashMap<String, LoggedQuery> queries = new LinkedHashMap<>();
+
+  private final Set<String> unfinishedIds = new LinkedHashSet<>();
+  private final Map<IdempotencyKey, String> idsByKey = new HashMap<>();
+  private long clockMillis;
+  private volatile GatewayTable gateways = GatewayTable.EMPTY;
+
+  static byte[] encodeCommand(Command command) {
+    return RecordCodec.encodeValue(Entry.class, new Entry(FORMAT_VERSION, command));
+  }
+
+  GatewayTable getGateways() {
+    return gateways;
+  }
+
+  synchronized long getClockMillis() {
+    return clockMillis;
+  }
+
+  synchronized int countQueries() {
+    return queries.size();
+  }
+
+  synchronized Optional<LoggedQuery> findQuery(String id) {
+    return Optional.ofNullable(queries.get(id));
+  }
+
+  synchronized List<LoggedQuery> listUnfinishedQueries() {
+    return unfinishedIds.stream().map(queries::get).toList();
+  }
+
+  synchronized List<SavedQuery> listRecentQueries(int maxCount) {
+    return queries.sequencedValues().reversed().stream().limit(maxCount).map(LoggedQuery::summary).toList();
+  }
+
+  @Override
+  public byte[] applyCommand(byte[] command) {
+    Entry entry = RecordCodec.decodeValue(Entry.class, command);
+    checkVersion(entry.formatVersion());
+    return RecordCodec.encodeValue(Command.Result.class, executeCommand(entry.command()));
+  }
+
+  synchronized Command.Result executeCommand(Command command) {
+    return switch (command) {
+      case Command.Save save -> saveQuery(save);
+      case Command.Abandon abandon -> Command.Result.of(abandonQuery(abandon.query()));
+      case Command.Finish finish -> Command.Result.of(finishQuery(finish));
+      case Command.Claim claim -> Command.Result.of(claimQuery(claim));
+      case Command.AdvanceClock advance -> Command.Result.of(advanceClock(advance));
+      case Command.AssignGateways assign -> Command.Result.of(assignGateways(assign.table()));
+      case Command.Barrier _ -> Command.Result.of(true);
+    };
+  }
+
+  @Override
+  public void writeSnapshot(DataOutputStream output) throws IOException {
+    SnapshotHeader header;
+    List<LoggedQuery> allQueries;
+    synchronized (this) {
+      header = new SnapshotHeader(FORMAT_VERSION, clockMillis, gateways, queries.size());
+      allQueries = List.copyOf(queries.values());
+    }
+    writeRecord(output, header);
+    for (LoggedQuery query : allQueries) {
+      writeRecord(output, query);
+    }
+  }
+
+  @Override
+  public synchronized void readSnapshot(DataInputStream input) throws IOException {
+    SnapshotHeader header = readRecord(input, SnapshotHeader.class);
+    checkVersion(header.formatVersion());
+    clear();
+    clockMillis = header.clockMillis();
+    gateways = header.gateways();
+    for (int index = 0; index < header.queryCount(); index++) {
+      putQuery(readRecord(input, LoggedQuery.class));
+    }
+  }
+
+  @Override
+  public synchronized void clear() {
+    queries.clear();
+    unfinishedIds.clear();
+    idsByKey.clear();
+    clockMillis = 0;
+    gateways = GatewayTable.EMPTY;
+  }
+
+  private Command.Result saveQuery(Command.Save save) {
+    if (queries.containsKey(save.query().report().id())) {
+      return Command.Result.of(true);
+    }
+    LoggedQuery earlier = findKey(save.query()).map(idsByKey::get).map(queries::get).orElse(null);
+    if (earlier != null) {
+      putQuery(earlier.markResubmitted());
+      return new Command.Result(false, earlier.expandQuery());
+    }
+    putQuery(LoggedQuery.create(save.query(), save.incarnation(), clockMillis));
+    return Command.Result.of(true);
+  }
+
+  /** The failed query is stored even if its save is absent, so that a delayed save has no effect. */
+  private boolean abandonQuery(SavedQuery failed) {
+    LoggedQuery saved = queries.get(failed.report().id());
+    if (saved != null && (saved.isFinished() || saved.getReport().attempt() != failed.report().attempt())) {
+      return false;
+    }
+    if (saved != null && saved.isResubmitted()) {
+      // A client has the ID after all, so the query must run: it waits for a takeover.
+      putQuery(saved.withOwner(saved.getReport().node(), saved.getReport().attempt(), 0));
+      return false;
+    }
+    findKey(failed).ifPresent(key -> idsByKey.remove(key, failed.report().id()));
+    SavedQuery keyless = new SavedQuery(failed.report(), failed.settings(), failed.isStored(), null, List.of());
+    putQuery(LoggedQuery.create(keyless, 0, clockMillis));
+    return true;
+  }
+
+  private boolean finishQuery(Command.Finish finish) {
+    QueryReport report = finish.report();
+    LoggedQuery saved = queries.get(report.id());
+    if (saved == null || saved.getReport().attempt() != report.attempt()) {
+      return false;
+    }
+    if (saved.isFinished()) {
+      // A retry of the command that finished the query is accepted again.
+      return saved.getReport().equals(Reports.replaceContent(report, saved.getReport().sql(), List.of()));
+    }
+    QueryReport complete = Reports.replaceContent(report, saved.getReport().sql(), report.stages());
+    putQuery(LoggedQuery.create(saved.summary().withReport(complete, finish.resultNodes()), 0, clockMillis));
+    return true;
+  }
+
+  private boolean claimQuery(Command.Claim claim) {
+    LoggedQuery saved = queries.get(claim.id());
+    if (saved == null || saved.isFinished() || claim.attempt() != saved.getReport().attempt() + 1) {
+      return false;
+    }
+    putQuery(saved.withOwner(claim.node(), claim.attempt(), claim.incarnation()));
+    return true;
+  }
+
+  private boolean advanceClock(Command.AdvanceClock advance) {
+    clockMillis = Math.max(clockMillis, advance.clockMillis());
+    for (Iterator<LoggedQuery> iterator = queries.values().iterator(); iterator.hasNext(); ) {
+      LoggedQuery query = iterator.next();
+      if (query.isFinished() && clockMillis - query.finishedClockMillis() > advance.retentionMillis()) {
+        iterator.remove();
+        findKey(query.summary()).ifPresent(idsByKey::remove);
+      }
+    }
+    return true;
+  }
+
+  private boolean assignGateways(GatewayTable table) {
+    if (table.version() != gateways.version() + 1) {
+      return false;
+    }
+    gateways = table;
+    return true;
+  }
+
+  private void putQuery(LoggedQuery query) {
+    String id = query.getReport().id();
+    queries.put(id, query);
+    findKey(query.summary()).ifPresent(key -> idsByKey.put(key, id));
+    if (query.isFinished()) {
+      unfinishedIds.remove(id);
+    } else {
+      unfinishedIds.add(id);
+    }
+  }
+
+  private static Optional<IdempotencyKey> findKey(SavedQuery query) {
+    return Optional.ofNullable(query.idempotencyKey()).map(key -> new IdempotencyKey(query.report().user(), key));
+  }
+
+  private static void checkVersion(int formatVersion) {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the query log has format version %d, but this build reads version %d".formatted(formatVersion, FORMAT_VERSION));
+    }
+  }
+
+  private static void writeRecord(DataOutputStream output, Record value) throws IOException {
+    byte[] bytes = RecordCodec.encodeValue(value.getClass(), value);
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
+
+  private static <T> T readRecord(DataInputStream input, Class<T> type) throws IOException {
+    return RecordCodec.decodeValue(type, input.readNBytes(input.readInt()));
+  }
+}

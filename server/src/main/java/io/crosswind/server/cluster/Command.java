@@ -1,0 +1,38 @@
+package io.crosswind.server.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.crosswind.server.query.QueryReport;
+/** A change to the replicated state. Every command is idempotent. New ones go at the end. */
+sealed interface Command {
+  /** Adds a query that the process with {@code incarnation} runs. */
+  record Save(SavedQuery query, long incarnation) implements Command {}
+
+  /** Retracts a save whose outcome the client was not told. {@code query} has a failed report. */
+  record Abandon(SavedQuery query) implements Command {}
+
+  /** {@code report} omits the SQL, which the save holds. */
+  record Finish(QueryReport report, List<String> resultNodes) implements Command {}
+
+  /** Gives an unfinished query to another process, unless {@code attempt} was already given. */
+  record Claim(String id, int attempt, String node, long incarnation) implements Command {}
+
+  /**
+   * Sets the log's clock, and removes the queries that finished {@code retentionMillis} before it.
+   * Leaders advance that clock by elapsed time, so a wrong wall clock expires nothing.
+   */
+  record AdvanceClock(long clockMillis, long retentionMillis) implements Command {}
+
+  /** Replaces the table if its version is the next one. */
+  record AssignGateways(GatewayTable table) implements Command {}
+
+  /** Changes nothing. Its commit proves that the leader's state is current. */
+  record Barrier() implements Command {}
+
+  /** {@code earlierQuery} is the query that already has a save's idempotency key. */
+  record Result(boolean isAccepted, @Nullable SavedQuery earlierQuery) {
+    static Result of(boolean isAccepted) {
+      return new Result(isAccepted, null);
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.crosswind.server.cluster;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import io.crosswind.server.config.ClusterConfig;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.time.Duration;
+import io.crosswind.server.exchange.Exchange;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.crosswind.server.config.NodeConfig;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import io.crosswind.server.cluster.raft.RaftVoter;
+import java.util.Set;
+import io.crosswind.server.exchange.TcpExchange;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+/** Builds the {@link Membership} from the exchange's reachability and each node's status. */
+final class GossipMembership implements Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(GossipMembership.class);
+  private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
+
+  private record FetchGateways() {}
+
+  /** {@code aliveSinceNanos} is null from the node's failure until its next status. */
+  private record Peer(NodeStatus status, @Nullable Long aliveSinceNanos) {}
+
+  private final String localNode;
+  private final TcpExchange exchange;
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicLong highestCommittedIndex = new AtomicLong(-1);
+  private final AtomicReference<GatewayTable> gateways = new AtomicReference<>(GatewayTable.EMPTY);
+  private final AtomicBoolean isFetchingGateways = new AtomicBoolean();
+  private final AtomicBoolean isStatusDue = new AtomicBoolean(true);
+  private volatile ClusterConfig config;
+  private volatile boolean isDraining;
+  private long lastStatusNanos;
+  private long lastSequenceNumber;
+
+  GossipMembership(ClusterConfig config, String localNode, TcpExchange exchange) {
+    this.config = config;
+    this.localNode = localNode;
+    this.exchange = exchange;
+    exchange.registerHandler(NodeStatus.class, this::receiveStatus);
+    exchange.registerCallHandler(FetchGateways.class, (_, _) -> getGateways());
+    exchange.addReachabilityListener(this::handleReachabilityChange);
+  }
+
+  @Override
+  public String getLocalNode() {
+    return localNode;
+  }
+
+  @Override
+  public long getIncarnation(String node) {
+    Peer peer = peers.get(node);
+    return node.equals(localNode) ? exchange.getIncarnation() : peer == null ? 0 : peer.status().incarnation();
+  }
+
+  @Override
+  public boolean isAlive(String node) {
+    return node.equals(localNode) || findStatus(node).isPresent();
+  }
+
+  @Override
+  public boolean isDraining(String node) {
+    return node.equals(localNode) ? isDraining : findStatus(node).filter(status -> status.role().isDraining()).isPresent();
+  }
+
+  @Override
+  public List<NodeConfig> listNodes() {
+    return config.nodes();
+  }
+
+  @Override
+  public Optional<String> findGateway(String server) {
+    return findAssignment(server).map(GatewayTable.Assignment::node).filter(this::isAlive);
+  }
+
+  @Override
+  public long getGatewayEpoch(String server) {
+    return findAssignment(server).map(GatewayTable.Assignment::epoch).orElse(0L);
+  }
+
+  @Override
+  public int getRttMillis(String node) {
+    return exchange.getMinRttMillis(node);
+  }
+
+  @Override
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  ClusterConfig getConfig() {
+    return config;
+  }
+
+  void updateConfig(ClusterConfig newConfig) {
+    config = newConfig;
+    notifyListeners();
+  }
+
+  void beginDrain() {
+    isDraining = true;
+    notifyListeners();
+  }
+
+  List<String> listConfiguredVoters() {
+    return config.nodes().stream().filter(NodeConfig::isVoter).map(NodeConfig::id).toList();
+  }
+
+  /** Returns the latest status of a live node. */
+  Optional<NodeStatus> findStatus(String node) {
+    return Optional.ofNullable(peers.get(node))
+        .filter(peer -> peer.aliveSinceNanos() != null && exchange.isReachable(node))
+        .map(Peer::status);
+  }
+
+  List<NodeStatus> listStatuses() {
+    return listNodes().stream().flatMap(node -> findStatus(node.id()).stream()).toList();
+  }
+
+  /** Returns the live nodes that are not draining. */
+  List<NodeConfig> listAvailableNodes() {
+    return listNodes().stream().filter(node -> isAlive(node.id()) && !isDraining(node.id())).toList();
+  }
+
+  /** Returns whether the node's current process has been alive for {@code duration}. */
+  boolean hasBeenAliveFor(String node, Duration duration) {
+    Peer peer = peers.get(node);
+    Long sinceNanos = peer == null ? null : peer.aliveSinceNanos();
+    return sinceNanos != null && System.nanoTime() - sinceNanos >= duration.toNanos();
+  }
+
+  /** Returns whether every node has been heard, or has had the time to be heard. */
+  boolean isViewComplete(Duration startupTimeout) {
+    return listStatuses().size() == listNodes().size() || hasBeenAliveFor(localNode, startupTimeout);
+  }
+
+  /** Returns the live node that claims leadership in the highest term. */
+  Optional<String> findLeader() {
+    return listNodes().stream()
+        .map(NodeConfig::id)
+        .filter(node -> getLeaderTerm(node) > 0)
+        .max(Comparator.comparingLong(this::getLeaderTerm));
+  }
+
+  long getHighestCommittedIndex() {
+    return highestCommittedIndex.get();
+  }
+
+  GatewayTable getGateways() {
+    return Objects.requireNonNull(gateways.get());
+  }
+
+  void offerGateways(GatewayTable table) {
+    GatewayTable previous =
+        gateways.getAndUpdate(current -> table.version() > current.version() ? table : current);
+    if (table.version() > previous.version()) {
+      notifyListeners();
+    }
+  }
+
+  /** Sends this node's status if it is due. Called by one thread. */
+  void publishStatus(RaftVoter.State raft, Map<String, Integer> regionRttMillis) {
+    var role =
+        new NodeStatus.Role(isDraining, raft.leaderTerm(), raft.lastIndex() >= 0, getGateways().version(), raft.voters(), Set.copyOf(listConfiguredVoters()));
+    highestCommittedIndex.accumulateAndGet(raft.committedIndex(), Math::max);
+    boolean isChanged = findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
+    if (!isStatusDue.getAndSet(false) && !isChanged && System.nanoTime() - lastStatusNanos < STATUS_INTERVAL_NANOS) {
+      return;
+    }
+    lastStatusNanos = System.nanoTime();
+    Map<String, Integer> nodeRttMillis = new TreeMap<>();
+    listNodes().forEach(node -> nodeRttMillis.put(node.id(), getRttMillis(node.id())));
+    var status =
+        new NodeStatus(exchange.getIncarnation(), ++lastSequenceNumber, role, getHighestCommittedIndex(), nodeRttMillis, regionRttMillis);
+    receiveStatus(localNode, status);
+    listNodes().stream()
+        .map(NodeConfig::id)
+        .filter(node -> !node.equals(localNode) && exchange.isReachable(node))
+        .forEach(node -> exchange.send(node, status, Exchange.Priority.CONTROL));
+  }
+
+  private void receiveStatus(String node, NodeStatus status) {
+    Peer previous = peers.get(node);
+    boolean isSameProcess = previous != null && previous.status().incarnation() == status.incarnation();
+    if (previous != null && isSameProcess && status.sequenceNumber() <= previous.status().sequenceNumber()) {
+      return;
+    }
+    highestCommittedIndex.accumulateAndGet(status.highestCommittedIndex(), Math::max);
+    if (previous == null || !isSameProcess || previous.aliveSinceNanos() == null) {
+      peers.put(node, new Peer(status, System.nanoTime()));
+      LOG.info("node {} is up", node);
+      isStatusDue.set(true);
+      notifyListeners();
+    } else {
+      peers.put(node, new Peer(status, previous.aliveSinceNanos()));
+      if (previous.status().role().isDraining() != status.role().isDraining()) {
+        notifyListeners();
+      }
+    }
+    if (status.role().gatewayVersion() > getGateways().version() && !isFetchingGateways.getAndSet(true)) {
+      var _ =
+          exchange.call(node, new FetchGateways(), GatewayTable.class, FETCH_TIMEOUT)
+              .thenAccept(this::offerGateways)
+              .whenComplete((_, _) -> isFetchingGateways.set(false));
+    }
+  }
+
+  private void handleReachabilityChange() {
+    peers.forEach(
+        (node, peer) -> {
+          if (peer.aliveSinceNanos() != null && !exchange.isReachable(node)) {
+            LOG.warn("node {} is down", node);
+            peers.put(node, new Peer(peer.status(), null));
+          }
+        });
+    isStatusDue.set(true);
+    notifyListeners();
+  }
+
+  private long getLeaderTerm(String node) {
+    return findStatus(node).map(status -> status.role().leaderTerm()).orElse(0L);
+  }
+
+  private Optional<GatewayTable.Assignment> findAssignment(String server) {
+    return Optional.ofNullable(getGateways().assignments().get(server));
+  }
+
+  private void notifyListeners() {
+    listeners.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,82 @@
+package io.crosswind.server.cluster;
+
+import java.util.function.Consumer;
+import io.crosswind.server.exchange.Exchange;
+import java.io.IOException;
+import java.util.List;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.cluster.raft.RaftVoter;
+import io.crosswind.server.exchange.RecordCodec;
+import io.crosswind.planner.error.SqlState;
+/** Answers the other nodes' requests on the leader. */
+final class LogService {
+  static final long RETRY_AFTER_MILLIS = 1_000;
+
+  /** {@code incarnation} is the sender's. The response is a {@link Command.Result}. */
+  record Commit(Command command, long incarnation) {}
+
+  /** The response is {@link Queries} with at most one query. */
+  record Find(String id) {}
+
+  record ListRecent(int maxCount) {}
+
+  record Queries(List<SavedQuery> queries) {}
+
+  private final RaftVoter voter;
+  private final ClusterState state;
+  private final GossipMembership membership;
+  private final Consumer<String> saveListener;
+
+  /** {@code saveListener} gets the node that submitted each saved query. */
+  LogService(Exchange exchange, RaftVoter voter, ClusterState state, GossipMembership membership, Consumer<String> saveListener) {
+    this.voter = voter;
+    this.state = state;
+    this.membership = membership;
+    this.saveListener = saveListener;
+    exchange.registerCallHandler(Commit.class, this::answerCommit);
+    exchange.registerCallHandler(Find.class, (_, find) -> findQuery(find.id()));
+    exchange.registerCallHandler(ListRecent.class, (_, list) -> new Queries(state.listRecentQueries(list.maxCount())));
+  }
+
+  static QueryException createRefusal(String reason) {
+    return new QueryException(
+        QueryError.ofRefusal(SqlState.CANNOT_CONNECT_NOW, "the query log is unavailable: " + reason, RETRY_AFTER_MILLIS));
+  }
+
+  /** Blocks until the command is applied. Throws a refusal unless this node is the leader. */
+  Command.Result commitCommand(Command command) {
+    byte[] bytes = ClusterState.encodeCommand(command);
+    if (bytes.length > RaftVoter.MAX_COMMAND_BYTE_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a query log entry is limited to %d bytes, got %d".formatted(RaftVoter.MAX_COMMAND_BYTE_COUNT, bytes.length));
+    }
+    try {
+      return RecordCodec.decodeValue(Command.Result.class, voter.commitCommand(bytes));
+    } catch (IOException failure) {
+      QueryException refusal = createRefusal("node %s could not commit to a majority of voters".formatted(membership.getLocalNode()));
+      refusal.addSuppressed(failure);
+      throw refusal;
+    }
+  }
+
+  private Command.Result answerCommit(String sender, Commit commit) {
+    // A query saved by a process that the leader has not heard of would be taken over at once.
+    if (membership.getIncarnation(sender) != commit.incarnation()) {
+      throw createRefusal("the leader has not yet heard from node " + sender);
+    }
+    if (commit.command() instanceof Command.Save) {
+      saveListener.accept(sender);
+    }
+    return commitCommand(commit.command());
+  }
+
+  private Queries findQuery(String id) {
+    if (state.findQuery(id).isEmpty()) {
+      // A deposed leader does not have the newest queries, and cannot commit.
+      commitCommand(new Command.Barrier());
+    }
+    return new Queries(state.findQuery(id).map(LoggedQuery::expandQuery).stream().toList());
+  }
+}

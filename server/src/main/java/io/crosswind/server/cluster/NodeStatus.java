@@ -1,0 +1,34 @@
+package io.crosswind.server.cluster;
+
+import java.util.Map;
+import java.util.Set;
+/**
+ * What a node tells every other node, each second and whenever its {@code role} changes.
+ *
+ * @param highestCommittedIndex the highest log index that the node has heard to be committed
+ * @param nodeRttMillis the recent minimum round trip to each other node
+ * @param regionRttMillis the round trip to the source servers of each other region
+ */
+record NodeStatus(
+    long incarnation,
+    long sequenceNumber,
+    Role role,
+    long highestCommittedIndex,
+    Map<String, Integer> nodeRttMillis,
+    Map<String, Integer> regionRttMillis) {
+  /**
+   * The part of the status that other nodes must learn at once.
+   *
+   * @param leaderTerm the Raft term if the node is the leader, else 0
+   * @param hasLog whether the node holds any log entry
+   * @param activeVoters the voters according to the node's log
+   * @param configuredVoters the voters according to the node's configuration file
+   */
+  record Role(
+      boolean isDraining,
+      long leaderTerm,
+      boolean hasLog,
+      long gatewayVersion,
+      Set<String> activeVoters,
+      Set<String> configuredVoters) {}
+}

@@ -1,0 +1,60 @@
+package io.crosswind.server.cluster;
+
+import io.crosswind.server.config.ClusterConfig;
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.crosswind.server.config.ServerConfig;
+import java.net.Socket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+/**
+ * Times a TCP handshake with one server of each other region, so that the nearest node is known
+ * before a region needs a gateway from outside. Does nothing if all nodes share a region.
+ */
+final class RegionProber {
+  private static final Logger LOG = LoggerFactory.getLogger(RegionProber.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 900;
+  private static final int SAMPLE_COUNT = 3;
+
+  private final Map<String, Integer> rttMillis = new ConcurrentHashMap<>();
+  private final Map<String, Integer> sampleCounts = new ConcurrentHashMap<>();
+
+  Map<String, Integer> getRttMillis() {
+    return new TreeMap<>(rttMillis);
+  }
+
+  /** Takes one more sample of each region that has too few, and keeps the minimum. */
+  void probeRegions(ClusterConfig config, String localRegion) {
+    if (config.nodes().stream().allMatch(node -> node.region().equals(localRegion))) {
+      return;
+    }
+    config.listServers().stream()
+        .filter(server -> !server.region().equals(localRegion))
+        .filter(server -> sampleCounts.getOrDefault(server.region(), 0) < SAMPLE_COUNT)
+        .collect(Collectors.groupingBy(ServerConfig::region))
+        .values()
+        .forEach(
+            servers -> {
+              ServerConfig server = servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
+              Thread.startVirtualThread(() -> probeServer(server));
+            });
+  }
+
+  private void probeServer(ServerConfig server) {
+    InetSocketAddress address = new InetSocketAddress(server.url().host(), server.url().port());
+    try (Socket socket = new Socket()) {
+      long startNanos = System.nanoTime();
+      socket.connect(address, CONNECT_TIMEOUT_MILLIS);
+      rttMillis.merge(server.region(), (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), Math::min);
+      sampleCounts.merge(server.region(), 1, Integer::sum);
+    } catch (IOException failure) {
+      LOG.debug("cannot measure the round trip to server {}", server.name(), failure);
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.crosswind.server.cluster;
+
+import java.util.function.BooleanSupplier;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.crosswind.server.exchange.Exchange;
+import java.util.List;
+import java.util.Map;
+import io.micrometer.core.instrument.Metrics;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
+import java.util.Set;
+import io.crosswind.planner.error.SqlState;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.micrometer.core.instrument.Timer;
+
+/** The {@link QueryLog} of any node: sends commands to the leader, and retries across elections. */
+final class ReplicatedQueryLog implements QueryLog {
+  private static final Duration CALL_TIMEOUT = Duration.ofMillis(2_500);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
+  /** Long enough for a leader's failure to be detected and another to be elected. */
+  private static final Duration ELECTION_GRACE = Duration.ofSeconds(5);
+  private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
+  private static final int MAX_CACHED_QUERY_COUNT = 2_000;
+
+  private final Exchange exchange;
+  private final GossipMembership membership;
+  private final ClusterState localState;
+  private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
+  private final Map<String, CompletableFuture<SavedQuery>> unfinishedSaves = new ConcurrentHashMap<>();
+  /** This node's own finished queries, whose results the client is about to read from it. */
+  private final Cache<String, SavedQuery> finishedQueries =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_QUERY_COUNT).expireAfterWrite(CACHE_RETENTION).build();
+  private final Cache<String, Integer> takenAttempts =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofDays(1)).maximumSize(100_000).build();
+  private volatile @Nullable Consumer<SavedQuery> takeoverListener;
+  private volatile Set<String> activeVoters = Set.of();
+  private volatile long leaderSeenNanos;
+  private volatile boolean isClosed;
+
+  ReplicatedQueryLog(Exchange exchange, GossipMembership membership, ClusterState localState) {
+    this.exchange = exchange;
+    this.membership = membership;
+    this.localState = localState;
+    exchange.registerCallHandler(TakeoverScheduler.Takeover.class, (_, takeover) -> acceptTakeover(takeover));
+  }
+
+  @Override
+  public CompletableFuture<SavedQuery> saveQuery(SavedQuery query) {
+    if (!hasQuorum()) {
+      return CompletableFuture.failedFuture(createQuorumRefusal());
+    }
+    String id = query.report().id();
+    CompletableFuture<SavedQuery> save =
+        CompletableFuture.supplyAsync(() -> saveTimer.record(() -> commitSave(query)), Thread::startVirtualThread);
+    unfinishedSaves.put(id, save);
+    return save.whenComplete(
+        (saved, _) -> {
+          if (saved == null || !saved.report().id().equals(id)) {
+            unfinishedSaves.remove(id);
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes) {
+    return CompletableFuture.supplyAsync(() -> commitFinish(finalReport, resultNodes), Thread::startVirtualThread);
+  }
+
+  @Override
+  public Optional<SavedQuery> findQuery(String id) {
+    SavedQuery cached = finishedQueries.getIfPresent(id);
+    if (cached != null) {
+      return Optional.of(cached);
+    }
+    Optional<LoggedQuery> local = localState.findQuery(id);
+    if (local.isPresent() && (local.get().isFinished() || !hasQuorum())) {
+      return local.map(LoggedQuery::expandQuery);
+    }
+    return callLeader(new LogService.Find(id), LogService.Queries.class, createElectionWait()).queries().stream().findFirst();
+  }
+
+  @Override
+  public List<SavedQuery> listRecentQueries(int maxCount) {
+    if (activeVoters.contains(membership.getLocalNode()) || !hasQuorum()) {
+      return localState.listRecentQueries(maxCount);
+    }
+    return callLeader(new LogService.ListRecent(maxCount), LogService.Queries.class, createElectionWait()).queries();
+  }
+
+  /** Stays true during an election, while a majority of voters is alive. */
+  @Override
+  public boolean hasQuorum() {
+    membership.findLeader().flatMap(membership::findStatus)
+        .ifPresent(
+            leader -> {
+              leaderSeenNanos = System.nanoTime();
+              activeVoters = leader.role().activeVoters();
+            });
+    Set<String> voters = activeVoters;
+    return !isClosed
+        && voters.stream().filter(membership::isAlive).count() > voters.size() / 2
+        && System.nanoTime() - leaderSeenNanos < ELECTION_GRACE.toNanos();
+  }
+
+  @Override
+  public void onTakeover(Consumer<SavedQuery> listener) {
+    takeoverListener = listener;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private SavedQuery commitSave(SavedQuery query) {
+    try {
+      Command save = new Command.Save(query, getLocalIncarnation());
+      return Objects.requireNonNullElse(commitCommand(save, createElectionWait()).earlierQuery(), query);
+    } catch (QueryException failure) {
+      if (isRetryable(failure)) {
+        QueryReport report = query.report();
+        QueryReport failed = Reports.replaceOutcome(report, report.node(), report.attempt(), QueryState.FAILED, failure.getError());
+        Command abandon = new Command.Abandon(query.withReport(failed, List.of()));
+        var _ = CompletableFuture.runAsync(() -> commitCommand(abandon, () -> !isClosed), Thread::startVirtualThread);
+      }
+      throw failure;
+    }
+  }
+
+  private boolean commitFinish(QueryReport report, List<String> resultNodes) {
+    CompletableFuture<SavedQuery> save = unfinishedSaves.get(report.id());
+    SavedQuery saved = save == null ? null : save.exceptionally(_ -> null).join();
+    try {
+      if (save != null && saved == null) {
+        return false;
+      }
+      Command finish = new Command.Finish(Reports.shrinkFinalReport(report), resultNodes);
+      boolean isAccepted = commitCommand(finish, () -> !isClosed).isAccepted();
+      if (isAccepted && saved != null && saved.isStored()) {
+        finishedQueries.put(report.id(), saved.withReport(report, resultNodes));
+      }
+      return isAccepted;
+    } finally {
+      unfinishedSaves.remove(report.id());
+    }
+  }
+
+  private synchronized boolean acceptTakeover(TakeoverScheduler.Takeover takeover) {
+    Consumer<SavedQuery> listener = takeoverListener;
+    if (listener == null || takeover.incarnation() != getLocalIncarnation()) {
+      return false;
+    }
+    QueryReport report = takeover.query().report();
+    Integer takenAttempt = takenAttempts.getIfPresent(report.id());
+    if (takenAttempt == null || takenAttempt < report.attempt()) {
+      takenAttempts.put(report.id(), report.attempt());
+      Thread.startVirtualThread(() -> listener.accept(takeover.query()));
+    }
+    return true;
+  }
+
+  private Command.Result commitCommand(Command command, BooleanSupplier shouldRetry) {
+    return callLeader(new LogService.Commit(command, getLocalIncarnation()), Command.Result.class, shouldRetry);
+  }
+
+  private <R> R callLeader(Object request, Class<R> type, BooleanSupplier shouldRetry) {
+    for (Duration delay = MIN_RETRY_DELAY; ; delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RETRY_DELAY))) {
+      Optional<String> leader = membership.findLeader();
+      try {
+        if (leader.isPresent()) {
+          return new CancellationToken().await(exchange.call(leader.get(), request, type, CALL_TIMEOUT));
+        }
+      } catch (QueryException failure) {
+        if (!isRetryable(failure)) {
+          throw failure;
+        }
+      }
+      if (!shouldRetry.getAsBoolean()) {
+        throw createQuorumRefusal();
+      }
+      Uninterruptibles.sleepUninterruptibly(delay);
+    }
+  }
+
+  private BooleanSupplier createElectionWait() {
+    long deadlineNanos = System.nanoTime() + ELECTION_GRACE.toNanos();
+    return () -> hasQuorum() && System.nanoTime() < deadlineNanos;
+  }
+
+  private long getLocalIncarnation() {
+    return membership.getIncarnation(membership.getLocalNode());
+  }
+
+  private QueryException createQuorumRefusal() {
+    List<String> voters = membership.listConfiguredVoters();
+    return LogService.createRefusal(
+        "no quorum (voters: %s; reachable: %s)".formatted(voters, voters.stream().filter(membership::isAlive).toList()));
+  }
+
+  private static boolean isRetryable(QueryException failure) {
+    return !failure.getError().sqlState().equals(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+}

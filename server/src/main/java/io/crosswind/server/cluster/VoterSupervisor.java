@@ -1,0 +1,103 @@
+package io.crosswind.server.cluster;
+
+import java.util.Collection;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.crosswind.server.cluster.raft.RaftVoter;
+/** Starts, restarts and retires this node's Raft server, and hastens elections. */
+final class VoterSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterSupervisor.class);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+  private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
+  /** Longer than a round trip, so that the next voter sees the first one's request. */
+  private static final Duration ELECTION_STAGGER = Duration.ofMillis(500);
+
+  private final RaftVoter voter;
+  private final GossipMembership membership;
+  private long nextStartNanos = System.nanoTime();
+  private long leaderSeenNanos = System.nanoTime();
+  private boolean isClosed;
+
+  VoterSupervisor(RaftVoter voter, GossipMembership membership) {
+    this.voter = voter;
+    this.membership = membership;
+  }
+
+  synchronized void superviseVoter() {
+    if (isClosed || System.nanoTime() < nextStartNanos) {
+      return;
+    }
+    try {
+      if (isRetired()) {
+        LOG.info("this node is no longer a voter; deleting its copy of the query log");
+        voter.stop();
+        voter.deleteStorage();
+      } else if (voter.hasFailed()) {
+        voter.stop();
+        throw new IOException("the Raft server stopped");
+      } else if (voter.isStarted()) {
+        replaceDeadLeader();
+      } else {
+        startVoter();
+      }
+    } catch (IOException | RuntimeException failure) {
+      LOG.error("the query log failed on this node; retrying in {} s", RESTART_DELAY.toSeconds(), failure);
+      nextStartNanos = System.nanoTime() + RESTART_DELAY.toNanos();
+    }
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    try {
+      voter.stop();
+    } catch (IOException failure) {
+      LOG.warn("cannot close the query log", failure);
+    }
+  }
+
+  private boolean isRetired() {
+    String node = membership.getLocalNode();
+    return !membership.listConfiguredVoters().contains(node)
+        && voter.hasStorage()
+        && membership.findLeader().flatMap(membership::findStatus)
+            .filter(leader -> !leader.role().activeVoters().contains(node) && !leader.role().configuredVoters().contains(node))
+            .isPresent();
+  }
+
+  /** A node with an empty disk founds a log only with a majority of voters that know of none. */
+  private void startVoter() throws IOException {
+    List<String> voters = membership.listConfiguredVoters();
+    int voterIndex = voters.indexOf(membership.getLocalNode());
+    boolean doesLogExist =
+        membership.getHighestCommittedIndex() >= 0 || membership.listStatuses().stream().anyMatch(status -> status.role().hasLog());
+    if (voter.hasStorage() || (voterIndex >= 0 && doesLogExist)) {
+      voter.start(List.of(), Math.max(0, voterIndex));
+    } else if (voterIndex >= 0 && isMajorityAlive(voters) && membership.isViewComplete(FOUNDING_DELAY)) {
+      LOG.info("creating the query log with voters {}", voters);
+      voter.start(voters, voterIndex);
+    }
+  }
+
+  private void replaceDeadLeader() throws IOException {
+    RaftVoter.State state = voter.getState();
+    String leader = state.followedLeader();
+    if (leader == null || membership.isAlive(leader) || membership.getIncarnation(leader) == 0 || !isMajorityAlive(state.voters())) {
+      leaderSeenNanos = System.nanoTime();
+      return;
+    }
+    long rank =
+        membership.listConfiguredVoters().stream().filter(membership::isAlive)
+            .takeWhile(node -> !node.equals(membership.getLocalNode())).count();
+    if (System.nanoTime() - leaderSeenNanos >= rank * ELECTION_STAGGER.toNanos()) {
+      leaderSeenNanos = System.nanoTime();
+      voter.startElection(leader);
+    }
+  }
+
+  private boolean isMajorityAlive(Collection<String> voters) {
+    return voters.stream().filter(membership::isAlive).count() > voters.size() / 2;
+  }
+}

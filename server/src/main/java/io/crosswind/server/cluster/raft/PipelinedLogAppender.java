@@ -1,0 +1,203 @@
+package io.crosswind.server.cluster.raft;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.io.IOException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.statemachine.SnapshotInfo;
+
+/**
+ * Sends each entry to one follower as soon as it is appended, without waiting for earlier replies,
+ * so that a commit takes one round trip however many are in flight. After an inconsistency it sends
+ * one request at a time until one succeeds.
+ */
+final class PipelinedLogAppender extends LogAppenderBase {
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 400;
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** Below the size at which the exchange moves a message to the unordered bulk connections. */
+  private static final int MAX_BATCH_BYTE_COUNT = 48 << 10;
+  private static final int MAX_IN_FLIGHT_BYTE_COUNT = 2 << 20;
+  private static final int MAX_QUEUED_REPLY_COUNT = 65_536;
+
+  private static final int MAX_CURRENT_LAG_ENTRY_COUNT = 100;
+
+private record InFlight(long firstIndex, long lastIndex, int byteCount, long sendNanos) {}
+
+  private final RaftTransport transport;
+  private final Semaphore wakeups = new Semaphore(0);
+  private final Queue<AppendEntriesReplyProto> replies = new LinkedBlockingQueue<>(MAX_QUEUED_REPLY_COUNT);
+  private final Deque<InFlight> inFlight = new ArrayDeque<>();
+  private long inFlightByteCount;
+  private long firstValidCallId = CallId.getAndIncrement();
+  private boolean isProbing = true;
+
+  PipelinedLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower, RaftTransport transport) {
+    super(server, state, follower);
+    this.transport = transport;
+  }
+
+  boolean isFollowerCurrent() {
+return getFollower().getLastRpcResponseTime().elapsedTimeMs() < 2 * HEARTBEAT_INTERVAL_MILLIS
+ && getFollower().getNextIndex() >= getRaftLog().getLastCommittedIndex()
+ && getFollower().getMatchIndex() >= getRaftLog().getLastCommittedIndex() - MAX_CURRENT_LAG_ENTRY_COUNT;
+}
+
+void addReply(AppendEntriesReplyProto reply) {
+    if (replies.offer(reply)) {
+      wakeups.release();
+    }
+  }
+
+  /** Ratis's own signal is lost if it comes just before the wait, which would delay a commit. */
+  @Override
+  public void notifyLogAppender() {
+    wakeups.release();
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+
+  @Override
+  public void run() throws InterruptedException, IOException {
+    while (isRunning()) {
+      wakeups.drainPermits();
+      for (var reply = replies.poll(); reply != null; reply = replies.poll()) {
+        handleReply(reply);
+      }
+      SnapshotInfo snapshot = shouldInstallSnapshot();
+      long heartbeatDelayMillis = HEARTBEAT_INTERVAL_MILLIS - getFollower().getLastRpcSendTime().elapsedTimeMs();
+      if (snapshot != null) {
+        sendSnapshot(snapshot);
+      } else if (hasAppendEntries() && isWindowOpen()) {
+        sendEntries();
+      } else if (heartbeatDelayMillis <= 0) {
+        sendRequest(List.of());
+      } else {
+        var _ = wakeups.tryAcquire(heartbeatDelayMillis, TimeUnit.MILLISECONDS);
+      }
+    }
+  }
+
+  private boolean isWindowOpen() {
+    return inFlight.isEmpty() || (!isProbing && inFlightByteCount < MAX_IN_FLIGHT_BYTE_COUNT);
+  }
+
+  private void sendEntries() throws IOException {
+    long firstIndex = getFollower().getNextIndex();
+    List<LogEntryProto> entries = new ArrayList<>();
+    int byteCount = 0;
+    for (long index = firstIndex; index < getRaftLog().getNextIndex(); index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null) {
+        throw new IOException("log entry %d was compacted while it was being sent".formatted(index));
+      }
+      if (!entries.isEmpty() && byteCount + entry.getSerializedSize() > MAX_BATCH_BYTE_COUNT) {
+        break;
+      }
+      entries.add(entry);
+      byteCount += entry.getSerializedSize();
+    }
+    sendRequest(entries);
+    long lastIndex = entries.getLast().getIndex();
+    inFlight.add(new InFlight(firstIndex, lastIndex, byteCount, System.nanoTime()));
+    inFlightByteCount += byteCount;
+    isProbing |= byteCount > MAX_BATCH_BYTE_COUNT;
+    getFollower().increaseNextIndex(lastIndex + 1);
+  }
+
+  private void sendRequest(List<LogEntryProto> entries) {
+    // A heartbeat may overtake a probe, so it refers to the entry that precedes the probe.
+    long nextIndex =
+        entries.isEmpty() && isProbing && !inFlight.isEmpty()
+            ? inFlight.element().firstIndex()
+            : getFollower().getNextIndex();
+    transport.sendAppend(
+        getFollowerId().toString(),
+        getLeaderState()
+            .newAppendEntriesRequestProto(getFollower(), entries, getPrevious(nextIndex), CallId.getAndIncrement()));
+    getFollower().updateLastRpcSendTime(entries.isEmpty());
+  }
+
+  private void handleReply(AppendEntriesReplyProto reply) {
+    if (reply.getTerm() != getServer().getInfo().getCurrentTerm()
+        && (onFollowerTerm(reply.getTerm()) || reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS)) {
+      // The follower is in a later term, or its success belongs to an earlier one.
+      return;
+    }
+    getFollower().updateLastRpcResponseTime();
+    switch (reply.getResult()) {
+      case SUCCESS -> handleSuccess(reply);
+      case INCONSISTENCY -> {
+        if (reply.getServerReply().getCallId() >= firstValidCallId) {
+          rewindTo(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+        }
+      }
+      case NOT_LEADER, UNRECOGNIZED -> {}
+    }
+  }
+
+  private void handleSuccess(AppendEntriesReplyProto reply) {
+    getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
+    
+    long matchIndex = reply.getMatchIndex();
+    while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= matchIndex) {
+      inFlightByteCount -= inFlight.remove().byteCount();
+      isProbing &= !inFlight.isEmpty();
+    }
+    if (getFollower().updateMatchIndex(matchIndex) || getLeaderState().isFollowerBootstrapping(getFollower())) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
+    if (!inFlight.isEmpty() && System.nanoTime() - inFlight.element().sendNanos() > RETRANSMISSION_TIMEOUT_NANOS) {
+      rewindTo(inFlight.element().firstIndex());
+    }
+  }
+
+  private void rewindTo(long nextIndex) {
+    inFlight.clear();
+    inFlightByteCount = 0;
+    isProbing = true;
+    firstValidCallId = CallId.getAndIncrement();
+    getFollower().setNextIndex(nextIndex);
+  }
+
+  private void sendSnapshot(SnapshotInfo snapshot) throws InterruptedException {
+    try {
+      for (InstallSnapshotRequestProto request : newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+        InstallSnapshotReplyProto reply = transport.installSnapshot(request);
+        getFollower().updateLastRpcResponseTime();
+        if (onFollowerTerm(reply.getTerm()) || !reply.getServerReply().getSuccess()) {
+          throw new IOException("the follower answered " + reply.getResult());
+        }
+      }
+      getFollower().setSnapshotIndex(snapshot.getIndex());
+      getFollower().setAttemptedToInstallSnapshot();
+      rewindTo(snapshot.getIndex() + 1);
+    } catch (IOException failure) {
+      LOG.debug("cannot install a snapshot on node {}", getFollowerId(), failure);
+      Thread.sleep(HEARTBEAT_INTERVAL_MILLIS);
+    }
+  }
+}

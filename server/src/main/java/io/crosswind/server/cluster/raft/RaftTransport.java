@@ -1,0 +1,250 @@
+package io.crosswind.server.cluster.raft;
+
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import io.crosswind.server.exchange.Exchange;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.util.concurrent.TimeUnit;
+import java.io.UncheckedIOException;
+import java.util.function.LongPredicate;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/**
+ * Carries Raft's messages over the exchange, which gives them its warm connections, TLS, relaying
+ * and compression. It outlives restarts of the Ratis server.
+ */
+final class RaftTransport implements ServerFactory, RaftServerRpc {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftTransport.class);
+  private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_QUEUED_APPEND_COUNT = 8_192;
+
+  private record Append(byte[] proto) {}
+
+  private record AppendReply(byte[] proto) {}
+
+  private enum Procedure {
+    REQUEST_VOTE,
+    INSTALL_SNAPSHOT,
+    START_ELECTION
+  }
+
+  private record Call(Procedure procedure, byte[] proto) {}
+
+  private final Exchange exchange;
+  private final LongPredicate isElectable;
+  private final Map<String, PipelinedLogAppender> appenders = new ConcurrentHashMap<>();
+  /** One thread, which keeps appends in the order of their arrival and ends when idle. */
+  private final ExecutorService appendExecutor =
+      new ThreadPoolExecutor(
+          0, 1, 10, TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MAX_QUEUED_APPEND_COUNT),
+          Thread.ofPlatform().daemon().name("raft-append").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  private volatile CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(null);
+  private volatile @Nullable RaftServer server;
+
+  /** {@code isElectable} says whether a log that ends at an index may win an election. */
+  RaftTransport(Exchange exchange, LongPredicate isElectable) {
+    this.exchange = exchange;
+    this.isElectable = isElectable;
+    exchange.registerHandler(
+        Append.class, (leader, append) -> appendExecutor.execute(() -> receiveAppend(leader, append)));
+    exchange.registerHandler(AppendReply.class, this::receiveAppendReply);
+    exchange.registerCallHandler(Call.class, (_, call) -> answerCall(call));
+  }
+
+  /** Delivers messages to {@code startedServer}, or drops them if it is null. */
+  void setServer(@Nullable RaftServer startedServer) {
+    earlierAppends = CompletableFuture.completedFuture(null);
+    server = startedServer;
+  }
+
+  boolean isFollowerCurrent(String follower) {
+PipelinedLogAppender appender = appenders.get(follower);
+return appender != null && appender.isFollowerCurrent();
+}
+
+void sendAppend(String follower, AppendEntriesRequestProto request) {
+    byte[] proto = request.toBuilder().clearCommitInfos().build().toByteArray();
+    exchange.send(follower, new Append(proto), Exchange.Priority.CONTROL);
+  }
+
+  @Override
+  public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+    PipelinedLogAppender appender = new PipelinedLogAppender(division, state, follower, this);
+    appenders.put(follower.getId().toString(), appender);
+    return appender;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (!isElectable(request)) {
+      // Ratis treats a failed request as a lost election and waits for the next timeout.
+      throw new IOException("this node's log lacks committed entries");
+    }
+    return RequestVoteReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), Procedure.REQUEST_VOTE, request, VOTE_TIMEOUT));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), Procedure.INSTALL_SNAPSHOT, request, SNAPSHOT_CHUNK_TIMEOUT));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), Procedure.START_ELECTION, request, VOTE_TIMEOUT));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("appends are asynchronous; use sendAppend");
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer unstartedServer) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new ExchangeRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean shouldReconnect) {}
+
+  @Override
+  public void close() {}
+
+  private void receiveAppend(String leader, Append append) {
+    try {
+      AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.proto());
+      CompletableFuture<AppendEntriesReplyProto> reply = getServer().appendEntriesAsync(request);
+      if (request.getEntriesCount() > 0) {
+        // Ratis confirms a retransmitted entry at once, even while its first copy is not yet synced.
+        reply = reply.thenCombine(earlierAppends, (result, _) -> result);
+        earlierAppends = reply;
+      }
+      var _ =
+          reply.thenAccept(
+              result -> exchange.send(leader, new AppendReply(result.toByteArray()), Exchange.Priority.CONTROL));
+    } catch (IOException failure) {
+      LOG.debug("dropped an append from node {}", leader, failure);
+    }
+  }
+
+  /** Returns whether an append failed, after which this follower acknowledges nothing. */
+  boolean hasAppendFailed() {
+    return earlierAppends.isCompletedExceptionally();
+  }
+
+  private void receiveAppendReply(String follower, AppendReply reply) {
+    PipelinedLogAppender appender = appenders.get(follower);
+    if (appender != null) {
+      try {
+        appender.addReply(AppendEntriesReplyProto.parseFrom(reply.proto()));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  private byte[] answerCall(Call call) {
+    try {
+      MessageLite reply =
+          switch (call.procedure()) {
+            case REQUEST_VOTE -> answerVote(RequestVoteRequestProto.parseFrom(call.proto()));
+            case INSTALL_SNAPSHOT ->
+                getServer().installSnapshot(InstallSnapshotRequestProto.parseFrom(call.proto()));
+            case START_ELECTION ->
+                getServer().startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
+          };
+      return reply.toByteArray();
+    } catch (IOException failure) {
+      throw new QueryException(QueryError.of(SqlState.CANNOT_CONNECT_NOW, failure.toString()), failure);
+    }
+  }
+
+  private RequestVoteReplyProto answerVote(RequestVoteRequestProto request) throws IOException {
+    if (!isElectable(request)) {
+      throw new IOException("the candidate's log lacks committed entries");
+    }
+    return getServer().requestVote(request);
+  }
+
+  private boolean isElectable(RequestVoteRequestProto request) {
+    boolean isLogEmpty = request.getCandidateLastEntry().getTerm() == 0;
+    return isElectable.test(isLogEmpty ? -1 : request.getCandidateLastEntry().getIndex());
+  }
+
+  private byte[] callPeer(RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout)
+      throws IOException {
+    Call call = new Call(procedure, request.toByteArray());
+    try {
+      return exchange.call(header.getReplyId().toStringUtf8(), call, byte[].class, timeout).get();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new IOException(interruption);
+    } catch (ExecutionException failure) {
+      throw new IOException(failure);
+    }
+  }
+
+  private RaftServer getServer() throws IOException {
+    RaftServer current = server;
+    if (current == null) {
+      throw new IOException("the query log is not running on this node");
+    }
+    return current;
+  }
+}

@@ -1,0 +1,228 @@
+package io.crosswind.server.cluster.raft;
+
+import org.apache.ratis.util.ProtoUtils;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import io.crosswind.server.exchange.Exchange;
+import java.util.concurrent.ExecutionException;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.UUID;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.util.function.LongPredicate;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.function.CheckedFunction;
+
+/** This node's Ratis server, which can be started and stopped repeatedly. */
+public final class RaftVoter {
+  /** Ratis refuses entries above its append buffer of 4 MiB. */
+  public static final int MAX_COMMAND_BYTE_COUNT = 3 << 20;
+
+  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  private static final long REQUEST_TIMEOUT_MILLIS = 5_000;
+  private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
+
+  /**
+   * What a voter knows about the log.
+   *
+   * @param leaderTerm the term if this node is the leader and has applied all earlier terms, else 0
+   * @param followedLeader the leader, if this node is a follower that knows one
+   */
+  public record State(
+      long leaderTerm, @Nullable String followedLeader, long lastIndex, long committedIndex, Set<String> voters) {
+    public static final State STOPPED = new State(0, null, -1, -1, Set.of());
+  }
+
+  private record Instance(RaftServer server, RaftServer.Division division, RatisStateMachine stateMachine) {}
+
+  private final RaftPeerId localId;
+  private final Path directory;
+  private final ReplicatedState replicatedState;
+  private final RaftTransport transport;
+  private final ClientId clientId = ClientId.randomId();
+  private volatile @Nullable Instance instance;
+
+  /** {@code isElectable} says whether a log that ends at an index may win an election. */
+  public RaftVoter(String nodeId, Path directory, Exchange exchange, ReplicatedState replicatedState, LongPredicate isElectable) {
+    this.directory = directory;
+    this.replicatedState = replicatedState;
+    localId = RaftPeerId.valueOf(nodeId);
+    transport = new RaftTransport(exchange, isElectable);
+  }
+
+  public boolean hasStorage() {
+    return Files.exists(directory.resolve(GROUP_ID.getUuid().toString(), "current", "raft-meta"));
+  }
+
+  /**
+   * Starts from the storage if there is one. Otherwise founds a log with {@code foundingVoters} or,
+   * if that is empty, waits without voting for a leader to send the log.
+   */
+  public synchronized void start(List<String> foundingVoters, int voterIndex) throws IOException {
+    boolean hasStorage = hasStorage();
+    if (!hasStorage) {
+      deleteStorage();
+    }
+    Parameters parameters = new Parameters();
+    parameters.put(ExchangeRpcType.TRANSPORT_PARAMETER, transport, RaftTransport.class);
+    RatisStateMachine stateMachine = new RatisStateMachine(replicatedState);
+    RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(localId)
+            .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(hasStorage ? List.of() : foundingVoters)))
+            .setOption(hasStorage ? RaftStorage.StartupOption.RECOVER : RaftStorage.StartupOption.FORMAT)
+            .setProperties(RatisSettings.createProperties(directory, voterIndex))
+            .setParameters(parameters)
+            .setStateMachine(stateMachine)
+            .build();
+    try {
+      server.start();
+      instance = new Instance(server, server.getDivision(GROUP_ID), stateMachine);
+      transport.setServer(server);
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+  }
+
+  public synchronized void stop() throws IOException {
+    Instance stopped = instance;
+    instance = null;
+    transport.setServer(null);
+    if (stopped != null) {
+      stopped.server().close();
+    }
+  }
+
+  public void deleteStorage() throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  public boolean isStarted() {
+    return instance != null;
+  }
+
+  /** Returns whether the server was started but no longer works, for example on a full disk. */
+  public boolean hasFailed() {
+    Instance current = instance;
+    return current != null
+        && (!current.division().getInfo().isAlive() || current.stateMachine().hasLogFailed() || transport.hasAppendFailed());
+  }
+
+  public State getState() {
+    Instance current = instance;
+    if (current == null || hasFailed()) {
+      return State.STOPPED;
+    }
+    RaftServer.Division division = current.division();
+    long term = division.getInfo().getCurrentTerm();
+    RaftPeerId leader = division.getInfo().isFollower() ? division.getInfo().getLeaderId() : null;
+    return new State(
+        division.getInfo().isLeaderReady() ? term : 0,
+        leader == null ? null : leader.toString(),
+        division.getRaftLog().getNextIndex() - 1,
+        division.getRaftLog().getLastCommittedIndex(),
+        division.getRaftConf().getCurrentPeers().stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()));
+  }
+
+  /** On the leader, returns whether {@code node} answers and could take over without a long wait. */
+public boolean isFollowerCurrent(String node) {
+return node.equals(localId.toString()) || transport.isFollowerCurrent(node);
+}
+
+/** Blocks until the command is committed and applied. Throws unless this node is the leader. */
+  public byte[] commitCommand(byte[] command) throws IOException {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(localId)
+            .setGroupId(GROUP_ID)
+            .setCallId(CallId.getAndIncrement())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(ByteString.copyFrom(command)))
+            .build();
+    return awaitReply(server -> server.submitClientRequestAsync(request)).getMessage().getContent().toByteArray();
+  }
+
+  public void transferLeadership(String node) throws IOException {
+    var request =
+        new TransferLeadershipRequest(clientId, localId, GROUP_ID, CallId.getAndIncrement(), RaftPeerId.valueOf(node), TRANSFER_TIMEOUT_MILLIS);
+    awaitReply(server -> server.transferLeadershipAsync(request));
+  }
+
+  public void changeVoters(Collection<String> voters) throws IOException {
+    var request = new SetConfigurationRequest(clientId, localId, GROUP_ID, CallId.getAndIncrement(), toPeers(voters));
+    awaitReply(server -> server.setConfigurationAsync(request));
+  }
+
+  /** Campaigns now instead of after the election timeout, as if {@code leader} had asked for it. */
+  public void startElection(String leader) throws IOException {
+    Instance current = getInstance();
+    TermIndex lastEntry = current.division().getRaftLog().getLastEntryTermIndex();
+    if (lastEntry != null) {
+      current.server().startLeaderElection(
+          StartLeaderElectionRequestProto.newBuilder()
+              .setServerRequest(
+                  RaftRpcRequestProto.newBuilder()
+                      .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+                      .setReplyId(localId.toByteString())
+                      .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
+              .setLeaderLastEntry(lastEntry.toProto())
+              .build());
+    }
+  }
+
+  private RaftClientReply awaitReply(
+      CheckedFunction<RaftServer, CompletableFuture<RaftClientReply>, IOException> submitter) throws IOException {
+    try {
+      RaftClientReply reply =
+          Uninterruptibles.getUninterruptibly(submitter.apply(getInstance().server()), REQUEST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      if (!reply.isSuccess()) {
+        throw new IOException(reply.getException());
+      }
+      return reply;
+    } catch (ExecutionException | TimeoutException failure) {
+      throw new IOException(failure);
+    }
+  }
+
+  private Instance getInstance() throws IOException {
+    Instance current = instance;
+    if (current == null) {
+      throw new IOException("the query log is not running on this node");
+    }
+    return current;
+  }
+
+  private static List<RaftPeer> toPeers(Collection<String> nodes) {
+    return nodes.stream().map(node -> RaftPeer.newBuilder().setId(node).build()).toList();
+  }
+}

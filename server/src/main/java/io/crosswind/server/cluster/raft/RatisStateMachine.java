@@ -1,0 +1,116 @@
+package io.crosswind.server.cluster.raft;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.util.concurrent.CompletableFuture;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Adapts a {@link ReplicatedState} to Ratis, and stores its snapshots. */
+final class RatisStateMachine extends BaseStateMachine {
+  private final ReplicatedState state;
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private volatile boolean hasLogFailed;
+
+  RatisStateMachine(ReplicatedState state) {
+    this.state = state;
+  }
+
+  /** Returns whether a write to the log failed, after which Ratis must be restarted. */
+  boolean hasLogFailed() {
+    return hasLogFailed;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  @Override
+  public void pause() {
+    getLifeCycle().transition(LifeCycle.State.PAUSING);
+    getLifeCycle().transition(LifeCycle.State.PAUSED);
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot == null) {
+      state.clear();
+    } else {
+      try (InputStream file = Files.newInputStream(snapshot.getFile().getPath());
+          var input = new DataInputStream(new BufferedInputStream(new ZstdInputStream(file)))) {
+        state.readSnapshot(input);
+      }
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public SimpleStateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] result = state.applyCommand(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(result)));
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex applied = getLastAppliedTermIndex();
+    Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
+    // Closing the file publishes it, so a failure must abort it instead.
+    AtomicFileOutputStream file = new AtomicFileOutputStream(path.toFile(), path.resolveSibling("pending.tmp").toFile());
+    try {
+      var output = new DataOutputStream(new BufferedOutputStream(new ZstdOutputStream(new BufferedOutputStream(file), 1).setChecksum(true)));
+      state.writeSnapshot(output);
+      output.close();
+    } catch (IOException failure) {
+      file.abort();
+      throw failure;
+    }
+    // The rename must be durable before Ratis deletes the log that the snapshot replaces.
+    try (FileChannel directory = FileChannel.open(path.getParent())) {
+      directory.force(true);
+    }
+    FileInfo info = new FileInfo(path, MD5FileUtil.computeAndSaveMd5ForFile(path.toFile()));
+    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, applied));
+    return applied.getIndex();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    hasLogFailed = true;
+  }
+}

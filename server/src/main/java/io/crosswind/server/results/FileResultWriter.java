@@ -1,0 +1,116 @@
+package io.crosswind.server.results;
+
+import java.util.ArrayList;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchCodec;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.crosswind.server.query.ResultColumn;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+/** Groups batches into pages in a temporary file, which a commit publishes and replicates. */
+final class FileResultWriter implements ResultWriter {
+  private static final int MIN_PAGE_ROW_COUNT = 10_000;
+  private static final long MIN_PAGE_BYTE_COUNT = 1 << 20;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  private final String name;
+  private final List<ResultColumn> columns;
+  private final String localNode;
+  private final ResultDirectory directory;
+  private final ResultReplicator replicator;
+  private final Path temporaryPath;
+  private final FileChannel file;
+  private final List<Long> pageOffsets = new ArrayList<>();
+  private final List<byte[]> pageBatches = new ArrayList<>();
+  private long pageRowCount;
+  private long pageByteCount;
+  private boolean isPublished;
+  private boolean isCommitted;
+
+  FileResultWriter(String name, List<ResultColumn> columns, String localNode, ResultDirectory directory, ResultReplicator replicator) throws IOException {
+    this.name = name;
+    this.columns = columns;
+    this.localNode = localNode;
+    this.directory = directory;
+    this.replicator = replicator;
+    temporaryPath = directory.getTemporaryPath(name, ThreadLocalRandom.current().nextLong());
+    file = FileChannel.open(temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  @Override
+  public void appendBatch(Batch batch) {
+    if (batch.rowCount() == 0) {
+      return;
+    }
+    // A full page is written only when more rows follow, so the last page is never empty.
+    if (pageRowCount >= MIN_PAGE_ROW_COUNT || pageByteCount >= MIN_PAGE_BYTE_COUNT) {
+      writePage();
+    }
+    pageBatches.add(BatchCodec.encodeBatch(batch, COMPRESSION_LEVEL));
+    pageRowCount += batch.rowCount();
+    pageByteCount += batch.getByteCount();
+  }
+
+  @Override
+  public List<String> commit() {
+    writePage();
+    try {
+      ResultFile.appendIndex(file, columns, pageOffsets);
+      // The local sync overlaps the round trip to the second node.
+      CompletableFuture<?> publication = CompletableFuture.runAsync(this::publishFile, Thread::startVirtualThread);
+      Optional<String> secondNode;
+      try {
+        secondNode = replicator.replicateFile(name, file, Duration.ZERO);
+      } finally {
+        new CancellationToken().await(publication);
+        isPublished = true;
+      }
+      isCommitted = true;
+      return Stream.concat(Stream.of(localNode), secondNode.stream()).toList();
+    } catch (IOException failure) {
+      throw ResultDirectory.createStorageError(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      file.close();
+      Files.deleteIfExists(temporaryPath);
+      if (isPublished && !isCommitted) {
+        directory.deleteResult(name);
+      }
+    } catch (IOException failure) {
+      throw ResultDirectory.createStorageError(failure);
+    }
+  }
+
+  private void writePage() {
+    try {
+      directory.checkFreeSpace();
+      pageOffsets.add(ResultFile.appendBlock(file, new ResultFile.Page(pageBatches)));
+    } catch (IOException failure) {
+      throw ResultDirectory.createStorageError(failure);
+    }
+    pageBatches.clear();
+    pageRowCount = 0;
+    pageByteCount = 0;
+  }
+
+  private void publishFile() {
+    try {
+      directory.publishFile(file, temporaryPath, name, Duration.ZERO);
+    } catch (IOException failure) {
+      throw ResultDirectory.createStorageError(failure);
+    }
+  }
+}

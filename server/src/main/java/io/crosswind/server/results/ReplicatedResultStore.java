@@ -1,0 +1,154 @@
+package io.crosswind.server.results;
+
+import java.util.ArrayList;
+import io.crosswind.server.batch.BatchCodec;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
+import java.util.Comparator;
+import java.time.Duration;
+import io.crosswind.server.exchange.Exchange;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.config.NodeConfig;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.query.ResultPage;
+import java.util.Set;
+import io.crosswind.planner.error.SqlState;
+import java.util.TreeSet;
+import java.io.UncheckedIOException;
+/** The {@link ResultStore} of one node. A cursor is the index of a page. */
+public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedResultStore.class);
+  private static final Pattern CURSOR_PATTERN = Pattern.compile("[0-9]{1,9}");
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final long RETRY_AFTER_MILLIS = 1_000;
+
+  private record Read(String name, int pageIndex) {}
+
+  private record ReadResponse(Optional<ResultFile.Excerpt> excerpt) {}
+
+  private final Exchange exchange;
+  private final Membership membership;
+  private final ResultDirectory directory;
+  private final ResultReplicator replicator;
+  private final List<PeriodicTask> tasks;
+  private volatile Duration retention = Duration.ZERO;
+
+  public ReplicatedResultStore(ClusterConfig config, Path path, Exchange exchange, Membership membership) {
+    this.exchange = exchange;
+    this.membership = membership;
+    try {
+      directory = new ResultDirectory(path);
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot open the result directory " + path, failure);
+    }
+    updateConfig(config);
+    replicator = new ResultReplicator(directory, exchange, membership);
+    ResultRepairer repairer = new ResultRepairer(directory, replicator, exchange, membership);
+    exchange.registerCallHandler(Read.class, (_, read) -> readLocalPage(read));
+    tasks =
+        List.of(
+            new PeriodicTask("result-expiry", MAINTENANCE_INTERVAL, this::deleteExpiredResults),
+            new PeriodicTask("result-repair", MAINTENANCE_INTERVAL, repairer::repairResults));
+  }
+
+  public void updateConfig(ClusterConfig config) {
+    // A result is committed shortly before its query finishes, from which the retention counts.
+    retention = MAINTENANCE_INTERVAL.plusSeconds(config.limits().resultRetentionSeconds());
+  }
+
+  @Override
+  public ResultWriter createResult(String queryId, int attempt, List<ResultColumn> columns) {
+    try {
+      return new FileResultWriter(ResultDirectory.formatName(queryId, attempt), columns, membership.getLocalNode(), directory, replicator);
+    } catch (IOException failure) {
+      throw ResultDirectory.createStorageError(failure);
+    }
+  }
+
+  @Override
+  public Optional<ResultPage> readPage(String queryId, int attempt, List<String> holders, @Nullable String cursor) {
+    if (cursor != null && !CURSOR_PATTERN.matcher(cursor).matches()) {
+      throw createCursorError();
+    }
+    Read read = new Read(ResultDirectory.formatName(queryId, attempt), cursor == null ? 0 : Integer.parseInt(cursor));
+    Set<String> silentNodes = new TreeSet<>(holders);
+    silentNodes.retainAll(membership.listNodes().stream().map(NodeConfig::id).toList());
+    // A repair may have put a copy on any node, so the others are asked after the holders.
+    List<String> nodes = new ArrayList<>(replicator.listPeers());
+    nodes.sort(Comparator.comparing(node -> !holders.contains(node)));
+    nodes.addFirst(membership.getLocalNode());
+    for (String node : nodes) {
+      try {
+        ReadResponse response = new CancellationToken().await(exchange.call(node, read, ReadResponse.class, READ_TIMEOUT));
+        silentNodes.remove(node);
+        if (response.excerpt().isPresent()) {
+          return response.excerpt().map(excerpt -> decodePage(excerpt, read.pageIndex()));
+        }
+      } catch (QueryException failure) {
+        LOG.debug("cannot read result {} from node {}", read.name(), node, failure);
+        silentNodes.add(node);
+      }
+    }
+    if (!silentNodes.isEmpty()) {
+      throw new QueryException(
+          QueryError.ofRefusal(SqlState.CANNOT_CONNECT_NOW, "the nodes that may hold the result are unreachable: " + silentNodes, RETRY_AFTER_MILLIS));
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    tasks.forEach(PeriodicTask::close);
+  }
+
+  private ReadResponse readLocalPage(Read read) {
+    if (directory.findAge(read.name()).filter(age -> age.compareTo(retention) <= 0).isPresent()) {
+      try {
+        return new ReadResponse(Optional.of(ResultFile.readExcerpt(directory.getPath(read.name()), read.pageIndex())));
+      } catch (IOException failure) {
+        LOG.error("cannot read this node's copy of result {}", read.name(), failure);
+      }
+    }
+    return new ReadResponse(Optional.empty());
+  }
+
+  private static ResultPage decodePage(ResultFile.Excerpt excerpt, int pageIndex) {
+    ResultFile.Page page = excerpt.page();
+    if (page == null) {
+      throw createCursorError();
+    }
+    return new ResultPage(
+        excerpt.columns(),
+        page.encodedBatches().stream().map(BatchCodec::decodeBatch).toList(),
+        pageIndex + 1 < excerpt.pageCount() ? Integer.toString(pageIndex + 1) : null);
+  }
+
+  private void deleteExpiredResults() {
+    replicator.removeAbandonedTransfers();
+    for (String name : directory.listNames()) {
+      if (directory.findAge(name).filter(age -> age.compareTo(retention) > 0).isPresent()) {
+        try {
+          directory.deleteResult(name);
+        } catch (IOException failure) {
+          LOG.warn("cannot delete the expired result {}", name, failure);
+        }
+      }
+    }
+  }
+
+  private static QueryException createCursorError() {
+    return new QueryException(SqlState.INVALID_PARAMETER_VALUE, "cursor must be a next_cursor of this result");
+  }
+}

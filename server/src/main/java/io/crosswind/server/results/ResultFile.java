@@ -1,0 +1,90 @@
+package io.crosswind.server.results;
+
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.crosswind.server.exchange.RecordCodec;
+import io.crosswind.server.query.ResultColumn;
+import java.util.zip.CRC32C;
+
+/**
+ * The file of one result: its pages, then its index, then the index's offset. Pages and the index
+ * are blocks that start with their length and checksum.
+ */
+final class ResultFile {
+  static final int FORMAT_VERSION = 1;
+  private static final int BLOCK_HEADER_BYTE_COUNT = 2 * Integer.BYTES;
+
+  record Page(List<byte[]> encodedBatches) {}
+
+  record Index(int formatVersion, List<ResultColumn> columns, List<Long> pageOffsets) {}
+
+  /** A page with what a reader needs from the index. {@code page} is null past the last one. */
+  record Excerpt(List<ResultColumn> columns, int pageCount, @Nullable Page page) {}
+
+  private ResultFile() {}
+
+  /** Appends a block and returns its offset. */
+  static long appendBlock(FileChannel file, Record content) throws IOException {
+    long offset = file.size();
+    byte[] bytes = RecordCodec.encodeValue(content.getClass(), content);
+    ByteBuffer block = ByteBuffer.allocate(BLOCK_HEADER_BYTE_COUNT + bytes.length);
+    writeBytes(file, offset, block.putInt(bytes.length).putInt(computeChecksum(bytes)).put(bytes).array());
+    return offset;
+  }
+
+  static void appendIndex(FileChannel file, List<ResultColumn> columns, List<Long> pageOffsets) throws IOException {
+    long offset = appendBlock(file, new Index(FORMAT_VERSION, columns, pageOffsets));
+    writeBytes(file, file.size(), ByteBuffer.allocate(Long.BYTES).putLong(offset).array());
+  }
+
+  static Excerpt readExcerpt(Path path, int pageIndex) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      long indexOffset = ByteBuffer.wrap(readBytes(file, file.size() - Long.BYTES, Long.BYTES)).getLong();
+      Index index = readBlock(file, indexOffset, Index.class);
+      if (index.formatVersion() != FORMAT_VERSION) {
+        throw new IOException("expected format version %d, got %d".formatted(FORMAT_VERSION, index.formatVersion()));
+      }
+      List<Long> offsets = index.pageOffsets();
+      return new Excerpt(
+          index.columns(), offsets.size(), pageIndex < offsets.size() ? readBlock(file, offsets.get(pageIndex), Page.class) : null);
+    }
+  }
+
+  static void writeBytes(FileChannel file, long offset, byte[] bytes) throws IOException {
+    for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+      file.write(buffer, offset + buffer.position());
+    }
+  }
+
+  static byte[] readBytes(FileChannel file, long offset, int byteCount) throws IOException {
+    if (offset < 0 || byteCount < 0 || offset > file.size() - byteCount) {
+      throw new IOException("%d bytes at offset %d are outside the file".formatted(byteCount, offset));
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+    while (buffer.hasRemaining()) {
+      if (file.read(buffer, offset + buffer.position()) < 0) {
+        throw new IOException("the file was truncated while it was being read");
+      }
+    }
+    return buffer.array();
+  }
+
+  private static <T> T readBlock(FileChannel file, long offset, Class<T> type) throws IOException {
+    ByteBuffer header = ByteBuffer.wrap(readBytes(file, offset, BLOCK_HEADER_BYTE_COUNT));
+    byte[] bytes = readBytes(file, offset + BLOCK_HEADER_BYTE_COUNT, header.getInt());
+    if (bytes.length == 0 || header.getInt() != computeChecksum(bytes)) {
+      throw new IOException("the block at offset %d is corrupt".formatted(offset));
+    }
+    return RecordCodec.decodeValue(type, bytes);
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}
