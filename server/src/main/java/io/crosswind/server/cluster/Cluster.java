@@ -1,24 +1,27 @@
 package io.crosswind.server.cluster;
 
-import io.crosswind.server.config.ClusterConfig;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.crosswind.server.concurrent.PeriodicTask;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.cluster.raft.RaftVoter;
+import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.TcpExchange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Creates and runs the parts of this package for one node. */
 public final class Cluster implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
   private static final Duration FAST_INTERVAL = Duration.ofMillis(25);
   private static final Duration LEADER_INTERVAL = Duration.ofMillis(100);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration VOTE_DELAY = Duration.ofMillis(1_500);
 
   private interface LeaderTask {
@@ -42,7 +45,9 @@ public final class Cluster implements AutoCloseable {
     this.exchange = exchange;
     region = config.getNode(nodeId).region();
     membership = new GossipMembership(config, nodeId, exchange);
-    voter = new RaftVoter(nodeId, dataDirectory.resolve("query-log"), exchange, state, this::isElectable);
+    voter =
+        new RaftVoter(
+            nodeId, dataDirectory.resolve("query-log"), exchange, state, this::isElectable);
     supervisor = new VoterSupervisor(voter, membership);
     LeaderPlacement placement = new LeaderPlacement();
     LogService log = new LogService(exchange, voter, state, membership, placement::recordSave);
@@ -68,7 +73,11 @@ public final class Cluster implements AutoCloseable {
   public void start() {
     tasks.add(new PeriodicTask("cluster-status", FAST_INTERVAL, this::publishStatus));
     tasks.add(new PeriodicTask("voter-supervision", FAST_INTERVAL, supervisor::superviseVoter));
-    tasks.add(new PeriodicTask("region-probes", PROBE_INTERVAL, () -> regionProber.probeRegions(membership.getConfig(), region)));
+    tasks.add(
+        new PeriodicTask(
+            "region-probes",
+            PROBE_INTERVAL,
+            () -> regionProber.probeRegions(membership.getConfig(), region)));
     startLeaderTask("takeovers", _ -> takeovers.scheduleTakeovers());
     startLeaderTask("gateway-assignment", _ -> duties.assignGateways());
     startLeaderTask(
@@ -103,7 +112,8 @@ public final class Cluster implements AutoCloseable {
    * that ends before an index that any node knows to be committed therefore gets no vote.
    */
   private boolean isElectable(long lastIndex) {
-    return membership.isViewComplete(VOTE_DELAY) && lastIndex >= membership.getHighestCommittedIndex();
+    return membership.isViewComplete(VOTE_DELAY)
+        && lastIndex >= membership.getHighestCommittedIndex();
   }
 
   private void publishStatus() {
@@ -123,6 +133,7 @@ public final class Cluster implements AutoCloseable {
             }
           } catch (IOException | QueryException failure) {
             LOG.info("{} will be retried: {}", name, failure.toString());
+            Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
           }
         };
     tasks.add(new PeriodicTask(name, LEADER_INTERVAL, guardedTask));

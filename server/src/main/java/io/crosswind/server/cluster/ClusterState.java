@@ -1,26 +1,28 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.server.cluster.raft.ReplicatedState;
+import io.crosswind.server.exchange.RecordCodec;
+import io.crosswind.server.query.QueryReport;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.util.HashMap;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.crosswind.server.query.QueryReport;
-import io.crosswind.server.exchange.RecordCodec;
-import io.crosswind.server.cluster.raft.ReplicatedState;
 import java.util.Set;
+
 /** The state that Raft replicates: the queries within the retention time, and the gateways. */
 final class ClusterState implements ReplicatedState {
   private static final int FORMAT_VERSION = 1;
 
   private record Entry(int formatVersion, Command command) {}
 
-  private record SnapshotHeader(int formatVersion, long clockMillis, GatewayTable gateways, int queryCount) {}
+  private record SnapshotHeader(
+      int formatVersion, long clockMillis, GatewayTable gateways, int queryCount) {}
 
   private record IdempotencyKey(String user, String key) {}
 
@@ -57,7 +59,10 @@ final class ClusterState implements ReplicatedState {
   }
 
   synchronized List<SavedQuery> listRecentQueries(int maxCount) {
-    return queries.sequencedValues().reversed().stream().limit(maxCount).map(LoggedQuery::summary).toList();
+    return queries.sequencedValues().reversed().stream()
+        .limit(maxCount)
+        .map(LoggedQuery::summary)
+        .toList();
   }
 
   @Override
@@ -127,10 +132,13 @@ final class ClusterState implements ReplicatedState {
     return Command.Result.of(true);
   }
 
-  /** The failed query is stored even if its save is absent, so that a delayed save has no effect. */
+  /**
+   * The failed query is stored even if its save is absent, so that a delayed save has no effect.
+   */
   private boolean abandonQuery(SavedQuery failed) {
     LoggedQuery saved = queries.get(failed.report().id());
-    if (saved != null && (saved.isFinished() || saved.getReport().attempt() != failed.report().attempt())) {
+    if (saved != null
+        && (saved.isFinished() || saved.getReport().attempt() != failed.report().attempt())) {
       return false;
     }
     if (saved != null && saved.isResubmitted()) {
@@ -139,7 +147,8 @@ final class ClusterState implements ReplicatedState {
       return false;
     }
     findKey(failed).ifPresent(key -> idsByKey.remove(key, failed.report().id()));
-    SavedQuery keyless = new SavedQuery(failed.report(), failed.settings(), failed.isStored(), null, List.of());
+    SavedQuery keyless =
+        new SavedQuery(failed.report(), failed.settings(), failed.isStored(), null, List.of());
     putQuery(LoggedQuery.create(keyless, 0, clockMillis));
     return true;
   }
@@ -152,10 +161,14 @@ final class ClusterState implements ReplicatedState {
     }
     if (saved.isFinished()) {
       // A retry of the command that finished the query is accepted again.
-      return saved.getReport().equals(Reports.replaceContent(report, saved.getReport().sql(), List.of()));
+      return saved
+          .getReport()
+          .equals(Reports.replaceContent(report, saved.getReport().sql(), List.of()));
     }
     QueryReport complete = Reports.replaceContent(report, saved.getReport().sql(), report.stages());
-    putQuery(LoggedQuery.create(saved.summary().withReport(complete, finish.resultNodes()), 0, clockMillis));
+    putQuery(
+        LoggedQuery.create(
+            saved.summary().withReport(complete, finish.resultNodes()), 0, clockMillis));
     return true;
   }
 
@@ -172,7 +185,8 @@ final class ClusterState implements ReplicatedState {
     clockMillis = Math.max(clockMillis, advance.clockMillis());
     for (Iterator<LoggedQuery> iterator = queries.values().iterator(); iterator.hasNext(); ) {
       LoggedQuery query = iterator.next();
-      if (query.isFinished() && clockMillis - query.finishedClockMillis() > advance.retentionMillis()) {
+      if (query.isFinished()
+          && clockMillis - query.finishedClockMillis() > advance.retentionMillis()) {
         iterator.remove();
         findKey(query.summary()).ifPresent(idsByKey::remove);
       }
@@ -200,13 +214,15 @@ final class ClusterState implements ReplicatedState {
   }
 
   private static Optional<IdempotencyKey> findKey(SavedQuery query) {
-    return Optional.ofNullable(query.idempotencyKey()).map(key -> new IdempotencyKey(query.report().user(), key));
+    return Optional.ofNullable(query.idempotencyKey())
+        .map(key -> new IdempotencyKey(query.report().user(), key));
   }
 
   private static void checkVersion(int formatVersion) {
     if (formatVersion != FORMAT_VERSION) {
       throw new IllegalStateException(
-          "the query log has format version %d, but this build reads version %d".formatted(formatVersion, FORMAT_VERSION));
+          "the query log has format version %d, but this build reads version %d"
+              .formatted(formatVersion, FORMAT_VERSION));
     }
   }
 

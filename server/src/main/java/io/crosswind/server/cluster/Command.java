@@ -1,8 +1,9 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.server.query.QueryReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.crosswind.server.query.QueryReport;
+
 /** A change to the replicated state. Every command is idempotent. New ones go at the end. */
 sealed interface Command {
   /** Adds a query that the process with {@code incarnation} runs. */

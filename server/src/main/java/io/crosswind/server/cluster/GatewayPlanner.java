@@ -1,11 +1,12 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.server.config.ServerConfig;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.crosswind.server.config.ServerConfig;
 import java.util.TreeMap;
+
 /**
  * Chooses each server's gateway among the nodes of its region or, if none is available, those
  * nearest to it. A gateway stays while it is such a node and the servers are evenly spread.
@@ -19,7 +20,8 @@ final class GatewayPlanner {
    *
    * @param isStable whether it has been up for long enough to take servers from a live gateway
    */
-  record Candidate(String node, String region, boolean isStable, Map<String, Integer> regionRttMillis) {
+  record Candidate(
+      String node, String region, boolean isStable, Map<String, Integer> regionRttMillis) {
     int getDistanceMillis(String serverRegion) {
       return region.equals(serverRegion)
           ? -RTT_TOLERANCE_MILLIS - 1
@@ -30,12 +32,16 @@ final class GatewayPlanner {
   private GatewayPlanner() {}
 
   /** Returns {@code current} itself if nothing should change, and else the next version. */
-  static GatewayTable planGateways(GatewayTable current, List<ServerConfig> servers, List<Candidate> candidates) {
+  static GatewayTable planGateways(
+      GatewayTable current, List<ServerConfig> servers, List<Candidate> candidates) {
     if (candidates.isEmpty()) {
       return current;
     }
     Map<String, Integer> serverCounts = new HashMap<>();
-    current.assignments().values().forEach(assignment -> serverCounts.merge(assignment.node(), 1, Integer::sum));
+    current
+        .assignments()
+        .values()
+        .forEach(assignment -> serverCounts.merge(assignment.node(), 1, Integer::sum));
     Map<String, GatewayTable.Assignment> assignments = new TreeMap<>();
     for (ServerConfig server : servers) {
       GatewayTable.Assignment assignment = current.assignments().get(server.name());
@@ -45,20 +51,39 @@ final class GatewayPlanner {
       serverCounts.merge(node, 1, Integer::sum);
       assignments.put(
           server.name(),
-          assignment != null && node.equals(oldNode) ? assignment : new GatewayTable.Assignment(node, current.version() + 1));
+          assignment != null && node.equals(oldNode)
+              ? assignment
+              : new GatewayTable.Assignment(node, current.version() + 1));
     }
-    return assignments.equals(current.assignments()) ? current : new GatewayTable(current.version() + 1, assignments);
+    return assignments.equals(current.assignments())
+        ? current
+        : new GatewayTable(current.version() + 1, assignments);
   }
 
-  private static String chooseNode(String region, String oldNode, List<Candidate> candidates, Map<String, Integer> serverCounts) {
-    boolean isOldNodeAvailable = candidates.stream().anyMatch(candidate -> candidate.node().equals(oldNode));
+  private static String chooseNode(
+      String region,
+      String oldNode,
+      List<Candidate> candidates,
+      Map<String, Integer> serverCounts) {
+    boolean isOldNodeAvailable =
+        candidates.stream().anyMatch(candidate -> candidate.node().equals(oldNode));
     List<Candidate> eligible =
-        candidates.stream().filter(candidate -> !isOldNodeAvailable || candidate.isStable() || candidate.node().equals(oldNode)).toList();
-    int minDistanceMillis = eligible.stream().mapToInt(candidate -> candidate.getDistanceMillis(region)).min().orElseThrow();
+        candidates.stream()
+            .filter(candidate ->
+                !isOldNodeAvailable || candidate.isStable() || candidate.node().equals(oldNode))
+            .toList();
+    int minDistanceMillis =
+        eligible.stream()
+            .mapToInt(candidate -> candidate.getDistanceMillis(region))
+            .min()
+            .orElseThrow();
     return eligible.stream()
-        .filter(candidate -> candidate.getDistanceMillis(region) <= minDistanceMillis + RTT_TOLERANCE_MILLIS)
+        .filter(candidate ->
+            candidate.getDistanceMillis(region) <= minDistanceMillis + RTT_TOLERANCE_MILLIS)
         .map(Candidate::node)
-        .min(Comparator.<String>comparingInt(node -> serverCounts.getOrDefault(node, 0)).thenComparing(node -> !node.equals(oldNode)))
+        .min(
+            Comparator.<String>comparingInt(node -> serverCounts.getOrDefault(node, 0))
+                .thenComparing(node -> !node.equals(oldNode)))
         .orElseThrow();
   }
 }

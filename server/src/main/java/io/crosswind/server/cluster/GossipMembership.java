@@ -1,27 +1,28 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.server.cluster.raft.RaftVoter;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.exchange.TcpExchange;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import io.crosswind.server.config.ClusterConfig;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import io.crosswind.server.exchange.Exchange;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.crosswind.server.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import io.crosswind.server.cluster.raft.RaftVoter;
-import java.util.Set;
-import io.crosswind.server.exchange.TcpExchange;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
+
 /** Builds the {@link Membership} from the exchange's reachability and each node's status. */
 final class GossipMembership implements Membership {
   private static final Logger LOG = LoggerFactory.getLogger(GossipMembership.class);
@@ -63,7 +64,9 @@ final class GossipMembership implements Membership {
   @Override
   public long getIncarnation(String node) {
     Peer peer = peers.get(node);
-    return node.equals(localNode) ? exchange.getIncarnation() : peer == null ? 0 : peer.status().incarnation();
+    return node.equals(localNode)
+        ? exchange.getIncarnation()
+        : peer == null ? 0 : peer.status().incarnation();
   }
 
   @Override
@@ -73,7 +76,9 @@ final class GossipMembership implements Membership {
 
   @Override
   public boolean isDraining(String node) {
-    return node.equals(localNode) ? isDraining : findStatus(node).filter(status -> status.role().isDraining()).isPresent();
+    return node.equals(localNode)
+        ? isDraining
+        : findStatus(node).filter(status -> status.role().isDraining()).isPresent();
   }
 
   @Override
@@ -132,7 +137,9 @@ final class GossipMembership implements Membership {
 
   /** Returns the live nodes that are not draining. */
   List<NodeConfig> listAvailableNodes() {
-    return listNodes().stream().filter(node -> isAlive(node.id()) && !isDraining(node.id())).toList();
+    return listNodes().stream()
+        .filter(node -> isAlive(node.id()) && !isDraining(node.id()))
+        .toList();
   }
 
   /** Returns whether the node's current process has been alive for {@code duration}. */
@@ -144,7 +151,8 @@ final class GossipMembership implements Membership {
 
   /** Returns whether every node has been heard, or has had the time to be heard. */
   boolean isViewComplete(Duration startupTimeout) {
-    return listStatuses().size() == listNodes().size() || hasBeenAliveFor(localNode, startupTimeout);
+    return listStatuses().size() == listNodes().size()
+        || hasBeenAliveFor(localNode, startupTimeout);
   }
 
   /** Returns the live node that claims leadership in the highest term. */
@@ -174,17 +182,32 @@ final class GossipMembership implements Membership {
   /** Sends this node's status if it is due. Called by one thread. */
   void publishStatus(RaftVoter.State raft, Map<String, Integer> regionRttMillis) {
     var role =
-        new NodeStatus.Role(isDraining, raft.leaderTerm(), raft.lastIndex() >= 0, getGateways().version(), raft.voters(), Set.copyOf(listConfiguredVoters()));
+        new NodeStatus.Role(
+            isDraining,
+            raft.leaderTerm(),
+            raft.lastIndex() >= 0,
+            getGateways().version(),
+            raft.voters(),
+            Set.copyOf(listConfiguredVoters()));
     highestCommittedIndex.accumulateAndGet(raft.committedIndex(), Math::max);
-    boolean isChanged = findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
-    if (!isStatusDue.getAndSet(false) && !isChanged && System.nanoTime() - lastStatusNanos < STATUS_INTERVAL_NANOS) {
+    boolean isChanged =
+        findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
+    if (!isStatusDue.getAndSet(false)
+        && !isChanged
+        && System.nanoTime() - lastStatusNanos < STATUS_INTERVAL_NANOS) {
       return;
     }
     lastStatusNanos = System.nanoTime();
     Map<String, Integer> nodeRttMillis = new TreeMap<>();
     listNodes().forEach(node -> nodeRttMillis.put(node.id(), getRttMillis(node.id())));
     var status =
-        new NodeStatus(exchange.getIncarnation(), ++lastSequenceNumber, role, getHighestCommittedIndex(), nodeRttMillis, regionRttMillis);
+        new NodeStatus(
+            exchange.getIncarnation(),
+            ++lastSequenceNumber,
+            role,
+            getHighestCommittedIndex(),
+            nodeRttMillis,
+            regionRttMillis);
     receiveStatus(localNode, status);
     listNodes().stream()
         .map(NodeConfig::id)
@@ -194,8 +217,11 @@ final class GossipMembership implements Membership {
 
   private void receiveStatus(String node, NodeStatus status) {
     Peer previous = peers.get(node);
-    boolean isSameProcess = previous != null && previous.status().incarnation() == status.incarnation();
-    if (previous != null && isSameProcess && status.sequenceNumber() <= previous.status().sequenceNumber()) {
+    boolean isSameProcess =
+        previous != null && previous.status().incarnation() == status.incarnation();
+    if (previous != null
+        && isSameProcess
+        && status.sequenceNumber() <= previous.status().sequenceNumber()) {
       return;
     }
     highestCommittedIndex.accumulateAndGet(status.highestCommittedIndex(), Math::max);
@@ -210,22 +236,23 @@ final class GossipMembership implements Membership {
         notifyListeners();
       }
     }
-    if (status.role().gatewayVersion() > getGateways().version() && !isFetchingGateways.getAndSet(true)) {
+    if (status.role().gatewayVersion() > getGateways().version()
+        && !isFetchingGateways.getAndSet(true)) {
       var _ =
-          exchange.call(node, new FetchGateways(), GatewayTable.class, FETCH_TIMEOUT)
+          exchange
+              .call(node, new FetchGateways(), GatewayTable.class, FETCH_TIMEOUT)
               .thenAccept(this::offerGateways)
               .whenComplete((_, _) -> isFetchingGateways.set(false));
     }
   }
 
   private void handleReachabilityChange() {
-    peers.forEach(
-        (node, peer) -> {
-          if (peer.aliveSinceNanos() != null && !exchange.isReachable(node)) {
-            LOG.warn("node {} is down", node);
-            peers.put(node, new Peer(peer.status(), null));
-          }
-        });
+    peers.forEach((node, peer) -> {
+      if (peer.aliveSinceNanos() != null && !exchange.isReachable(node)) {
+        LOG.warn("node {} is down", node);
+        peers.put(node, new Peer(peer.status(), null));
+      }
+    });
     isStatusDue.set(true);
     notifyListeners();
   }

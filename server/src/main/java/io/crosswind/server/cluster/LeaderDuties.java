@@ -1,18 +1,18 @@
 package io.crosswind.server.cluster;
 
+import com.google.common.collect.Sets;
+import io.crosswind.server.cluster.raft.RaftVoter;
+import io.crosswind.server.config.NodeConfig;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import io.crosswind.server.config.NodeConfig;
 import java.util.Optional;
-import io.crosswind.server.cluster.raft.RaftVoter;
 import java.util.Set;
 import java.util.TreeSet;
-import com.google.common.collect.Sets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the leader decides for the cluster. Each method is called by one thread. */
 final class LeaderDuties {
@@ -34,7 +34,12 @@ final class LeaderDuties {
   private long clockNanos;
   private long nextTransferNanos = System.nanoTime();
 
-  LeaderDuties(RaftVoter voter, ClusterState state, GossipMembership membership, LogService log, LeaderPlacement placement) {
+  LeaderDuties(
+      RaftVoter voter,
+      ClusterState state,
+      GossipMembership membership,
+      LogService log,
+      LeaderPlacement placement) {
     this.voter = voter;
     this.state = state;
     this.membership = membership;
@@ -50,16 +55,25 @@ final class LeaderDuties {
         membership.listAvailableNodes().stream()
             .map(node ->
                 new GatewayPlanner.Candidate(
-                    node.id(), node.region(), membership.hasBeenAliveFor(node.id(), MIN_STABLE_UPTIME),
-                    membership.findStatus(node.id()).map(NodeStatus::regionRttMillis).orElse(Map.of())))
+                    node.id(),
+                    node.region(),
+                    membership.hasBeenAliveFor(node.id(), MIN_STABLE_UPTIME),
+                    membership
+                        .findStatus(node.id())
+                        .map(NodeStatus::regionRttMillis)
+                        .orElse(Map.of())))
             .toList();
     GatewayTable current = state.getGateways();
-    GatewayTable next = GatewayPlanner.planGateways(current, membership.getConfig().listServers(), candidates);
-    if (next.version() != current.version() && log.commitCommand(new Command.AssignGateways(next)).isAccepted()) {
+    GatewayTable next =
+        GatewayPlanner.planGateways(current, membership.getConfig().listServers(), candidates);
+    if (next.version() != current.version()
+        && log.commitCommand(new Command.AssignGateways(next)).isAccepted()) {
       LOG.info(
           "gateway epoch {} assigns {} servers",
           next.version(),
-          next.assignments().values().stream().filter(assignment -> assignment.epoch() == next.version()).count());
+          next.assignments().values().stream()
+              .filter(assignment -> assignment.epoch() == next.version())
+              .count());
     }
   }
 
@@ -71,8 +85,12 @@ final class LeaderDuties {
     } else if (nowNanos - clockNanos >= CLOCK_INTERVAL.toNanos()) {
       // One interval at a time keeps a query that finished during a long stall from expiring early.
       clockNanos = nowNanos;
-      Duration retention = EXTRA_REPORT_RETENTION.plusSeconds(membership.getConfig().limits().resultRetentionSeconds());
-      log.commitCommand(new Command.AdvanceClock(state.getClockMillis() + CLOCK_INTERVAL.toMillis(), retention.toMillis()));
+      Duration retention =
+          EXTRA_REPORT_RETENTION.plusSeconds(
+              membership.getConfig().limits().resultRetentionSeconds());
+      log.commitCommand(
+          new Command.AdvanceClock(
+              state.getClockMillis() + CLOCK_INTERVAL.toMillis(), retention.toMillis()));
     }
   }
 
@@ -80,16 +98,21 @@ final class LeaderDuties {
   void reconcileVoters(Set<String> activeVoters) throws IOException {
     Set<String> configured = Set.copyOf(membership.listConfiguredVoters());
     if (configured.equals(activeVoters)
-        || !membership.listStatuses().stream().allMatch(status -> status.role().configuredVoters().equals(configured))) {
+        || !membership.listStatuses().stream()
+            .allMatch(status -> status.role().configuredVoters().equals(configured))) {
       return;
     }
     Set<String> voters = new TreeSet<>(activeVoters);
     if (activeVoters.containsAll(configured)) {
       voters.remove(Sets.difference(activeVoters, configured).iterator().next());
     } else {
-      Sets.difference(configured, activeVoters).stream().filter(membership::isAlive).findFirst().ifPresent(voters::add);
+      Sets.difference(configured, activeVoters).stream()
+          .filter(membership::isAlive)
+          .findFirst()
+          .ifPresent(voters::add);
     }
-    if (!voters.equals(activeVoters) && voters.stream().filter(membership::isAlive).count() > voters.size() / 2) {
+    if (!voters.equals(activeVoters)
+        && voters.stream().filter(membership::isAlive).count() > voters.size() / 2) {
       LOG.info("changing the voters from {} to {}", activeVoters, voters);
       voter.changeVoters(voters);
     }
@@ -103,14 +126,20 @@ final class LeaderDuties {
     }
     Map<String, Map<String, Integer>> rttMillis = new HashMap<>();
     for (NodeConfig node : membership.listAvailableNodes()) {
-      boolean isReady = node.id().equals(localNode) || isDraining || membership.hasBeenAliveFor(node.id(), MIN_STABLE_UPTIME);
+      boolean isReady =
+          node.id().equals(localNode)
+              || isDraining
+              || membership.hasBeenAliveFor(node.id(), MIN_STABLE_UPTIME);
       if (isReady && activeVoters.contains(node.id())) {
-        membership.findStatus(node.id())
+        membership
+            .findStatus(node.id())
             .filter(status -> status.role().hasLog() && voter.isFollowerCurrent(node.id()))
             .ifPresent(status -> rttMillis.put(node.id(), status.nodeRttMillis()));
       }
     }
-    Optional<String> better = placement.findBetterLeader(localNode, rttMillis, activeVoters, membership.listNodes().getFirst().id());
+    Optional<String> better =
+        placement.findBetterLeader(
+            localNode, rttMillis, activeVoters, membership.listNodes().getFirst().id());
     if (better.isPresent()) {
       nextTransferNanos = System.nanoTime() + MIN_TRANSFER_INTERVAL.toNanos();
       LOG.info("transferring the query log's leadership to node {}", better.get());

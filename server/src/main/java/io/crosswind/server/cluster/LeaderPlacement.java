@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+
 /**
  * Finds the voter under which saves are fastest. A save takes the round trip from its node to the
  * leader, plus the leader's round trip to its nearest majority.
@@ -31,7 +32,10 @@ final class LeaderPlacement {
    * @param rttMillis the round trips from each candidate to every node
    */
   synchronized Optional<String> findBetterLeader(
-      String leader, Map<String, Map<String, Integer>> rttMillis, Set<String> voters, String firstNode) {
+      String leader,
+      Map<String, Map<String, Integer>> rttMillis,
+      Set<String> voters,
+      String firstNode) {
     long nowNanos = System.nanoTime();
     double decay = Math.pow(0.5, (nowNanos - decayNanos) / 1e9 / HALF_LIFE_SECONDS);
     decayNanos = nowNanos;
@@ -44,13 +48,21 @@ final class LeaderPlacement {
     double currentMillis = saveMillis.getOrDefault(leader, Double.POSITIVE_INFINITY);
     return saveMillis.entrySet().stream()
         .min(Map.Entry.comparingByValue())
-        .filter(best -> best.getValue() < Math.min(currentMillis - MIN_GAIN_MILLIS, currentMillis * (1 - MIN_GAIN_RATIO)))
+        .filter(best ->
+            best.getValue()
+                < Math.min(currentMillis - MIN_GAIN_MILLIS, currentMillis * (1 - MIN_GAIN_RATIO)))
         .map(Map.Entry::getKey);
   }
 
-  private static double predictSaveMillis(Map<String, Integer> rttMillis, Set<String> voters, Map<String, Double> weights) {
+  private static double predictSaveMillis(
+      Map<String, Integer> rttMillis, Set<String> voters, Map<String, Double> weights) {
     double majorityMillis =
-        voters.stream().mapToInt(voter -> rttMillis.getOrDefault(voter, Integer.MAX_VALUE)).sorted().skip(voters.size() / 2).findFirst().orElseThrow();
+        voters.stream()
+            .mapToInt(voter -> rttMillis.getOrDefault(voter, Integer.MAX_VALUE))
+            .sorted()
+            .skip(voters.size() / 2)
+            .findFirst()
+            .orElseThrow();
     double totalMillis = 0;
     double totalWeight = 0;
     for (Map.Entry<String, Double> origin : weights.entrySet()) {

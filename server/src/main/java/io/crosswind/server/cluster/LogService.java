@@ -1,14 +1,15 @@
 package io.crosswind.server.cluster;
 
-import java.util.function.Consumer;
-import io.crosswind.server.exchange.Exchange;
-import java.io.IOException;
-import java.util.List;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.cluster.raft.RaftVoter;
-import io.crosswind.server.exchange.RecordCodec;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.cluster.raft.RaftVoter;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.exchange.RecordCodec;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** Answers the other nodes' requests on the leader. */
 final class LogService {
   static final long RETRY_AFTER_MILLIS = 1_000;
@@ -29,19 +30,28 @@ final class LogService {
   private final Consumer<String> saveListener;
 
   /** {@code saveListener} gets the node that submitted each saved query. */
-  LogService(Exchange exchange, RaftVoter voter, ClusterState state, GossipMembership membership, Consumer<String> saveListener) {
+  LogService(
+      Exchange exchange,
+      RaftVoter voter,
+      ClusterState state,
+      GossipMembership membership,
+      Consumer<String> saveListener) {
     this.voter = voter;
     this.state = state;
     this.membership = membership;
     this.saveListener = saveListener;
     exchange.registerCallHandler(Commit.class, this::answerCommit);
     exchange.registerCallHandler(Find.class, (_, find) -> findQuery(find.id()));
-    exchange.registerCallHandler(ListRecent.class, (_, list) -> new Queries(state.listRecentQueries(list.maxCount())));
+    exchange.registerCallHandler(
+        ListRecent.class, (_, list) -> new Queries(state.listRecentQueries(list.maxCount())));
   }
 
   static QueryException createRefusal(String reason) {
     return new QueryException(
-        QueryError.ofRefusal(SqlState.CANNOT_CONNECT_NOW, "the query log is unavailable: " + reason, RETRY_AFTER_MILLIS));
+        QueryError.ofRefusal(
+            SqlState.CANNOT_CONNECT_NOW,
+            "the query log is unavailable: " + reason,
+            RETRY_AFTER_MILLIS));
   }
 
   /** Blocks until the command is applied. Throws a refusal unless this node is the leader. */
@@ -50,12 +60,16 @@ final class LogService {
     if (bytes.length > RaftVoter.MAX_COMMAND_BYTE_COUNT) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a query log entry is limited to %d bytes, got %d".formatted(RaftVoter.MAX_COMMAND_BYTE_COUNT, bytes.length));
+          "a query log entry is limited to %d bytes, got %d"
+              .formatted(RaftVoter.MAX_COMMAND_BYTE_COUNT, bytes.length));
     }
     try {
       return RecordCodec.decodeValue(Command.Result.class, voter.commitCommand(bytes));
     } catch (IOException failure) {
-      QueryException refusal = createRefusal("node %s could not commit to a majority of voters".formatted(membership.getLocalNode()));
+      QueryException refusal =
+          createRefusal(
+              "node %s could not commit to a majority of voters"
+                  .formatted(membership.getLocalNode()));
       refusal.addSuppressed(failure);
       throw refusal;
     }

@@ -1,10 +1,10 @@
 package io.crosswind.server.cluster;
 
-import java.util.List;
-import io.crosswind.server.query.QueryReport;
-import io.crosswind.server.exchange.RecordCodec;
-import io.crosswind.server.query.StageReport;
 import com.github.luben.zstd.Zstd;
+import io.crosswind.server.exchange.RecordCodec;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.StageReport;
+import java.util.List;
 
 /**
  * A query in the replicated state. Stages are most of a report, so they are kept compressed.
@@ -25,7 +25,8 @@ record LoggedQuery(
   static LoggedQuery create(SavedQuery query, long ownerIncarnation, long clockMillis) {
     QueryReport report = query.report();
     return new LoggedQuery(
-        query.withReport(Reports.replaceContent(report, report.sql(), List.of()), query.resultNodes()),
+        query.withReport(
+            Reports.replaceContent(report, report.sql(), List.of()), query.resultNodes()),
         Zstd.compress(RecordCodec.encodeValue(Stages.class, new Stages(report.stages())), 1),
         ownerIncarnation,
         false,
@@ -41,14 +42,18 @@ record LoggedQuery(
   }
 
   SavedQuery expandQuery() {
-    byte[] bytes = Zstd.decompress(compressedStages, (int) Zstd.getFrameContentSize(compressedStages));
+    byte[] bytes =
+        Zstd.decompress(compressedStages, (int) Zstd.getFrameContentSize(compressedStages));
     List<StageReport> stages = RecordCodec.decodeValue(Stages.class, bytes).stages();
-    return summary.withReport(Reports.replaceContent(getReport(), getReport().sql(), stages), summary.resultNodes());
+    return summary.withReport(
+        Reports.replaceContent(getReport(), getReport().sql(), stages), summary.resultNodes());
   }
 
   LoggedQuery withOwner(String node, int attempt, long incarnation) {
-    QueryReport report = Reports.replaceOutcome(getReport(), node, attempt, getReport().state(), null);
-    return new LoggedQuery(summary.withReport(report, List.of()), compressedStages, incarnation, isResubmitted, 0);
+    QueryReport report =
+        Reports.replaceOutcome(getReport(), node, attempt, getReport().state(), null);
+    return new LoggedQuery(
+        summary.withReport(report, List.of()), compressedStages, incarnation, isResubmitted, 0);
   }
 
   LoggedQuery markResubmitted() {

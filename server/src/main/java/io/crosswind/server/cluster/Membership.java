@@ -26,8 +26,8 @@ public interface Membership {
   long getGatewayEpoch(String server);
 
   /** Returns the recent minimum round trip; Integer.MAX_VALUE if the direct link is down. */
-int getRttMillis(String node);
+  int getRttMillis(String node);
 
-/** {@code listener} runs after liveness, draining or a gateway changes, and must not block. */
+  /** {@code listener} runs after liveness, draining or a gateway changes, and must not block. */
   void addListener(Runnable listener);
 }

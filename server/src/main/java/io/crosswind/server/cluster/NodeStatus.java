@@ -2,6 +2,7 @@ package io.crosswind.server.cluster;
 
 import java.util.Map;
 import java.util.Set;
+
 /**
  * What a node tells every other node, each second and whenever its {@code role} changes.
  *

@@ -1,18 +1,19 @@
 package io.crosswind.server.cluster;
 
 import io.crosswind.server.config.ClusterConfig;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
+import io.crosswind.server.config.ServerConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.crosswind.server.config.ServerConfig;
 import java.net.Socket;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Times a TCP handshake with one server of each other region, so that the nearest node is known
  * before a region needs a gateway from outside. Does nothing if all nodes share a region.
@@ -39,11 +40,10 @@ final class RegionProber {
         .filter(server -> sampleCounts.getOrDefault(server.region(), 0) < SAMPLE_COUNT)
         .collect(Collectors.groupingBy(ServerConfig::region))
         .values()
-        .forEach(
-            servers -> {
-              ServerConfig server = servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
-              Thread.startVirtualThread(() -> probeServer(server));
-            });
+        .forEach(servers -> {
+          ServerConfig server = servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
+          Thread.startVirtualThread(() -> probeServer(server));
+        });
   }
 
   private void probeServer(ServerConfig server) {
@@ -51,7 +51,10 @@ final class RegionProber {
     try (Socket socket = new Socket()) {
       long startNanos = System.nanoTime();
       socket.connect(address, CONNECT_TIMEOUT_MILLIS);
-      rttMillis.merge(server.region(), (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), Math::min);
+      rttMillis.merge(
+          server.region(),
+          (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+          Math::min);
       sampleCounts.merge(server.region(), 1, Integer::sum);
     } catch (IOException failure) {
       LOG.debug("cannot measure the round trip to server {}", server.name(), failure);

@@ -1,36 +1,38 @@
 package io.crosswind.server.cluster;
 
-import java.util.function.BooleanSupplier;
-import io.crosswind.server.concurrent.CancellationToken;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.crosswind.server.exchange.Exchange;
-import java.util.List;
-import java.util.Map;
-import io.micrometer.core.instrument.Metrics;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.query.QueryReport;
-import io.crosswind.server.query.QueryState;
-import java.util.Set;
-import io.crosswind.planner.error.SqlState;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
+import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link QueryLog} of any node: sends commands to the leader, and retries across elections. */
 final class ReplicatedQueryLog implements QueryLog {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(2_500);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
+
   /** Long enough for a leader's failure to be detected and another to be elected. */
   private static final Duration ELECTION_GRACE = Duration.ofSeconds(5);
+
   private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
   private static final int MAX_CACHED_QUERY_COUNT = 2_000;
 
@@ -38,10 +40,16 @@ final class ReplicatedQueryLog implements QueryLog {
   private final GossipMembership membership;
   private final ClusterState localState;
   private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
-  private final Map<String, CompletableFuture<SavedQuery>> unfinishedSaves = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<SavedQuery>> unfinishedSaves =
+      new ConcurrentHashMap<>();
+
   /** This node's own finished queries, whose results the client is about to read from it. */
   private final Cache<String, SavedQuery> finishedQueries =
-      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_QUERY_COUNT).expireAfterWrite(CACHE_RETENTION).build();
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_CACHED_QUERY_COUNT)
+          .expireAfterWrite(CACHE_RETENTION)
+          .build();
+
   private final Cache<String, Integer> takenAttempts =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofDays(1)).maximumSize(100_000).build();
   private volatile @Nullable Consumer<SavedQuery> takeoverListener;
@@ -53,7 +61,8 @@ final class ReplicatedQueryLog implements QueryLog {
     this.exchange = exchange;
     this.membership = membership;
     this.localState = localState;
-    exchange.registerCallHandler(TakeoverScheduler.Takeover.class, (_, takeover) -> acceptTakeover(takeover));
+    exchange.registerCallHandler(
+        TakeoverScheduler.Takeover.class, (_, takeover) -> acceptTakeover(takeover));
   }
 
   @Override
@@ -63,19 +72,20 @@ final class ReplicatedQueryLog implements QueryLog {
     }
     String id = query.report().id();
     CompletableFuture<SavedQuery> save =
-        CompletableFuture.supplyAsync(() -> saveTimer.record(() -> commitSave(query)), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> saveTimer.record(() -> commitSave(query)), Thread::startVirtualThread);
     unfinishedSaves.put(id, save);
-    return save.whenComplete(
-        (saved, _) -> {
-          if (saved == null || !saved.report().id().equals(id)) {
-            unfinishedSaves.remove(id);
-          }
-        });
+    return save.whenComplete((saved, _) -> {
+      if (saved == null || !saved.report().id().equals(id)) {
+        unfinishedSaves.remove(id);
+      }
+    });
   }
 
   @Override
   public CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes) {
-    return CompletableFuture.supplyAsync(() -> commitFinish(finalReport, resultNodes), Thread::startVirtualThread);
+    return CompletableFuture.supplyAsync(
+        () -> commitFinish(finalReport, resultNodes), Thread::startVirtualThread);
   }
 
   @Override
@@ -88,7 +98,10 @@ final class ReplicatedQueryLog implements QueryLog {
     if (local.isPresent() && (local.get().isFinished() || !hasQuorum())) {
       return local.map(LoggedQuery::expandQuery);
     }
-    return callLeader(new LogService.Find(id), LogService.Queries.class, createElectionWait()).queries().stream().findFirst();
+    return callLeader(new LogService.Find(id), LogService.Queries.class, createElectionWait())
+        .queries()
+        .stream()
+        .findFirst();
   }
 
   @Override
@@ -96,18 +109,21 @@ final class ReplicatedQueryLog implements QueryLog {
     if (activeVoters.contains(membership.getLocalNode()) || !hasQuorum()) {
       return localState.listRecentQueries(maxCount);
     }
-    return callLeader(new LogService.ListRecent(maxCount), LogService.Queries.class, createElectionWait()).queries();
+    return callLeader(
+            new LogService.ListRecent(maxCount), LogService.Queries.class, createElectionWait())
+        .queries();
   }
 
   /** Stays true during an election, while a majority of voters is alive. */
   @Override
   public boolean hasQuorum() {
-    membership.findLeader().flatMap(membership::findStatus)
-        .ifPresent(
-            leader -> {
-              leaderSeenNanos = System.nanoTime();
-              activeVoters = leader.role().activeVoters();
-            });
+    membership
+        .findLeader()
+        .flatMap(membership::findStatus)
+        .ifPresent(leader -> {
+          leaderSeenNanos = System.nanoTime();
+          activeVoters = leader.role().activeVoters();
+        });
     Set<String> voters = activeVoters;
     return !isClosed
         && voters.stream().filter(membership::isAlive).count() > voters.size() / 2
@@ -126,13 +142,18 @@ final class ReplicatedQueryLog implements QueryLog {
   private SavedQuery commitSave(SavedQuery query) {
     try {
       Command save = new Command.Save(query, getLocalIncarnation());
-      return Objects.requireNonNullElse(commitCommand(save, createElectionWait()).earlierQuery(), query);
+      return Objects.requireNonNullElse(
+          commitCommand(save, createElectionWait()).earlierQuery(), query);
     } catch (QueryException failure) {
       if (isRetryable(failure)) {
         QueryReport report = query.report();
-        QueryReport failed = Reports.replaceOutcome(report, report.node(), report.attempt(), QueryState.FAILED, failure.getError());
+        QueryReport failed =
+            Reports.replaceOutcome(
+                report, report.node(), report.attempt(), QueryState.FAILED, failure.getError());
         Command abandon = new Command.Abandon(query.withReport(failed, List.of()));
-        var _ = CompletableFuture.runAsync(() -> commitCommand(abandon, () -> !isClosed), Thread::startVirtualThread);
+        var _ =
+            CompletableFuture.runAsync(
+                () -> commitCommand(abandon, () -> !isClosed), Thread::startVirtualThread);
       }
       throw failure;
     }
@@ -171,15 +192,19 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   private Command.Result commitCommand(Command command, BooleanSupplier shouldRetry) {
-    return callLeader(new LogService.Commit(command, getLocalIncarnation()), Command.Result.class, shouldRetry);
+    return callLeader(
+        new LogService.Commit(command, getLocalIncarnation()), Command.Result.class, shouldRetry);
   }
 
   private <R> R callLeader(Object request, Class<R> type, BooleanSupplier shouldRetry) {
-    for (Duration delay = MIN_RETRY_DELAY; ; delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RETRY_DELAY))) {
+    for (Duration delay = MIN_RETRY_DELAY;
+        ;
+        delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RETRY_DELAY))) {
       Optional<String> leader = membership.findLeader();
       try {
         if (leader.isPresent()) {
-          return new CancellationToken().await(exchange.call(leader.get(), request, type, CALL_TIMEOUT));
+          return new CancellationToken()
+              .await(exchange.call(leader.get(), request, type, CALL_TIMEOUT));
         }
       } catch (QueryException failure) {
         if (!isRetryable(failure)) {
@@ -205,7 +230,8 @@ final class ReplicatedQueryLog implements QueryLog {
   private QueryException createQuorumRefusal() {
     List<String> voters = membership.listConfiguredVoters();
     return LogService.createRefusal(
-        "no quorum (voters: %s; reachable: %s)".formatted(voters, voters.stream().filter(membership::isAlive).toList()));
+        "no quorum (voters: %s; reachable: %s)"
+            .formatted(voters, voters.stream().filter(membership::isAlive).toList()));
   }
 
   private static boolean isRetryable(QueryException failure) {

@@ -1,12 +1,12 @@
 package io.crosswind.server.cluster;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import com.google.common.base.Ascii;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.StageReport;
-import com.google.common.base.Ascii;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The modified copies of reports that the log needs. */
 final class Reports {
@@ -17,19 +17,49 @@ final class Reports {
   private Reports() {}
 
   static QueryReport replaceContent(QueryReport report, String sql, List<StageReport> stages) {
-    return new QueryReport(report.id(), report.user(), sql, report.submittedEpochMs(), report.state(), report.node(), report.attempt(),
-        report.estimatedMs(), report.estimatedP90Ms(), report.actualMs(), report.rowCount(), report.error(), report.snapshots(), stages, report.switches());
+    return new QueryReport(
+        report.id(),
+        report.user(),
+        sql,
+        report.submittedEpochMs(),
+        report.state(),
+        report.node(),
+        report.attempt(),
+        report.estimatedMs(),
+        report.estimatedP90Ms(),
+        report.actualMs(),
+        report.rowCount(),
+        report.error(),
+        report.snapshots(),
+        stages,
+        report.switches());
   }
 
-  static QueryReport replaceOutcome(QueryReport report, String node, int attempt, QueryState state, @Nullable QueryError error) {
-    return new QueryReport(report.id(), report.user(), report.sql(), report.submittedEpochMs(), state, node, attempt,
-        report.estimatedMs(), report.estimatedP90Ms(), report.actualMs(), report.rowCount(), error, report.snapshots(), report.stages(), report.switches());
+  static QueryReport replaceOutcome(
+      QueryReport report, String node, int attempt, QueryState state, @Nullable QueryError error) {
+    return new QueryReport(
+        report.id(),
+        report.user(),
+        report.sql(),
+        report.submittedEpochMs(),
+        state,
+        node,
+        attempt,
+        report.estimatedMs(),
+        report.estimatedP90Ms(),
+        report.actualMs(),
+        report.rowCount(),
+        error,
+        report.snapshots(),
+        report.stages(),
+        report.switches());
   }
 
   /** Returns the report without its SQL, and with stages cut so that it fits in one log entry. */
   static QueryReport shrinkFinalReport(QueryReport report) {
     List<StageReport> stages = report.stages().stream().limit(MAX_STAGE_COUNT).toList();
-    if (stages.stream().mapToLong(stage -> stage.sql().length()).sum() > MAX_STAGE_SQL_CHARACTER_COUNT) {
+    if (stages.stream().mapToLong(stage -> stage.sql().length()).sum()
+        > MAX_STAGE_SQL_CHARACTER_COUNT) {
       int maxLength = MAX_STAGE_SQL_CHARACTER_COUNT / stages.size();
       stages = stages.stream().map(stage -> truncateSql(stage, maxLength)).toList();
     }
@@ -37,8 +67,22 @@ final class Reports {
   }
 
   private static StageReport truncateSql(StageReport stage, int maxLength) {
-    return new StageReport(stage.id(), stage.site(), stage.node(), Ascii.truncate(stage.sql(), maxLength, ELLIPSIS), stage.inputs(), stage.state(),
-        stage.estimatedRows(), stage.actualRows(), stage.estimatedMs(), stage.actualMs(), stage.startMs(), stage.queueMs(), stage.sourceMs(),
-        stage.networkMs(), stage.bytes(), stage.isInFinalPlan());
+    return new StageReport(
+        stage.id(),
+        stage.site(),
+        stage.node(),
+        Ascii.truncate(stage.sql(), maxLength, ELLIPSIS),
+        stage.inputs(),
+        stage.state(),
+        stage.estimatedRows(),
+        stage.actualRows(),
+        stage.estimatedMs(),
+        stage.actualMs(),
+        stage.startMs(),
+        stage.queueMs(),
+        stage.sourceMs(),
+        stage.networkMs(),
+        stage.bytes(),
+        stage.isInFinalPlan());
   }
 }

@@ -18,7 +18,7 @@ public record SavedQuery(
     boolean isStored,
     @Nullable String idempotencyKey,
     List<String> resultNodes) {
-SavedQuery withReport(QueryReport newReport, List<String> newResultNodes) {
-return new SavedQuery(newReport, settings, isStored, idempotencyKey, newResultNodes);
-}
+  SavedQuery withReport(QueryReport newReport, List<String> newResultNodes) {
+    return new SavedQuery(newReport, settings, isStored, idempotencyKey, newResultNodes);
+  }
 }

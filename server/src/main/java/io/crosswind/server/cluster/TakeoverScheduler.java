@@ -1,26 +1,29 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.CancellationToken;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.query.QueryReport;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.micrometer.core.instrument.Metrics;
-import io.crosswind.server.config.NodeConfig;
-import java.util.Optional;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.query.QueryReport;
-import java.util.Set;
+
 /** On the leader, gives the unfinished queries of failed processes to live nodes. */
 final class TakeoverScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(TakeoverScheduler.class);
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Tells the process with {@code incarnation} that it owns the query. It answers true or false. */
+  /**
+   * Tells the process with {@code incarnation} that it owns the query. It answers true or false.
+   */
   record Takeover(SavedQuery query, long incarnation) {}
 
   private final Exchange exchange;
@@ -30,7 +33,8 @@ final class TakeoverScheduler {
   private final Set<String> busyIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> deliveredAttempts = new ConcurrentHashMap<>();
 
-  TakeoverScheduler(Exchange exchange, GossipMembership membership, ClusterState state, LogService log) {
+  TakeoverScheduler(
+      Exchange exchange, GossipMembership membership, ClusterState state, LogService log) {
     this.exchange = exchange;
     this.membership = membership;
     this.state = state;
@@ -41,7 +45,9 @@ final class TakeoverScheduler {
     if (!membership.isViewComplete(STARTUP_TIMEOUT)) {
       return;
     }
-    deliveredAttempts.keySet().removeIf(id -> state.findQuery(id).map(LoggedQuery::isFinished).orElse(true));
+    deliveredAttempts
+        .keySet()
+        .removeIf(id -> state.findQuery(id).map(LoggedQuery::isFinished).orElse(true));
     for (LoggedQuery query : state.listUnfinishedQueries()) {
       String id = query.getReport().id();
       if ((isOrphaned(query) || isUndelivered(query)) && busyIds.add(id)) {
@@ -52,7 +58,8 @@ final class TakeoverScheduler {
 
   private boolean isOrphaned(LoggedQuery query) {
     String owner = query.getReport().node();
-    return !membership.isAlive(owner) || membership.getIncarnation(owner) != query.ownerIncarnation();
+    return !membership.isAlive(owner)
+        || membership.getIncarnation(owner) != query.ownerIncarnation();
   }
 
   /** A new leader delivers every claim again, because its predecessor may have failed to. */
@@ -62,8 +69,14 @@ final class TakeoverScheduler {
 
   private void transferQuery(String id) {
     try {
-      state.findQuery(id).filter(this::isOrphaned).ifPresent(query -> claimQuery(query.getReport()));
-      state.findQuery(id).filter(query -> !query.isFinished() && isUndelivered(query)).ifPresent(this::deliverQuery);
+      state
+          .findQuery(id)
+          .filter(this::isOrphaned)
+          .ifPresent(query -> claimQuery(query.getReport()));
+      state
+          .findQuery(id)
+          .filter(query -> !query.isFinished() && isUndelivered(query))
+          .ifPresent(this::deliverQuery);
     } catch (QueryException failure) {
       LOG.debug("the takeover of query {} will be retried", id, failure);
     } finally {
@@ -73,26 +86,35 @@ final class TakeoverScheduler {
 
   /** The ID's hash spreads a failed node's queries over its region or, failing that, all nodes. */
   private void claimQuery(QueryReport report) {
-    Optional<String> region = membership.getConfig().findNode(report.node()).map(NodeConfig::region);
+    Optional<String> region =
+        membership.getConfig().findNode(report.node()).map(NodeConfig::region);
     List<NodeConfig> available = membership.listAvailableNodes();
-    List<NodeConfig> nearby = available.stream().filter(node -> region.equals(Optional.of(node.region()))).toList();
+    List<NodeConfig> nearby =
+        available.stream().filter(node -> region.equals(Optional.of(node.region()))).toList();
     List<NodeConfig> candidates = nearby.isEmpty() ? available : nearby;
     if (candidates.isEmpty()) {
       return;
     }
     String node = candidates.get(Math.floorMod(report.id().hashCode(), candidates.size())).id();
-    var claim = new Command.Claim(report.id(), report.attempt() + 1, node, membership.getIncarnation(node));
+    var claim =
+        new Command.Claim(report.id(), report.attempt() + 1, node, membership.getIncarnation(node));
     if (log.commitCommand(claim).isAccepted()) {
       Metrics.counter("crosswind.query_log.takeovers").increment();
-      LOG.atInfo().addKeyValue("query_id", report.id())
-          .log("node {} takes over from node {} with attempt {}", node, report.node(), claim.attempt());
+      LOG.atInfo()
+          .addKeyValue("query_id", report.id())
+          .log(
+              "node {} takes over from node {} with attempt {}",
+              node,
+              report.node(),
+              claim.attempt());
     }
   }
 
   private void deliverQuery(LoggedQuery query) {
     QueryReport report = query.getReport();
     Takeover takeover = new Takeover(query.expandQuery(), query.ownerIncarnation());
-    if (new CancellationToken().await(exchange.call(report.node(), takeover, Boolean.class, CALL_TIMEOUT))) {
+    if (new CancellationToken()
+        .await(exchange.call(report.node(), takeover, Boolean.class, CALL_TIMEOUT))) {
       deliveredAttempts.put(report.id(), report.attempt());
     }
   }

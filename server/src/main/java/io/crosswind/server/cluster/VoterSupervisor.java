@@ -1,17 +1,19 @@
 package io.crosswind.server.cluster;
 
-import java.util.Collection;
-import java.time.Duration;
+import io.crosswind.server.cluster.raft.RaftVoter;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.crosswind.server.cluster.raft.RaftVoter;
+
 /** Starts, restarts and retires this node's Raft server, and hastens elections. */
 final class VoterSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(VoterSupervisor.class);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
   private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
+
   /** Longer than a round trip, so that the next voter sees the first one's request. */
   private static final Duration ELECTION_STAGGER = Duration.ofMillis(500);
 
@@ -44,7 +46,10 @@ final class VoterSupervisor {
         startVoter();
       }
     } catch (IOException | RuntimeException failure) {
-      LOG.error("the query log failed on this node; retrying in {} s", RESTART_DELAY.toSeconds(), failure);
+      LOG.error(
+          "the query log failed on this node; retrying in {} s",
+          RESTART_DELAY.toSeconds(),
+          failure);
       nextStartNanos = System.nanoTime() + RESTART_DELAY.toNanos();
     }
   }
@@ -62,8 +67,12 @@ final class VoterSupervisor {
     String node = membership.getLocalNode();
     return !membership.listConfiguredVoters().contains(node)
         && voter.hasStorage()
-        && membership.findLeader().flatMap(membership::findStatus)
-            .filter(leader -> !leader.role().activeVoters().contains(node) && !leader.role().configuredVoters().contains(node))
+        && membership
+            .findLeader()
+            .flatMap(membership::findStatus)
+            .filter(leader ->
+                !leader.role().activeVoters().contains(node)
+                    && !leader.role().configuredVoters().contains(node))
             .isPresent();
   }
 
@@ -72,10 +81,13 @@ final class VoterSupervisor {
     List<String> voters = membership.listConfiguredVoters();
     int voterIndex = voters.indexOf(membership.getLocalNode());
     boolean doesLogExist =
-        membership.getHighestCommittedIndex() >= 0 || membership.listStatuses().stream().anyMatch(status -> status.role().hasLog());
+        membership.getHighestCommittedIndex() >= 0
+            || membership.listStatuses().stream().anyMatch(status -> status.role().hasLog());
     if (voter.hasStorage() || (voterIndex >= 0 && doesLogExist)) {
       voter.start(List.of(), Math.max(0, voterIndex));
-    } else if (voterIndex >= 0 && isMajorityAlive(voters) && membership.isViewComplete(FOUNDING_DELAY)) {
+    } else if (voterIndex >= 0
+        && isMajorityAlive(voters)
+        && membership.isViewComplete(FOUNDING_DELAY)) {
       LOG.info("creating the query log with voters {}", voters);
       voter.start(voters, voterIndex);
     }
@@ -84,13 +96,18 @@ final class VoterSupervisor {
   private void replaceDeadLeader() throws IOException {
     RaftVoter.State state = voter.getState();
     String leader = state.followedLeader();
-    if (leader == null || membership.isAlive(leader) || membership.getIncarnation(leader) == 0 || !isMajorityAlive(state.voters())) {
+    if (leader == null
+        || membership.isAlive(leader)
+        || membership.getIncarnation(leader) == 0
+        || !isMajorityAlive(state.voters())) {
       leaderSeenNanos = System.nanoTime();
       return;
     }
     long rank =
-        membership.listConfiguredVoters().stream().filter(membership::isAlive)
-            .takeWhile(node -> !node.equals(membership.getLocalNode())).count();
+        membership.listConfiguredVoters().stream()
+            .filter(membership::isAlive)
+            .takeWhile(node -> !node.equals(membership.getLocalNode()))
+            .count();
     if (System.nanoTime() - leaderSeenNanos >= rank * ELECTION_STAGGER.toNanos()) {
       leaderSeenNanos = System.nanoTime();
       voter.startElection(leader);

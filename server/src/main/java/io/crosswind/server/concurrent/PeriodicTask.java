@@ -1,10 +1,11 @@
 package io.crosswind.server.concurrent;
 
-import java.util.concurrent.CountDownLatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.util.concurrent.Uninterruptibles;
+
 /** Runs a task repeatedly on its own thread, and logs its failures. */
 public final class PeriodicTask implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);

@@ -126,15 +126,19 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
     configureLane(context);
     link = greetedLink;
     link.addLane(laneIndex, greetedLane, hello.incarnation());
+    if (Lane.isControl(laneIndex)) {
+      // Removing the decoder passes the bytes that followed the greeting on to the decompressor.
+      context.pipeline().remove("frames");
+    }
   }
 
   private void configureLane(ChannelHandlerContext context) {
     if (Lane.isControl(laneIndex)) {
       context.channel().config().setWriteBufferWaterMark(CONTROL_WATER_MARK);
-      // Removing the decoder passes the bytes that followed the greeting on to the decompressor.
+
       context.pipeline().addBefore(context.name(), null, new StreamCompressionCodec());
       context.pipeline().addBefore(context.name(), null, createFrameDecoder());
-      context.pipeline().remove("frames");
+
     } else {
       context
           .channel()

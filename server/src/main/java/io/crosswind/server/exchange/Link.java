@@ -1,12 +1,12 @@
 package io.crosswind.server.exchange;
 
-import java.util.Queue;
-import java.util.Collections;
 import com.google.common.collect.EvictingQueue;
 import io.crosswind.server.config.NodeConfig;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class Link {
   /** Below this round trip TCP repairs a loss too quickly for a second copy to matter. */
   private static final int MIN_COPIED_RTT_MILLIS = 5;
 
-private static final int RTT_WINDOW_SAMPLE_COUNT = 40;
+  private static final int RTT_WINDOW_SAMPLE_COUNT = 40;
 
   private final Transport transport;
   private final NodeConfig peer;
@@ -48,7 +48,7 @@ private static final int RTT_WINDOW_SAMPLE_COUNT = 40;
   private long lastReceiveNanos = System.nanoTime();
   private int silentTickCount;
   private final Queue<Long> recentRttNanos = EvictingQueue.create(RTT_WINDOW_SAMPLE_COUNT);
-private volatile int minRttMillis = Integer.MAX_VALUE;
+  private volatile int minRttMillis = Integer.MAX_VALUE;
   private volatile boolean isRecentlyHeard;
   private long lastCopyId;
   private int nextStripeIndex;
@@ -69,8 +69,8 @@ private volatile int minRttMillis = Integer.MAX_VALUE;
   }
 
   int getMinRttMillis() {
-return isResponsive() ? minRttMillis : Integer.MAX_VALUE;
-}
+    return isResponsive() ? minRttMillis : Integer.MAX_VALUE;
+  }
 
   boolean hasLane(int index) {
     return lanes[index] != null;
@@ -219,10 +219,11 @@ return isResponsive() ? minRttMillis : Integer.MAX_VALUE;
     lastHeartbeat = heartbeat;
     lastHeartbeatMicros = transport.readClockMicros();
     if (heartbeat.echoMicros() != 0) {
-      long rttNanos = TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));
+      long rttNanos =
+          TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));
       recentRttNanos.add(rttNanos);
-minRttMillis = (int) TimeUnit.NANOSECONDS.toMillis(Collections.min(recentRttNanos));
-transport.getObserver().recordRoundTrip(peer.id(), rttNanos);
+      minRttMillis = (int) TimeUnit.NANOSECONDS.toMillis(Collections.min(recentRttNanos));
+      transport.getObserver().recordRoundTrip(peer.id(), rttNanos);
     }
     if (isChanged) {
       transport.updateReachability();

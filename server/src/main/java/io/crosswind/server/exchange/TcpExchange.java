@@ -62,12 +62,12 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   /** Returns the recent minimum round trip; Integer.MAX_VALUE if the direct link is down. */
-public int getMinRttMillis(String node) {
-Link link = transport.findLink(node);
-return isLocal(node) ? 0 : link == null ? Integer.MAX_VALUE : link.getMinRttMillis();
-}
+  public int getMinRttMillis(String node) {
+    Link link = transport.findLink(node);
+    return isLocal(node) ? 0 : link == null ? Integer.MAX_VALUE : link.getMinRttMillis();
+  }
 
-/** {@code listener} runs on the event loop after {@link #isReachable} changes for any node. */
+  /** {@code listener} runs on the event loop after {@link #isReachable} changes for any node. */
   public void addReachabilityListener(Runnable listener) {
     transport.addReachabilityListener(listener);
   }

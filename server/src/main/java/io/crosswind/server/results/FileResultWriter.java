@@ -1,21 +1,22 @@
 package io.crosswind.server.results;
 
-import java.util.ArrayList;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.concurrent.CancellationToken;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import io.crosswind.server.query.ResultColumn;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
-import io.crosswind.server.query.ResultColumn;
-import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
 /** Groups batches into pages in a temporary file, which a commit publishes and replicates. */
 final class FileResultWriter implements ResultWriter {
   private static final int MIN_PAGE_ROW_COUNT = 10_000;
@@ -36,14 +37,25 @@ final class FileResultWriter implements ResultWriter {
   private boolean isPublished;
   private boolean isCommitted;
 
-  FileResultWriter(String name, List<ResultColumn> columns, String localNode, ResultDirectory directory, ResultReplicator replicator) throws IOException {
+  FileResultWriter(
+      String name,
+      List<ResultColumn> columns,
+      String localNode,
+      ResultDirectory directory,
+      ResultReplicator replicator)
+      throws IOException {
     this.name = name;
     this.columns = columns;
     this.localNode = localNode;
     this.directory = directory;
     this.replicator = replicator;
     temporaryPath = directory.getTemporaryPath(name, ThreadLocalRandom.current().nextLong());
-    file = FileChannel.open(temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    file =
+        FileChannel.open(
+            temporaryPath,
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE);
   }
 
   @Override
@@ -66,7 +78,8 @@ final class FileResultWriter implements ResultWriter {
     try {
       ResultFile.appendIndex(file, columns, pageOffsets);
       // The local sync overlaps the round trip to the second node.
-      CompletableFuture<?> publication = CompletableFuture.runAsync(this::publishFile, Thread::startVirtualThread);
+      CompletableFuture<?> publication =
+          CompletableFuture.runAsync(this::publishFile, Thread::startVirtualThread);
       Optional<String> secondNode;
       try {
         secondNode = replicator.replicateFile(name, file, Duration.ZERO);

@@ -1,31 +1,32 @@
 package io.crosswind.server.results;
 
-import java.util.ArrayList;
-import io.crosswind.server.batch.BatchCodec;
-import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.config.ClusterConfig;
-import java.util.Comparator;
-import java.time.Duration;
-import io.crosswind.server.exchange.Exchange;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.crosswind.server.cluster.Membership;
-import io.crosswind.server.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.BatchCodec;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
-import java.util.Set;
-import io.crosswind.planner.error.SqlState;
-import java.util.TreeSet;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The {@link ResultStore} of one node. A cursor is the index of a page. */
 public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicatedResultStore.class);
@@ -45,7 +46,8 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private final List<PeriodicTask> tasks;
   private volatile Duration retention = Duration.ZERO;
 
-  public ReplicatedResultStore(ClusterConfig config, Path path, Exchange exchange, Membership membership) {
+  public ReplicatedResultStore(
+      ClusterConfig config, Path path, Exchange exchange, Membership membership) {
     this.exchange = exchange;
     this.membership = membership;
     try {
@@ -71,18 +73,27 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   @Override
   public ResultWriter createResult(String queryId, int attempt, List<ResultColumn> columns) {
     try {
-      return new FileResultWriter(ResultDirectory.formatName(queryId, attempt), columns, membership.getLocalNode(), directory, replicator);
+      return new FileResultWriter(
+          ResultDirectory.formatName(queryId, attempt),
+          columns,
+          membership.getLocalNode(),
+          directory,
+          replicator);
     } catch (IOException failure) {
       throw ResultDirectory.createStorageError(failure);
     }
   }
 
   @Override
-  public Optional<ResultPage> readPage(String queryId, int attempt, List<String> holders, @Nullable String cursor) {
+  public Optional<ResultPage> readPage(
+      String queryId, int attempt, List<String> holders, @Nullable String cursor) {
     if (cursor != null && !CURSOR_PATTERN.matcher(cursor).matches()) {
       throw createCursorError();
     }
-    Read read = new Read(ResultDirectory.formatName(queryId, attempt), cursor == null ? 0 : Integer.parseInt(cursor));
+    Read read =
+        new Read(
+            ResultDirectory.formatName(queryId, attempt),
+            cursor == null ? 0 : Integer.parseInt(cursor));
     Set<String> silentNodes = new TreeSet<>(holders);
     silentNodes.retainAll(membership.listNodes().stream().map(NodeConfig::id).toList());
     // A repair may have put a copy on any node, so the others are asked after the holders.
@@ -90,20 +101,28 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     nodes.sort(Comparator.comparing(node -> !holders.contains(node)));
     nodes.addFirst(membership.getLocalNode());
     for (String node : nodes) {
+      ReadResponse response;
       try {
-        ReadResponse response = new CancellationToken().await(exchange.call(node, read, ReadResponse.class, READ_TIMEOUT));
-        silentNodes.remove(node);
-        if (response.excerpt().isPresent()) {
-          return response.excerpt().map(excerpt -> decodePage(excerpt, read.pageIndex()));
-        }
+        response =
+            new CancellationToken()
+                .await(exchange.call(node, read, ReadResponse.class, READ_TIMEOUT));
+
       } catch (QueryException failure) {
         LOG.debug("cannot read result {} from node {}", read.name(), node, failure);
         silentNodes.add(node);
+        continue;
+      }
+      silentNodes.remove(node);
+      if (response.excerpt().isPresent()) {
+        return response.excerpt().map(excerpt -> decodePage(excerpt, read.pageIndex()));
       }
     }
     if (!silentNodes.isEmpty()) {
       throw new QueryException(
-          QueryError.ofRefusal(SqlState.CANNOT_CONNECT_NOW, "the nodes that may hold the result are unreachable: " + silentNodes, RETRY_AFTER_MILLIS));
+          QueryError.ofRefusal(
+              SqlState.CANNOT_CONNECT_NOW,
+              "the nodes that may hold the result are unreachable: " + silentNodes,
+              RETRY_AFTER_MILLIS));
     }
     return Optional.empty();
   }
@@ -116,7 +135,8 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private ReadResponse readLocalPage(Read read) {
     if (directory.findAge(read.name()).filter(age -> age.compareTo(retention) <= 0).isPresent()) {
       try {
-        return new ReadResponse(Optional.of(ResultFile.readExcerpt(directory.getPath(read.name()), read.pageIndex())));
+        return new ReadResponse(
+            Optional.of(ResultFile.readExcerpt(directory.getPath(read.name()), read.pageIndex())));
       } catch (IOException failure) {
         LOG.error("cannot read this node's copy of result {}", read.name(), failure);
       }
@@ -149,6 +169,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   }
 
   private static QueryException createCursorError() {
-    return new QueryException(SqlState.INVALID_PARAMETER_VALUE, "cursor must be a next_cursor of this result");
+    return new QueryException(
+        SqlState.INVALID_PARAMETER_VALUE, "cursor must be a next_cursor of this result");
   }
 }

@@ -1,21 +1,22 @@
 package io.crosswind.server.results;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
-import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
+
 /** The result files on this node's disk, and their ages on the monotonic clock. */
 final class ResultDirectory {
   private static final Pattern NAME_PATTERN = Pattern.compile("[\\w-]+\\.\\d+");
@@ -35,7 +36,8 @@ final class ResultDirectory {
         if (name.endsWith(TEMPORARY_SUFFIX)) {
           Files.delete(file);
         } else if (NAME_PATTERN.matcher(name).matches()) {
-          Duration age = Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now());
+          Duration age =
+              Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now());
           commitNanos.put(name, System.nanoTime() - Math.max(0, age.toNanos()));
         }
       }
@@ -47,7 +49,9 @@ final class ResultDirectory {
   }
 
   static QueryException createStorageError(IOException failure) {
-    return new QueryException(QueryError.of(SqlState.DISK_FULL, "cannot store the result: " + failure.getMessage()), failure);
+    return new QueryException(
+        QueryError.of(SqlState.DISK_FULL, "cannot store the result: " + failure.getMessage()),
+        failure);
   }
 
   Path getPath(String name) {
@@ -59,7 +63,8 @@ final class ResultDirectory {
 
   /** {@code writerId} keeps concurrent writers of one result apart. */
   Path getTemporaryPath(String name, long writerId) {
-    return directory.resolve(getPath(name).getFileName() + "." + Long.toHexString(writerId) + TEMPORARY_SUFFIX);
+    return directory.resolve(
+        getPath(name).getFileName() + "." + Long.toHexString(writerId) + TEMPORARY_SUFFIX);
   }
 
   List<String> listNames() {
@@ -68,17 +73,20 @@ final class ResultDirectory {
 
   /** Returns the time since the result was committed; empty if this node does not hold it. */
   Optional<Duration> findAge(String name) {
-    return Optional.ofNullable(commitNanos.get(name)).map(nanos -> Duration.ofNanos(System.nanoTime() - nanos));
+    return Optional.ofNullable(commitNanos.get(name))
+        .map(nanos -> Duration.ofNanos(System.nanoTime() - nanos));
   }
 
   void checkFreeSpace() throws IOException {
     if (directory.toFile().getUsableSpace() < RESERVED_BYTE_COUNT) {
-      throw new IOException("the data directory has less than %d MiB free".formatted(RESERVED_BYTE_COUNT >> 20));
+      throw new IOException(
+          "the data directory has less than %d MiB free".formatted(RESERVED_BYTE_COUNT >> 20));
     }
   }
 
   /** Syncs a temporary file and gives it its final name, durably. */
-  void publishFile(FileChannel file, Path temporaryPath, String name, Duration age) throws IOException {
+  void publishFile(FileChannel file, Path temporaryPath, String name, Duration age)
+      throws IOException {
     file.force(false);
     Files.move(temporaryPath, getPath(name), StandardCopyOption.ATOMIC_MOVE);
     commitNanos.put(name, System.nanoTime() - age.toNanos());

@@ -1,14 +1,14 @@
 package io.crosswind.server.results;
 
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.crosswind.server.exchange.RecordCodec;
 import io.crosswind.server.query.ResultColumn;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file of one result: its pages, then its index, then the index's offset. Pages and the index
@@ -32,25 +32,31 @@ final class ResultFile {
     long offset = file.size();
     byte[] bytes = RecordCodec.encodeValue(content.getClass(), content);
     ByteBuffer block = ByteBuffer.allocate(BLOCK_HEADER_BYTE_COUNT + bytes.length);
-    writeBytes(file, offset, block.putInt(bytes.length).putInt(computeChecksum(bytes)).put(bytes).array());
+    writeBytes(
+        file, offset, block.putInt(bytes.length).putInt(computeChecksum(bytes)).put(bytes).array());
     return offset;
   }
 
-  static void appendIndex(FileChannel file, List<ResultColumn> columns, List<Long> pageOffsets) throws IOException {
+  static void appendIndex(FileChannel file, List<ResultColumn> columns, List<Long> pageOffsets)
+      throws IOException {
     long offset = appendBlock(file, new Index(FORMAT_VERSION, columns, pageOffsets));
     writeBytes(file, file.size(), ByteBuffer.allocate(Long.BYTES).putLong(offset).array());
   }
 
   static Excerpt readExcerpt(Path path, int pageIndex) throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
-      long indexOffset = ByteBuffer.wrap(readBytes(file, file.size() - Long.BYTES, Long.BYTES)).getLong();
+      long indexOffset =
+          ByteBuffer.wrap(readBytes(file, file.size() - Long.BYTES, Long.BYTES)).getLong();
       Index index = readBlock(file, indexOffset, Index.class);
       if (index.formatVersion() != FORMAT_VERSION) {
-        throw new IOException("expected format version %d, got %d".formatted(FORMAT_VERSION, index.formatVersion()));
+        throw new IOException(
+            "expected format version %d, got %d".formatted(FORMAT_VERSION, index.formatVersion()));
       }
       List<Long> offsets = index.pageOffsets();
       return new Excerpt(
-          index.columns(), offsets.size(), pageIndex < offsets.size() ? readBlock(file, offsets.get(pageIndex), Page.class) : null);
+          index.columns(),
+          offsets.size(),
+          pageIndex < offsets.size() ? readBlock(file, offsets.get(pageIndex), Page.class) : null);
     }
   }
 
@@ -62,7 +68,8 @@ final class ResultFile {
 
   static byte[] readBytes(FileChannel file, long offset, int byteCount) throws IOException {
     if (offset < 0 || byteCount < 0 || offset > file.size() - byteCount) {
-      throw new IOException("%d bytes at offset %d are outside the file".formatted(byteCount, offset));
+      throw new IOException(
+          "%d bytes at offset %d are outside the file".formatted(byteCount, offset));
     }
     ByteBuffer buffer = ByteBuffer.allocate(byteCount);
     while (buffer.hasRemaining()) {

@@ -1,21 +1,22 @@
 package io.crosswind.server.results;
 
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.crosswind.server.exchange.Exchange;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.nio.channels.FileChannel;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.crosswind.server.cluster.Membership;
-import java.nio.file.NoSuchFileException;
-import io.crosswind.planner.error.QueryException;
+
 /**
  * Restores the second copy of this node's results after another node restarted, perhaps with an
  * empty disk, or has been down for a minute.
@@ -24,7 +25,7 @@ final class ResultRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(ResultRepairer.class);
   private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(60);
   private static final int COPY_THREAD_COUNT = 16;
-private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** The request names results, and the response names those of them that the receiver lacks. */
   private record Names(List<String> names) {}
@@ -38,13 +39,22 @@ private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private final Map<String, Sighting> sightings = new HashMap<>();
   private boolean isRepairDue;
 
-  ResultRepairer(ResultDirectory directory, ResultReplicator replicator, Exchange exchange, Membership membership) {
+  ResultRepairer(
+      ResultDirectory directory,
+      ResultReplicator replicator,
+      Exchange exchange,
+      Membership membership) {
     this.directory = directory;
     this.replicator = replicator;
     this.exchange = exchange;
     this.membership = membership;
     exchange.registerCallHandler(
-        Names.class, (_, request) -> new Names(request.names().stream().filter(name -> directory.findAge(name).isEmpty()).toList()));
+        Names.class,
+        (_, request) ->
+            new Names(
+                request.names().stream()
+                    .filter(name -> directory.findAge(name).isEmpty())
+                    .toList()));
   }
 
   /** Called periodically by one thread. */
@@ -56,7 +66,10 @@ private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
       Sighting previous = sightings.put(node, new Sighting(incarnation, nowNanos));
       isRepairDue |= previous == null || previous.incarnation() != incarnation;
     }
-    isRepairDue |= sightings.values().removeIf(sighting -> nowNanos - sighting.nanos() > LOSS_TIMEOUT.toNanos());
+    isRepairDue |=
+        sightings
+            .values()
+            .removeIf(sighting -> nowNanos - sighting.nanos() > LOSS_TIMEOUT.toNanos());
     if (isRepairDue && !peers.isEmpty()) {
       try {
         copySingleResults(peers);
@@ -71,11 +84,16 @@ private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     Names missing = new Names(directory.listNames());
     for (String node : peers) {
       if (!missing.names().isEmpty()) {
-        missing = new CancellationToken().await(exchange.call(node, missing, Names.class, CALL_TIMEOUT));
+        missing =
+            new CancellationToken().await(exchange.call(node, missing, Names.class, CALL_TIMEOUT));
       }
     }
-    try (ExecutorService copiers = Executors.newFixedThreadPool(COPY_THREAD_COUNT, Thread.ofVirtual().factory())) {
-      var copies = missing.names().stream().map(name -> CompletableFuture.runAsync(() -> copyResult(name), copiers)).toList();
+    try (ExecutorService copiers =
+        Executors.newFixedThreadPool(COPY_THREAD_COUNT, Thread.ofVirtual().factory())) {
+      var copies =
+          missing.names().stream()
+              .map(name -> CompletableFuture.runAsync(() -> copyResult(name), copiers))
+              .toList();
       copies.forEach(new CancellationToken()::await);
     }
   }

@@ -1,36 +1,36 @@
 package io.crosswind.server.results;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicLong;
-import io.crosswind.server.concurrent.CancellationToken;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import java.time.Duration;
-import io.crosswind.server.exchange.Exchange;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.crosswind.server.cluster.Membership;
-import io.crosswind.server.config.NodeConfig;
-import java.util.Objects;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.crosswind.planner.error.QueryException;
-import java.util.Set;
-import io.crosswind.planner.error.SqlState;
-import java.nio.file.StandardOpenOption;
-import java.util.concurrent.ThreadLocalRandom;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.exchange.Exchange;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies result files to other nodes, and receives their copies. */
 final class ResultReplicator {
@@ -44,13 +44,22 @@ final class ResultReplicator {
   private static final Duration ABANDONED_TRANSFER_TIMEOUT = Duration.ofMinutes(10);
 
   /** Chunks arrive in any order, and the one that completes the file publishes it. */
-  private record Chunk(String name, long transferId, long offset, byte[] bytes, long fileByteCount, long ageMillis) {}
+  private record Chunk(
+      String name,
+      long transferId,
+      long offset,
+      byte[] bytes,
+      long fileByteCount,
+      long ageMillis) {}
 
   private final ResultDirectory directory;
   private final Exchange exchange;
   private final Membership membership;
   private final Cache<Path, AtomicLong> receivedByteCounts =
-      CacheBuilder.newBuilder().expireAfterAccess(ABANDONED_TRANSFER_TIMEOUT).<Path, AtomicLong>removalListener(ResultReplicator::deleteAbandonedFile).build();
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(ABANDONED_TRANSFER_TIMEOUT)
+          .<Path, AtomicLong>removalListener(ResultReplicator::deleteAbandonedFile)
+          .build();
 
   ResultReplicator(ResultDirectory directory, Exchange exchange, Membership membership) {
     this.directory = directory;
@@ -72,7 +81,9 @@ final class ResultReplicator {
       }
     }
     return rttMillis.keySet().stream()
-        .sorted(Comparator.<String, Boolean>comparing(drainingNodes::contains).thenComparing(rttMillis::get))
+        .sorted(
+            Comparator.<String, Boolean>comparing(drainingNodes::contains)
+                .thenComparing(rttMillis::get))
         .toList();
   }
 
@@ -93,21 +104,27 @@ final class ResultReplicator {
       }
       Uninterruptibles.sleepUninterruptibly(ROUND_DELAY);
     }
-    throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "cannot store a second copy of the result: " + problem);
+    throw new QueryException(
+        SqlState.CANNOT_CONNECT_NOW, "cannot store a second copy of the result: " + problem);
   }
 
   void removeAbandonedTransfers() {
     receivedByteCounts.cleanUp();
   }
 
-  private void sendFile(String node, String name, FileChannel file, Duration age) throws IOException {
+  private void sendFile(String node, String name, FileChannel file, Duration age)
+      throws IOException {
     long transferId = ThreadLocalRandom.current().nextLong();
     long fileByteCount = file.size();
     Duration timeout =
-        BASE_TIMEOUT.plusSeconds(Math.min(fileByteCount, (long) CHUNK_BYTE_COUNT * MAX_IN_FLIGHT_CHUNK_COUNT) / MIN_BYTES_PER_SECOND);
+        BASE_TIMEOUT.plusSeconds(
+            Math.min(fileByteCount, (long) CHUNK_BYTE_COUNT * MAX_IN_FLIGHT_CHUNK_COUNT)
+                / MIN_BYTES_PER_SECOND);
     Deque<CompletableFuture<Boolean>> inFlight = new ArrayDeque<>();
     for (long offset = 0; offset < fileByteCount; offset += CHUNK_BYTE_COUNT) {
-      byte[] bytes = ResultFile.readBytes(file, offset, (int) Math.min(CHUNK_BYTE_COUNT, fileByteCount - offset));
+      byte[] bytes =
+          ResultFile.readBytes(
+              file, offset, (int) Math.min(CHUNK_BYTE_COUNT, fileByteCount - offset));
       Chunk chunk = new Chunk(name, transferId, offset, bytes, fileByteCount, age.toMillis());
       inFlight.add(exchange.call(node, chunk, Boolean.class, timeout));
       if (inFlight.size() == MAX_IN_FLIGHT_CHUNK_COUNT) {
@@ -119,15 +136,18 @@ final class ResultReplicator {
       isPublished |= new CancellationToken().await(confirmation);
     }
     if (!isPublished) {
-      throw new QueryException(SqlState.CONNECTION_FAILURE, "node %s restarted during the copy".formatted(node));
+      throw new QueryException(
+          SqlState.CONNECTION_FAILURE, "node %s restarted during the copy".formatted(node));
     }
   }
 
   /** Returns whether this chunk completed the file, which is then synced. */
   private boolean receiveChunk(Chunk chunk) {
     Path path = directory.getTemporaryPath(chunk.name(), chunk.transferId());
-    AtomicLong receivedByteCount = receivedByteCounts.asMap().computeIfAbsent(path, _ -> new AtomicLong());
-    try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    AtomicLong receivedByteCount =
+        receivedByteCounts.asMap().computeIfAbsent(path, _ -> new AtomicLong());
+    try (FileChannel file =
+        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       directory.checkFreeSpace();
       ResultFile.writeBytes(file, chunk.offset(), chunk.bytes());
       if (receivedByteCount.addAndGet(chunk.bytes().length) < chunk.fileByteCount()) {

@@ -1,54 +1,65 @@
 package io.crosswind.server.cluster;
 
-import io.crosswind.server.config.ClusterConfig;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.crosswind.server.config.NodeConfig;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.crosswind.server.query.QueryReport;
-import io.crosswind.server.query.QueryState;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.crosswind.server.config.TestConfigs;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
 import static io.crosswind.server.cluster.TestCluster.createQuery;
 import static io.crosswind.server.cluster.TestCluster.createReport;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class ClusterTest {
-  private static final String SOURCES = "sources: [{name: crm, region: r0, url: 'postgresql://reader@127.0.0.1:1/crm'}]";
+  private static final String SOURCES =
+      "sources: [{name: crm, region: r0, url: 'postgresql://reader@127.0.0.1:1/crm'}]";
 
   @TempDir Path directory;
 
   @Test
   void takesOverQueriesAndServersOfFailedLeaderAndFencesIt() throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, TestConfigs.createConfig(directory, 4, SOURCES))) {
+    try (TestCluster cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 4, SOURCES))) {
       Membership membership = cluster.getNode("n3").cluster().getMembership();
       await().atMost(TIMEOUT).until(() -> membership.findGateway("crm").equals(Optional.of("n0")));
       long firstEpoch = membership.getGatewayEpoch("crm");
       cluster.getLog("n0").saveQuery(createQuery("q1", "n0", "key")).join();
-      assertThat(cluster.getLog("n3").saveQuery(createQuery("q2", "n3", "key")).join().report().id()).isEqualTo("q1");
+      assertThat(
+              cluster.getLog("n3").saveQuery(createQuery("q2", "n3", "key")).join().report().id())
+          .isEqualTo("q1");
 
       cluster.stopNode("n0");
-      await().atMost(TIMEOUT).until(() -> !cluster.listTakeovers().isEmpty() && membership.findGateway("crm").isPresent());
+      await()
+          .atMost(TIMEOUT)
+          .until(() ->
+              !cluster.listTakeovers().isEmpty() && membership.findGateway("crm").isPresent());
 
       QueryReport taken = cluster.listTakeovers().getFirst().report();
       assertThat(taken.attempt()).isEqualTo(2);
       assertThat(membership.getGatewayEpoch("crm")).isGreaterThan(firstEpoch);
       QueryLog log = cluster.getLog(taken.node());
-      assertThat(log.finishQuery(createReport("q1", "n0", 1, QueryState.SUCCEEDED), List.of()).join()).isFalse();
+      assertThat(
+              log.finishQuery(createReport("q1", "n0", 1, QueryState.SUCCEEDED), List.of()).join())
+          .isFalse();
       QueryReport finalReport = createReport("q1", taken.node(), 2, QueryState.SUCCEEDED);
       assertThat(log.finishQuery(finalReport, List.of("n1")).join()).isTrue();
-      assertThat(cluster.getLog("n3").findQuery("q1").orElseThrow().report()).isEqualTo(finalReport);
+      assertThat(cluster.getLog("n3").findQuery("q1").orElseThrow().report())
+          .isEqualTo(finalReport);
       assertThat(cluster.getLog("n3").findQuery("q2")).isEmpty();
       assertThat(cluster.listTakeovers()).hasSize(1);
     }
@@ -56,7 +67,8 @@ class ClusterTest {
 
   @Test
   void electsNoLeaderFromOldDiskAndLaggingVoter() throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, TestConfigs.createConfig(directory, 4, "sources: []"))) {
+    try (TestCluster cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 4, "sources: []"))) {
       saveQueries(cluster, "before", 1);
       awaitLocalCopy(cluster, "n1", 1);
       awaitLocalCopy(cluster, "n2", 1);
@@ -76,8 +88,12 @@ class ClusterTest {
       cluster.startNode("n1");
       cluster.startNode("n2");
 
-      await().during(Duration.ofSeconds(5)).atMost(TIMEOUT).until(() -> cluster.getNode("n1").cluster().findLeader().isEmpty());
-      assertThatThrownBy(() -> saveQueries(cluster, "refused", 1)).hasMessageContaining("no quorum");
+      await()
+          .during(Duration.ofSeconds(5))
+          .atMost(TIMEOUT)
+          .until(() -> cluster.getNode("n1").cluster().findLeader().isEmpty());
+      assertThatThrownBy(() -> saveQueries(cluster, "refused", 1))
+          .hasMessageContaining("no quorum");
       cluster.startNode("n0");
       cluster.awaitQuorum();
       assertThat(cluster.getLog("n1").findQuery("after49")).isPresent();
@@ -86,7 +102,8 @@ class ClusterTest {
 
   @Test
   void restoresEmptyDiskFromSnapshotAndSurvivesRestartOfAllNodes() throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
+    try (TestCluster cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
       // Enough entries and bytes for a snapshot, and for the first log segment to be deleted.
       for (int round = 0; round < 22; round++) {
         saveQueries(cluster, round + "-".repeat(600), 500);
@@ -107,7 +124,8 @@ class ClusterTest {
   @Test
   void growsFromOneVoterToThreeAndRetiresTheFirst() throws IOException {
     ClusterConfig all = TestConfigs.createConfig(directory, 3, "sources: []");
-    try (TestCluster cluster = new TestCluster(directory, selectNodes(all, all.nodes().subList(0, 1)))) {
+    try (TestCluster cluster =
+        new TestCluster(directory, selectNodes(all, all.nodes().subList(0, 1)))) {
       saveQueries(cluster, "q", 3);
 
       cluster.updateConfig(all);
@@ -117,23 +135,37 @@ class ClusterTest {
       cluster.stopNode("n0");
       cluster.updateConfig(selectNodes(all, all.nodes().subList(1, 3)));
 
-      GossipMembership membership = (GossipMembership) cluster.getNode("n1").cluster().getMembership();
-      await().atMost(TIMEOUT)
-          .until(() -> membership.listStatuses().stream().allMatch(status -> status.role().activeVoters().equals(Set.of("n1", "n2"))));
+      GossipMembership membership =
+          (GossipMembership) cluster.getNode("n1").cluster().getMembership();
+      await()
+          .atMost(TIMEOUT)
+          .until(() ->
+              membership.listStatuses().stream()
+                  .allMatch(status -> status.role().activeVoters().equals(Set.of("n1", "n2"))));
       cluster.awaitQuorum();
       assertThat(cluster.getLog("n2").findQuery("q2")).isPresent();
     }
   }
 
   private static ClusterConfig selectNodes(ClusterConfig config, List<NodeConfig> nodes) {
-    return new ClusterConfig(nodes, config.sources(), config.tables(), config.views(), config.planner(), config.limits(), config.postgres(), config.security());
+    return new ClusterConfig(
+        nodes,
+        config.sources(),
+        config.tables(),
+        config.views(),
+        config.planner(),
+        config.limits(),
+        config.postgres(),
+        config.security());
   }
 
   private static void saveQueries(TestCluster cluster, String idPrefix, int count) {
     String node = cluster.getNode("n0") == null ? "n1" : "n0";
     IntStream.range(0, count)
         .mapToObj(index -> createQuery(idPrefix + index, node, null))
-        .map(query -> query.withReport(createReport(query.report().id(), node, 1, QueryState.SUCCEEDED), List.of()))
+        .map(query ->
+            query.withReport(
+                createReport(query.report().id(), node, 1, QueryState.SUCCEEDED), List.of()))
         .map(cluster.getLog(node)::saveQuery)
         .toList()
         .forEach(CompletableFuture::join);
@@ -141,10 +173,15 @@ class ClusterTest {
 
   /** Waits until the node is a voter, and so lists the queries from its own copy of the log. */
   private static void awaitLocalCopy(TestCluster cluster, String node, int queryCount) {
-    GossipMembership membership = (GossipMembership) cluster.getNode(node).cluster().getMembership();
-    await().atMost(TIMEOUT)
+    GossipMembership membership =
+        (GossipMembership) cluster.getNode(node).cluster().getMembership();
+    await()
+        .atMost(TIMEOUT)
         .until(() ->
-            membership.findStatus(node).filter(status -> status.role().activeVoters().contains(node)).isPresent()
+            membership
+                    .findStatus(node)
+                    .filter(status -> status.role().activeVoters().contains(node))
+                    .isPresent()
                 && cluster.getLog(node).listRecentQueries(queryCount).size() == queryCount);
   }
 

@@ -1,23 +1,23 @@
 package io.crosswind.server.cluster;
 
-import io.crosswind.server.config.ClusterConfig;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import io.crosswind.server.query.QueryReport;
-import io.crosswind.server.query.QueryState;
-import io.crosswind.server.results.ReplicatedResultStore;
-import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.server.query.StageReport;
-import io.crosswind.server.exchange.TcpExchange;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.exchange.TcpExchange;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
+import io.crosswind.server.query.StageReport;
+import io.crosswind.server.results.ReplicatedResultStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Nodes with an exchange, a query log and a result store, in this process on loopback. */
 public final class TestCluster implements AutoCloseable {
@@ -38,12 +38,34 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public static SavedQuery createQuery(String id, String node, String idempotencyKey) {
-    return new SavedQuery(createReport(id, node, 1, QueryState.QUEUED), SessionSettings.createDefault("UTC"), true, idempotencyKey, List.of());
+    return new SavedQuery(
+        createReport(id, node, 1, QueryState.QUEUED),
+        SessionSettings.createDefault("UTC"),
+        true,
+        idempotencyKey,
+        List.of());
   }
 
   public static QueryReport createReport(String id, String node, int attempt, QueryState state) {
-    StageReport stage = new StageReport(1, "crm", node, "SELECT 2", List.of(), "finished", 1, 1, 1, 1, 0, 0, 1, 0, 9, true);
-    return new QueryReport(id, "analyst", "SELECT 1", 1, state, node, attempt, 5, 9, null, 0, null, List.of(), List.of(stage), List.of());
+    StageReport stage =
+        new StageReport(
+            1, "crm", node, "SELECT 2", List.of(), "finished", 1, 1, 1, 1, 0, 0, 1, 0, 9, true);
+    return new QueryReport(
+        id,
+        "analyst",
+        "SELECT 1",
+        1,
+        state,
+        node,
+        attempt,
+        5,
+        9,
+        null,
+        0,
+        null,
+        List.of(),
+        List.of(stage),
+        List.of());
   }
 
   public TestNode getNode(String id) {
@@ -67,7 +89,9 @@ public final class TestCluster implements AutoCloseable {
     TcpExchange exchange = new TcpExchange(config, id);
     Cluster cluster = new Cluster(config, id, directory.resolve(id), exchange);
     cluster.getQueryLog().onTakeover(takeovers::add);
-    var results = new ReplicatedResultStore(config, directory.resolve(id, "results"), exchange, cluster.getMembership());
+    var results =
+        new ReplicatedResultStore(
+            config, directory.resolve(id, "results"), exchange, cluster.getMembership());
     nodes.put(id, new TestNode(exchange, cluster, results));
     exchange.start();
     cluster.start();
@@ -86,7 +110,9 @@ public final class TestCluster implements AutoCloseable {
 
   /** Waits until every running node sees a leader and exactly the running nodes. */
   public void awaitQuorum() {
-    await().atMost(TIMEOUT).until(() -> nodes.values().stream().map(TestNode::cluster).allMatch(this::isSettled));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> nodes.values().stream().map(TestNode::cluster).allMatch(this::isSettled));
   }
 
   @Override
@@ -97,6 +123,8 @@ public final class TestCluster implements AutoCloseable {
   private boolean isSettled(Cluster cluster) {
     return cluster.findLeader().isPresent()
         && cluster.getQueryLog().hasQuorum()
-        && config.nodes().stream().allMatch(node -> cluster.getMembership().isAlive(node.id()) == nodes.containsKey(node.id()));
+        && config.nodes().stream()
+            .allMatch(
+                node -> cluster.getMembership().isAlive(node.id()) == nodes.containsKey(node.id()));
   }
 }

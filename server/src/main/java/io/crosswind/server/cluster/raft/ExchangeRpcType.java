@@ -1,6 +1,5 @@
 package io.crosswind.server.cluster.raft;
 
-
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;

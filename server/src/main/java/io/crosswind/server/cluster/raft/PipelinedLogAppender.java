@@ -1,16 +1,16 @@
 package io.crosswind.server.cluster.raft;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.io.IOException;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -30,35 +30,44 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 final class PipelinedLogAppender extends LogAppenderBase {
   private static final long HEARTBEAT_INTERVAL_MILLIS = 400;
   private static final long RETRANSMISSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Below the size at which the exchange moves a message to the unordered bulk connections. */
   private static final int MAX_BATCH_BYTE_COUNT = 48 << 10;
+
   private static final int MAX_IN_FLIGHT_BYTE_COUNT = 2 << 20;
   private static final int MAX_QUEUED_REPLY_COUNT = 65_536;
 
   private static final int MAX_CURRENT_LAG_ENTRY_COUNT = 100;
 
-private record InFlight(long firstIndex, long lastIndex, int byteCount, long sendNanos) {}
+  private record InFlight(long firstIndex, long lastIndex, int byteCount, long sendNanos) {}
 
   private final RaftTransport transport;
   private final Semaphore wakeups = new Semaphore(0);
-  private final Queue<AppendEntriesReplyProto> replies = new LinkedBlockingQueue<>(MAX_QUEUED_REPLY_COUNT);
+  private final Queue<AppendEntriesReplyProto> replies =
+      new LinkedBlockingQueue<>(MAX_QUEUED_REPLY_COUNT);
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
   private long inFlightByteCount;
-  private long firstValidCallId = CallId.getAndIncrement();
+  private final long firstCallId = CallId.getAndIncrement();
+  private long rewindCallId;
   private boolean isProbing = true;
 
-  PipelinedLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower, RaftTransport transport) {
+  PipelinedLogAppender(
+      RaftServer.Division server,
+      LeaderState state,
+      FollowerInfo follower,
+      RaftTransport transport) {
     super(server, state, follower);
     this.transport = transport;
   }
 
   boolean isFollowerCurrent() {
-return getFollower().getLastRpcResponseTime().elapsedTimeMs() < 2 * HEARTBEAT_INTERVAL_MILLIS
- && getFollower().getNextIndex() >= getRaftLog().getLastCommittedIndex()
- && getFollower().getMatchIndex() >= getRaftLog().getLastCommittedIndex() - MAX_CURRENT_LAG_ENTRY_COUNT;
-}
+    return getFollower().getLastRpcResponseTime().elapsedTimeMs() < 2 * HEARTBEAT_INTERVAL_MILLIS
+        && getFollower().getNextIndex() >= getRaftLog().getLastCommittedIndex()
+        && getFollower().getMatchIndex()
+            >= getRaftLog().getLastCommittedIndex() - MAX_CURRENT_LAG_ENTRY_COUNT;
+  }
 
-void addReply(AppendEntriesReplyProto reply) {
+  void addReply(AppendEntriesReplyProto reply) {
     if (replies.offer(reply)) {
       wakeups.release();
     }
@@ -88,7 +97,8 @@ void addReply(AppendEntriesReplyProto reply) {
         handleReply(reply);
       }
       SnapshotInfo snapshot = shouldInstallSnapshot();
-      long heartbeatDelayMillis = HEARTBEAT_INTERVAL_MILLIS - getFollower().getLastRpcSendTime().elapsedTimeMs();
+      long heartbeatDelayMillis =
+          HEARTBEAT_INTERVAL_MILLIS - getFollower().getLastRpcSendTime().elapsedTimeMs();
       if (snapshot != null) {
         sendSnapshot(snapshot);
       } else if (hasAppendEntries() && isWindowOpen()) {
@@ -112,7 +122,8 @@ void addReply(AppendEntriesReplyProto reply) {
     for (long index = firstIndex; index < getRaftLog().getNextIndex(); index++) {
       LogEntryProto entry = getRaftLog().get(index);
       if (entry == null) {
-        throw new IOException("log entry %d was compacted while it was being sent".formatted(index));
+        throw new IOException(
+            "log entry %d was compacted while it was being sent".formatted(index));
       }
       if (!entries.isEmpty() && byteCount + entry.getSerializedSize() > MAX_BATCH_BYTE_COUNT) {
         break;
@@ -137,21 +148,24 @@ void addReply(AppendEntriesReplyProto reply) {
     transport.sendAppend(
         getFollowerId().toString(),
         getLeaderState()
-            .newAppendEntriesRequestProto(getFollower(), entries, getPrevious(nextIndex), CallId.getAndIncrement()));
+            .newAppendEntriesRequestProto(
+                getFollower(), entries, getPrevious(nextIndex), CallId.getAndIncrement()));
     getFollower().updateLastRpcSendTime(entries.isEmpty());
   }
 
   private void handleReply(AppendEntriesReplyProto reply) {
-    if (reply.getTerm() != getServer().getInfo().getCurrentTerm()
-        && (onFollowerTerm(reply.getTerm()) || reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS)) {
-      // The follower is in a later term, or its success belongs to an earlier one.
+    // A reply carries the term that the follower had before the request, so only the call ID shows
+    // that it answers an earlier leadership of this node.
+    if (reply.getServerReply().getCallId() < firstCallId
+        || (reply.getTerm() > getServer().getInfo().getCurrentTerm()
+            && onFollowerTerm(reply.getTerm()))) {
       return;
     }
     getFollower().updateLastRpcResponseTime();
     switch (reply.getResult()) {
       case SUCCESS -> handleSuccess(reply);
       case INCONSISTENCY -> {
-        if (reply.getServerReply().getCallId() >= firstValidCallId) {
+        if (reply.getServerReply().getCallId() >= rewindCallId) {
           rewindTo(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
         }
       }
@@ -161,16 +175,22 @@ void addReply(AppendEntriesReplyProto reply) {
 
   private void handleSuccess(AppendEntriesReplyProto reply) {
     getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
-    
-    long matchIndex = reply.getMatchIndex();
+
+    // A follower's committed entries match the leader's, even if their acknowledgement was lost.
+    long matchIndex =
+        Math.max(
+            reply.getMatchIndex(),
+            Math.min(reply.getFollowerCommit(), getRaftLog().getLastCommittedIndex()));
     while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= matchIndex) {
       inFlightByteCount -= inFlight.remove().byteCount();
       isProbing &= !inFlight.isEmpty();
     }
-    if (getFollower().updateMatchIndex(matchIndex) || getLeaderState().isFollowerBootstrapping(getFollower())) {
+    if (getFollower().updateMatchIndex(matchIndex)
+        || getLeaderState().isFollowerBootstrapping(getFollower())) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
-    if (!inFlight.isEmpty() && System.nanoTime() - inFlight.element().sendNanos() > RETRANSMISSION_TIMEOUT_NANOS) {
+    if (!inFlight.isEmpty()
+        && System.nanoTime() - inFlight.element().sendNanos() > RETRANSMISSION_TIMEOUT_NANOS) {
       rewindTo(inFlight.element().firstIndex());
     }
   }
@@ -179,13 +199,14 @@ void addReply(AppendEntriesReplyProto reply) {
     inFlight.clear();
     inFlightByteCount = 0;
     isProbing = true;
-    firstValidCallId = CallId.getAndIncrement();
+    rewindCallId = CallId.getAndIncrement();
     getFollower().setNextIndex(nextIndex);
   }
 
   private void sendSnapshot(SnapshotInfo snapshot) throws InterruptedException {
     try {
-      for (InstallSnapshotRequestProto request : newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      for (InstallSnapshotRequestProto request :
+          newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
         InstallSnapshotReplyProto reply = transport.installSnapshot(request);
         getFollower().updateLastRpcResponseTime();
         if (onFollowerTerm(reply.getTerm()) || !reply.getServerReply().getSuccess()) {

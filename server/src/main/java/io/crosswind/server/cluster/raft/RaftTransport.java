@@ -1,25 +1,23 @@
 package io.crosswind.server.cluster.raft;
 
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import io.crosswind.server.exchange.Exchange;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.concurrent.LinkedBlockingQueue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import java.util.concurrent.TimeUnit;
+import io.crosswind.server.exchange.Exchange;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -40,7 +38,9 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries Raft's messages over the exchange, which gives them its warm connections, TLS, relaying
@@ -67,10 +67,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private final Exchange exchange;
   private final LongPredicate isElectable;
   private final Map<String, PipelinedLogAppender> appenders = new ConcurrentHashMap<>();
+
   /** One thread, which keeps appends in the order of their arrival and ends when idle. */
   private final ExecutorService appendExecutor =
       new ThreadPoolExecutor(
-          0, 1, 10, TimeUnit.SECONDS,
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(MAX_QUEUED_APPEND_COUNT),
           Thread.ofPlatform().daemon().name("raft-append").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
@@ -83,7 +87,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     this.exchange = exchange;
     this.isElectable = isElectable;
     exchange.registerHandler(
-        Append.class, (leader, append) -> appendExecutor.execute(() -> receiveAppend(leader, append)));
+        Append.class,
+        (leader, append) -> appendExecutor.execute(() -> receiveAppend(leader, append)));
     exchange.registerHandler(AppendReply.class, this::receiveAppendReply);
     exchange.registerCallHandler(Call.class, (_, call) -> answerCall(call));
   }
@@ -95,17 +100,18 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   boolean isFollowerCurrent(String follower) {
-PipelinedLogAppender appender = appenders.get(follower);
-return appender != null && appender.isFollowerCurrent();
-}
+    PipelinedLogAppender appender = appenders.get(follower);
+    return appender != null && appender.isFollowerCurrent();
+  }
 
-void sendAppend(String follower, AppendEntriesRequestProto request) {
+  void sendAppend(String follower, AppendEntriesRequestProto request) {
     byte[] proto = request.toBuilder().clearCommitInfos().build().toByteArray();
     exchange.send(follower, new Append(proto), Exchange.Priority.CONTROL);
   }
 
   @Override
-  public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState state, FollowerInfo follower) {
     PipelinedLogAppender appender = new PipelinedLogAppender(division, state, follower, this);
     appenders.put(follower.getId().toString(), appender);
     return appender;
@@ -122,9 +128,14 @@ void sendAppend(String follower, AppendEntriesRequestProto request) {
   }
 
   @Override
-  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
     return InstallSnapshotReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), Procedure.INSTALL_SNAPSHOT, request, SNAPSHOT_CHUNK_TIMEOUT));
+        callPeer(
+            request.getServerRequest(),
+            Procedure.INSTALL_SNAPSHOT,
+            request,
+            SNAPSHOT_CHUNK_TIMEOUT));
   }
 
   @Override
@@ -171,13 +182,15 @@ void sendAppend(String follower, AppendEntriesRequestProto request) {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.proto());
       CompletableFuture<AppendEntriesReplyProto> reply = getServer().appendEntriesAsync(request);
       if (request.getEntriesCount() > 0) {
-        // Ratis confirms a retransmitted entry at once, even while its first copy is not yet synced.
+        // Ratis confirms a retransmitted entry at once, even while its first copy is not yet
+        // synced.
         reply = reply.thenCombine(earlierAppends, (result, _) -> result);
         earlierAppends = reply;
       }
       var _ =
-          reply.thenAccept(
-              result -> exchange.send(leader, new AppendReply(result.toByteArray()), Exchange.Priority.CONTROL));
+          reply.thenAccept(result ->
+              exchange.send(
+                  leader, new AppendReply(result.toByteArray()), Exchange.Priority.CONTROL));
     } catch (IOException failure) {
       LOG.debug("dropped an append from node {}", leader, failure);
     }
@@ -207,11 +220,13 @@ void sendAppend(String follower, AppendEntriesRequestProto request) {
             case INSTALL_SNAPSHOT ->
                 getServer().installSnapshot(InstallSnapshotRequestProto.parseFrom(call.proto()));
             case START_ELECTION ->
-                getServer().startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
+                getServer()
+                    .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
           };
       return reply.toByteArray();
     } catch (IOException failure) {
-      throw new QueryException(QueryError.of(SqlState.CANNOT_CONNECT_NOW, failure.toString()), failure);
+      throw new QueryException(
+          QueryError.of(SqlState.CANNOT_CONNECT_NOW, failure.toString()), failure);
     }
   }
 
@@ -227,7 +242,8 @@ void sendAppend(String follower, AppendEntriesRequestProto request) {
     return isElectable.test(isLogEmpty ? -1 : request.getCandidateLastEntry().getIndex());
   }
 
-  private byte[] callPeer(RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout)
+  private byte[] callPeer(
+      RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout)
       throws IOException {
     Call call = new Call(procedure, request.toByteArray());
     try {

@@ -1,24 +1,20 @@
 package io.crosswind.server.cluster.raft;
 
-import org.apache.ratis.util.ProtoUtils;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import io.crosswind.server.exchange.Exchange;
-import java.util.concurrent.ExecutionException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.UUID;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.crosswind.server.exchange.Exchange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -37,7 +33,9 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedFunction;
+import org.jspecify.annotations.Nullable;
 
 /** This node's Ratis server, which can be started and stopped repeatedly. */
 public final class RaftVoter {
@@ -55,11 +53,16 @@ public final class RaftVoter {
    * @param followedLeader the leader, if this node is a follower that knows one
    */
   public record State(
-      long leaderTerm, @Nullable String followedLeader, long lastIndex, long committedIndex, Set<String> voters) {
+      long leaderTerm,
+      @Nullable String followedLeader,
+      long lastIndex,
+      long committedIndex,
+      Set<String> voters) {
     public static final State STOPPED = new State(0, null, -1, -1, Set.of());
   }
 
-  private record Instance(RaftServer server, RaftServer.Division division, RatisStateMachine stateMachine) {}
+  private record Instance(
+      RaftServer server, RaftServer.Division division, RatisStateMachine stateMachine) {}
 
   private final RaftPeerId localId;
   private final Path directory;
@@ -69,7 +72,12 @@ public final class RaftVoter {
   private volatile @Nullable Instance instance;
 
   /** {@code isElectable} says whether a log that ends at an index may win an election. */
-  public RaftVoter(String nodeId, Path directory, Exchange exchange, ReplicatedState replicatedState, LongPredicate isElectable) {
+  public RaftVoter(
+      String nodeId,
+      Path directory,
+      Exchange exchange,
+      ReplicatedState replicatedState,
+      LongPredicate isElectable) {
     this.directory = directory;
     this.replicatedState = replicatedState;
     localId = RaftPeerId.valueOf(nodeId);
@@ -96,7 +104,8 @@ public final class RaftVoter {
         RaftServer.newBuilder()
             .setServerId(localId)
             .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(hasStorage ? List.of() : foundingVoters)))
-            .setOption(hasStorage ? RaftStorage.StartupOption.RECOVER : RaftStorage.StartupOption.FORMAT)
+            .setOption(
+                hasStorage ? RaftStorage.StartupOption.RECOVER : RaftStorage.StartupOption.FORMAT)
             .setProperties(RatisSettings.createProperties(directory, voterIndex))
             .setParameters(parameters)
             .setStateMachine(stateMachine)
@@ -134,7 +143,9 @@ public final class RaftVoter {
   public boolean hasFailed() {
     Instance current = instance;
     return current != null
-        && (!current.division().getInfo().isAlive() || current.stateMachine().hasLogFailed() || transport.hasAppendFailed());
+        && (!current.division().getInfo().isAlive()
+            || current.stateMachine().hasLogFailed()
+            || transport.hasAppendFailed());
   }
 
   public State getState() {
@@ -150,15 +161,19 @@ public final class RaftVoter {
         leader == null ? null : leader.toString(),
         division.getRaftLog().getNextIndex() - 1,
         division.getRaftLog().getLastCommittedIndex(),
-        division.getRaftConf().getCurrentPeers().stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()));
+        division.getRaftConf().getCurrentPeers().stream()
+            .map(peer -> peer.getId().toString())
+            .collect(Collectors.toSet()));
   }
 
-  /** On the leader, returns whether {@code node} answers and could take over without a long wait. */
-public boolean isFollowerCurrent(String node) {
-return node.equals(localId.toString()) || transport.isFollowerCurrent(node);
-}
+  /**
+   * On the leader, returns whether {@code node} answers and could take over without a long wait.
+   */
+  public boolean isFollowerCurrent(String node) {
+    return node.equals(localId.toString()) || transport.isFollowerCurrent(node);
+  }
 
-/** Blocks until the command is committed and applied. Throws unless this node is the leader. */
+  /** Blocks until the command is committed and applied. Throws unless this node is the leader. */
   public byte[] commitCommand(byte[] command) throws IOException {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
@@ -169,17 +184,28 @@ return node.equals(localId.toString()) || transport.isFollowerCurrent(node);
             .setType(RaftClientRequest.writeRequestType())
             .setMessage(Message.valueOf(ByteString.copyFrom(command)))
             .build();
-    return awaitReply(server -> server.submitClientRequestAsync(request)).getMessage().getContent().toByteArray();
+    return awaitReply(server -> server.submitClientRequestAsync(request))
+        .getMessage()
+        .getContent()
+        .toByteArray();
   }
 
   public void transferLeadership(String node) throws IOException {
     var request =
-        new TransferLeadershipRequest(clientId, localId, GROUP_ID, CallId.getAndIncrement(), RaftPeerId.valueOf(node), TRANSFER_TIMEOUT_MILLIS);
+        new TransferLeadershipRequest(
+            clientId,
+            localId,
+            GROUP_ID,
+            CallId.getAndIncrement(),
+            RaftPeerId.valueOf(node),
+            TRANSFER_TIMEOUT_MILLIS);
     awaitReply(server -> server.transferLeadershipAsync(request));
   }
 
   public void changeVoters(Collection<String> voters) throws IOException {
-    var request = new SetConfigurationRequest(clientId, localId, GROUP_ID, CallId.getAndIncrement(), toPeers(voters));
+    var request =
+        new SetConfigurationRequest(
+            clientId, localId, GROUP_ID, CallId.getAndIncrement(), toPeers(voters));
     awaitReply(server -> server.setConfigurationAsync(request));
   }
 
@@ -188,28 +214,35 @@ return node.equals(localId.toString()) || transport.isFollowerCurrent(node);
     Instance current = getInstance();
     TermIndex lastEntry = current.division().getRaftLog().getLastEntryTermIndex();
     if (lastEntry != null) {
-      current.server().startLeaderElection(
-          StartLeaderElectionRequestProto.newBuilder()
-              .setServerRequest(
-                  RaftRpcRequestProto.newBuilder()
-                      .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
-                      .setReplyId(localId.toByteString())
-                      .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
-              .setLeaderLastEntry(lastEntry.toProto())
-              .build());
+      current
+          .server()
+          .startLeaderElection(
+              StartLeaderElectionRequestProto.newBuilder()
+                  .setServerRequest(
+                      RaftRpcRequestProto.newBuilder()
+                          .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+                          .setReplyId(localId.toByteString())
+                          .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
+                  .setLeaderLastEntry(lastEntry.toProto())
+                  .build());
     }
   }
 
   private RaftClientReply awaitReply(
-      CheckedFunction<RaftServer, CompletableFuture<RaftClientReply>, IOException> submitter) throws IOException {
+      CheckedFunction<RaftServer, CompletableFuture<RaftClientReply>, IOException> submitter)
+      throws IOException {
     try {
       RaftClientReply reply =
-          Uninterruptibles.getUninterruptibly(submitter.apply(getInstance().server()), REQUEST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+          submitter
+              .apply(getInstance().server())
+              .copy()
+              .orTimeout(REQUEST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+              .join();
       if (!reply.isSuccess()) {
         throw new IOException(reply.getException());
       }
       return reply;
-    } catch (ExecutionException | TimeoutException failure) {
+    } catch (CompletionException failure) {
       throw new IOException(failure);
     }
   }

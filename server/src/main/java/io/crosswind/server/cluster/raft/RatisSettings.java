@@ -1,7 +1,7 @@
 package io.crosswind.server.cluster.raft;
 
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
@@ -29,23 +29,30 @@ final class RatisSettings {
     long firstTimeoutMillis = 50 + voterIndex * FIRST_ELECTION_STAGGER_MILLIS;
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(firstTimeoutMillis + 400));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(firstTimeoutMillis + 600));
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
+        properties, toDuration(firstTimeoutMillis + 400));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
+        properties, toDuration(firstTimeoutMillis + 600));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+        properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
     RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
 
     // Metadata entries double the writes, and composing makes a follower sync each request in turn.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     // A write that a power loss tore was never acknowledged, so the log may end before it.
-    RaftServerConfigKeys.Log.setCorruptionPolicy(properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+    RaftServerConfigKeys.Log.setCorruptionPolicy(
+        properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
-    RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, SNAPSHOT_INTERVAL_ENTRY_COUNT / 10);
-    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
+    RaftServerConfigKeys.Log.setPurgePreservationLogNum(
+        properties, SNAPSHOT_INTERVAL_ENTRY_COUNT / 10);
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+        properties, SizeInBytes.valueOf("2MB"));
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
-    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRY_COUNT);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(
+        properties, SNAPSHOT_INTERVAL_ENTRY_COUNT);
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
     return properties;
   }

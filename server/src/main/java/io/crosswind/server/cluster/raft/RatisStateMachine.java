@@ -1,17 +1,17 @@
 package io.crosswind.server.cluster.raft;
 
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.util.concurrent.CompletableFuture;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Path;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -91,9 +91,13 @@ final class RatisStateMachine extends BaseStateMachine {
     TermIndex applied = getLastAppliedTermIndex();
     Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
     // Closing the file publishes it, so a failure must abort it instead.
-    AtomicFileOutputStream file = new AtomicFileOutputStream(path.toFile(), path.resolveSibling("pending.tmp").toFile());
+    AtomicFileOutputStream file =
+        new AtomicFileOutputStream(path.toFile(), path.resolveSibling("pending.tmp").toFile());
     try {
-      var output = new DataOutputStream(new BufferedOutputStream(new ZstdOutputStream(new BufferedOutputStream(file), 1).setChecksum(true)));
+      var output =
+          new DataOutputStream(
+              new BufferedOutputStream(
+                  new ZstdOutputStream(new BufferedOutputStream(file), 1).setChecksum(true)));
       state.writeSnapshot(output);
       output.close();
     } catch (IOException failure) {

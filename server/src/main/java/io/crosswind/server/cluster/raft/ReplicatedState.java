@@ -3,6 +3,7 @@ package io.crosswind.server.cluster.raft;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+
 /** A deterministic state machine. One thread at a time calls these methods. */
 public interface ReplicatedState {
   /** Applies a committed command and returns its result. */
