@@ -1,53 +1,107 @@
 package io.crosswind.server.batch;
 
-import com.github.luben.zstd.Zstd;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.List;
+import com.google.common.base.Preconditions;
 
-/** Converts batches to and from compressed bytes. */
+/**
+ * Converts batches to and from bytes. Each column takes the first encoding that fits all its
+ * values. See journal/batch-encoding.md.
+ */
 public final class BatchCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  /** The encoded form holds indexes into this list. */
+  private static final List<ColumnEncoding> ENCODINGS =
+      List.of(
+          new DecimalEncoding(),
+          new TimestampEncoding(),
+          new DictionaryEncoding(),
+          new PlainEncoding());
+
+  /** With fewer values, an encoding's header outweighs its gain. */
+  private static final int MIN_ENCODED_VALUE_COUNT = 4;
+
   private BatchCodec() {}
 
-  /** Encodes a batch. {@code level} is the zstd level; 0 disables compression. */
+  /** Encodes a batch. {@code level} is the zstd level; 0 copies the values as they are. */
   public static byte[] encodeBatch(Batch batch, int level) {
-    int rowCount = batch.rowCount();
-    var buffer =
-        ByteBuffer.allocate(
-            Math.toIntExact(9 + batch.getByteCount() + 3L * rowCount * batch.columns().size()));
-    buffer.put((byte) 0).putInt(rowCount).putInt(batch.columns().size());
-    for (TextColumn column : batch.columns()) {
-      for (int row = 0; row < rowCount; row++) {
-        buffer.putInt(column.isNull(row) ? -1 : column.getLength(row));
+    try (var writer = new SectionWriter(level)) {
+      writer.writeLong(FORMAT_VERSION);
+      writer.writeLong(batch.rowCount());
+      writer.writeLong(batch.columns().size());
+      for (TextColumn column : batch.columns()) {
+        encodeColumn(column, batch.rowCount(), level, writer);
       }
-      buffer.put(
-          column.getBytes(), column.getOffset(0), column.getOffset(rowCount) - column.getOffset(0));
+      return writer.toByteArray();
     }
-    return level == 0 ? buffer.array() : Zstd.compress(buffer.array(), level);
   }
 
   public static Batch decodeBatch(byte[] encoded) {
-    var buffer =
-        ByteBuffer.wrap(
-            encoded[0] == 0
-                ? encoded
-                : Zstd.decompress(encoded, Math.toIntExact(Zstd.getFrameContentSize(encoded))));
-    int rowCount = buffer.position(1).getInt();
-    int columnCount = buffer.getInt();
-    List<TextColumn> columns = new ArrayList<>(columnCount);
-    for (int column = 0; column < columnCount; column++) {
-      int[] offsets = new int[rowCount + 1];
-      var nulls = new BitSet();
-      for (int row = 0; row < rowCount; row++) {
-        int length = buffer.getInt();
-        nulls.set(row, length < 0);
-        offsets[row + 1] = offsets[row] + Math.max(0, length);
+    try (var reader = new SectionReader(encoded)) {
+      int version = reader.readInt();
+      Preconditions.checkArgument(
+          version == FORMAT_VERSION,
+          "the batch has format version %s instead of %s",
+          version,
+          FORMAT_VERSION);
+      int rowCount = reader.readInt();
+      List<TextColumn> columns = new ArrayList<>();
+      for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+        columns.add(decodeColumn(reader, rowCount));
       }
-      byte[] bytes = new byte[offsets[rowCount]];
-      buffer.get(bytes);
-      columns.add(new TextColumn(bytes, offsets, nulls));
+      return new Batch(rowCount, columns);
     }
-    return new Batch(rowCount, columns);
+  }
+
+  private static void encodeColumn(TextColumn column, int rowCount, int level, SectionWriter writer) {
+    var nulls = new BitSet();
+    int[] rows = new int[rowCount];
+    int valueCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (column.isNull(row)) {
+        nulls.set(row);
+      } else {
+        rows[valueCount++] = row;
+      }
+    }
+    byte[] nullBytes = nulls.toByteArray();
+    writer.writeLong(nullBytes.length);
+    writer.writeSection(nullBytes, 0, nullBytes.length);
+    if (valueCount == 0) {
+      return;
+    }
+    rows = valueCount == rowCount ? rows : Arrays.copyOf(rows, valueCount);
+    writer.writeLong(column.getOffset(rowCount) - column.getOffset(0));
+    boolean isPlain = level == 0 || valueCount < MIN_ENCODED_VALUE_COUNT;
+    for (int index = isPlain ? ENCODINGS.size() - 1 : 0; ; index++) {
+      Consumer<SectionWriter> values = ENCODINGS.get(index).tryEncode(column, rows);
+      if (values != null) {
+        writer.writeLong(index);
+        values.accept(writer);
+        return;
+      }
+    }
+  }
+
+  private static TextColumn decodeColumn(SectionReader reader, int rowCount) {
+    byte[] nullBytes = new byte[reader.readInt()];
+    reader.readSection(nullBytes);
+    BitSet nulls = BitSet.valueOf(nullBytes);
+    int[] offsets = new int[rowCount + 1];
+    int[] ends = new int[rowCount - nulls.cardinality()];
+    if (ends.length == 0) {
+      return new TextColumn(new byte[0], offsets, nulls);
+    }
+    byte[] bytes = new byte[reader.readInt()];
+    ENCODINGS.get(reader.readInt()).decodeValues(reader, bytes, ends);
+    int index = 0;
+    for (int row = 0; row < rowCount; row++) {
+      offsets[row + 1] = nulls.get(row) ? offsets[row] : ends[index++];
+    }
+    return new TextColumn(bytes, offsets, nulls);
   }
 }

@@ -5,7 +5,7 @@ import java.util.stream.LongStream;
 /** Parses and prints decimals of up to 18 digits without allocation. Not thread-safe. */
 public final class DecimalText {
   /** A sign, 19 digits, a leading zero and a decimal point. */
-  static final int MAX_LENGTH = 22;
+  private static final int MAX_LENGTH = 22;
 
   private static final int MAX_DIGIT_COUNT = 18;
   private static final long[] POWERS_OF_TEN =
