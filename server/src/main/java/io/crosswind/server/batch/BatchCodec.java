@@ -1,11 +1,11 @@
 package io.crosswind.server.batch;
 
+import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.Consumer;
 import java.util.List;
-import com.google.common.base.Preconditions;
+import java.util.function.Consumer;
 
 /**
  * Converts batches to and from bytes. Each column takes the first encoding that fits all its
@@ -57,7 +57,8 @@ public final class BatchCodec {
     }
   }
 
-  private static void encodeColumn(TextColumn column, int rowCount, int level, SectionWriter writer) {
+  private static void encodeColumn(
+      TextColumn column, int rowCount, int level, SectionWriter writer) {
     var nulls = new BitSet();
     int[] rows = new int[rowCount];
     int valueCount = 0;

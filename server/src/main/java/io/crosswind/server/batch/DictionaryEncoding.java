@@ -1,7 +1,7 @@
 package io.crosswind.server.batch;
 
-import java.util.Arrays;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class DictionaryEncoding implements ColumnEncoding {
         entryRows[entryCount++] = rows[index];
         slots[slot] = entryCount;
       }
-      indexes[index] = slots[slot] - 1;
+      indexes[index] = slots[slot] - 1L;
     }
     long[] lengths = new long[entryCount];
     var entries = new ByteArrayOutputStream();

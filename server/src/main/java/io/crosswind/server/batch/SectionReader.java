@@ -1,10 +1,9 @@
 package io.crosswind.server.batch;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.google.common.base.Preconditions;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import com.google.common.base.Preconditions;
-
-import com.github.luben.zstd.ZstdDecompressCtx;
 
 /** Reads what {@link SectionWriter} wrote. */
 final class SectionReader implements AutoCloseable {

@@ -1,10 +1,9 @@
 package io.crosswind.server.batch;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import com.github.luben.zstd.Zstd;
-
-import com.github.luben.zstd.ZstdCompressCtx;
 
 /** Writes integers and byte sections. Each section is compressed alone, with its own statistics. */
 final class SectionWriter implements AutoCloseable {

@@ -1,13 +1,14 @@
 package io.crosswind.server.batch;
 
-import java.util.function.Consumer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
- * ISO dates and timestamps of the form {@code 2027-01-31[ 23:59:59[.ffffff][+HH]]}, as a mixed-radix
- * number, a fraction and a zone offset. The number needs no calendar.
+ * ISO dates and timestamps of the form {@code 2027-01-31[ 23:59:59[.ffffff][+HH]]}, as a
+ * mixed-radix number, a fraction and a zone offset. The number needs no calendar.
  */
 final class TimestampEncoding implements ColumnEncoding {
   private static final byte[] TEMPLATE = "0000-00-00 00:00:00".getBytes(US_ASCII);

@@ -182,11 +182,15 @@ public final class LocalDatabase implements AutoCloseable {
     return resolver;
   }
 
-  /** Waits for a slot, calls {@code onStart} and runs a stage. {@code output} must not block. */
+  /**
+   * Waits for a slot, calls {@code onStart} and runs a stage. {@code output} must not block.
+   *
+   * @param finishedInputs for each input, the spools that it concatenates
+   */
   public LocalTiming executeStage(
       Operation.LocalSql operation,
       List<Input> definitions,
-      List<Spool> finishedInputs,
+      List<List<Spool>> finishedInputs,
       SessionSettings settings,
       Runnable onStart,
       Consumer<Batch> output,

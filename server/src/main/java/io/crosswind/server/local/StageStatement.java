@@ -40,6 +40,20 @@ final class StageStatement {
   private final List<byte[]> parameters = new ArrayList<>();
   private long reservedByteCount;
 
+  private record InputRows(List<Spool> spools) {
+    long getRowCount() {
+      return spools.stream().mapToLong(Spool::getRowCount).sum();
+    }
+
+    long getByteCount() {
+      return spools.stream().mapToLong(Spool::getByteCount).sum();
+    }
+
+    void forEachBatch(CancellationToken cancellation, Consumer<Batch> action) {
+      spools.forEach(spool -> spool.openReader(cancellation).forEachBatch(action));
+    }
+  }
+
   StageStatement(
       PostgresConnection connection, CancellationToken cancellation, ByteBudget tableBudget) {
     this.connection = connection;
@@ -51,11 +65,12 @@ final class StageStatement {
   void execute(
       Operation.LocalSql operation,
       List<Input> definitions,
-      List<Spool> inputs,
+      List<List<Spool>> inputSpools,
       SessionSettings settings,
       Consumer<Batch> output) {
     Map<String, String> settingValues = LocalSettings.toParameters(settings);
-    long maxRowCount = inputs.stream().mapToLong(Spool::getRowCount).max().orElse(0);
+    List<InputRows> inputs = inputSpools.stream().map(InputRows::new).toList();
+    long maxRowCount = inputs.stream().mapToLong(InputRows::getRowCount).max().orElse(0);
     String sql = operation.sql();
     try {
       for (int index = 0; index < inputs.size(); index++) {
@@ -64,7 +79,7 @@ final class StageStatement {
           continue;
         }
         Input definition = definitions.get(index);
-        Spool input = inputs.get(index);
+        InputRows input = inputs.get(index);
         boolean isJoined = inputs.size() > 1;
         String fromItem;
         if (definition.types().isEmpty()) {
@@ -93,9 +108,9 @@ final class StageStatement {
     }
   }
 
-  private String bindArrays(List<ValueType> types, Spool input) {
+  private String bindArrays(List<ValueType> types, InputRows input) {
     List<Batch> batches = new ArrayList<>();
-    input.openReader(cancellation).forEachBatch(batches::add);
+    input.forEachBatch(cancellation, batches::add);
     var columns = new StringJoiner(", ", "(SELECT ", ")");
     for (int column = 0; column < types.size(); column++) {
       ValueType type = types.get(column);
@@ -115,7 +130,7 @@ final class StageStatement {
   private void loadTable(
       String table,
       List<ValueType> types,
-      Spool input,
+      InputRows input,
       boolean isOrdered,
       SessionSettings settings) {
     reserveSpace(input);
@@ -133,9 +148,7 @@ final class StageStatement {
                     .formatted(table, columns, isOrdered ? " WITH (parallel_workers = 0)" : "")),
             Command.of("COPY " + table + " FROM STDIN (FREEZE)")
                 .withCopyInput(writer ->
-                    input
-                        .openReader(cancellation)
-                        .forEachBatch(new CopyEncoder(writer)::writeBatch)),
+                    input.forEachBatch(cancellation, new CopyEncoder(writer)::writeBatch)),
             Command.of("ANALYZE " + table)),
         cancellation);
   }
@@ -159,7 +172,7 @@ final class StageStatement {
     }
   }
 
-  private void reserveSpace(Spool input) {
+  private void reserveSpace(InputRows input) {
     int rowHeaderByteCount = 28;
     long byteCount = input.getByteCount() + rowHeaderByteCount * input.getRowCount();
     if (!tableBudget.tryReserve(byteCount)) {

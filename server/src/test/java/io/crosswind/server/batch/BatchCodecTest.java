@@ -1,17 +1,17 @@
 package io.crosswind.server.batch;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import net.jqwik.api.ForAll;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.time.LocalDate;
-import net.jqwik.api.Property;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class BatchCodecTest {
   private static final String MUTATIONS = "0019-+.: é";
@@ -43,12 +43,11 @@ class BatchCodecTest {
     var random = new Random(1);
     List<List<String>> rows =
         IntStream.range(0, 5000)
-            .mapToObj(
-                index ->
-                    List.of(
-                        createValue(0, index, random),
-                        createValue(3, index, random),
-                        createValue(5, index, random)))
+            .mapToObj(index ->
+                List.of(
+                    createValue(0, index, random),
+                    createValue(3, index, random),
+                    createValue(5, index, random)))
             .toList();
     assertThat(BatchCodec.encodeBatch(TestBatches.createBatches(3, rows).getFirst(), 1))
         .hasSizeLessThan(5000);

@@ -88,7 +88,7 @@ final class LocalFixtures {
     database.executeStage(
         new Operation.LocalSql(sql.replaceAll("@(\\d)", "\0$1\0")),
         definitions,
-        inputs,
+        inputs.stream().map(List::of).toList(),
         SETTINGS,
         () -> {},
         output::add,

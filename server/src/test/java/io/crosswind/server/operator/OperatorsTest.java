@@ -152,7 +152,7 @@ class OperatorsTest {
     database.executeStage(
         new Operation.LocalSql(sql.replaceAll("@(\\d)", "\0$1\0")),
         definitions,
-        List.of(inputs),
+        Stream.of(inputs).map(List::of).toList(),
         SessionSettings.createDefault("UTC"),
         () -> {},
         expected::add,
