@@ -103,10 +103,13 @@ final class TrinoEngine implements Engine {
         .formatted(directory, port);
   }
 
+  /**
+   * assumeMinServerVersion saves one round trip per connection: no separate SET application_name.
+   */
   private static String formatCatalogProperties(int poolPort, String sourceName) {
     return """
     connector.name=postgresql
-    connection-url=jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&preferQueryMode=simple
+    connection-url=jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&preferQueryMode=simple&assumeMinServerVersion=15
     connection-user=reader
     domain-compaction-threshold=50000
     metadata.cache-ttl=24h
