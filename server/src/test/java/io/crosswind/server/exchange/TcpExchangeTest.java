@@ -1,5 +1,7 @@
 package io.crosswind.server.exchange;
 
+import java.nio.file.Files;
+import io.crosswind.server.config.CertificateAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -122,7 +124,27 @@ class TcpExchangeTest {
     assertThat(caller.getLinkCounters("n2").isConnected()).isFalse();
   }
 
-  private static String callEcho(Exchange caller, String node) {
+  @Test
+void acceptsOnlyTheClustersOwnCertificateOfTheGreetingNode() throws IOException {
+ClusterConfig config = TestConfigs.createConfig(directory, 4, "sources: []\nsecurity: {certificate_dir: own}");
+Path own = directory.resolve("own");
+CertificateAuthority authority = CertificateAuthority.openDirectory(own);
+authority.issueCertificate(config.getNode("n2"), List.of());
+authority.issueCertificate(config.getNode("n3"), List.of());
+CertificateAuthority.openDirectory(directory.resolve("other")).issueCertificate(config.getNode("n0"), List.of());
+for (String suffix : List.of(".crt", ".key")) {
+Files.copy(directory.resolve("other", "n0" + suffix), own.resolve("n0" + suffix));
+Files.copy(own.resolve("n2" + suffix), own.resolve("n1" + suffix));
+}
+TcpExchange listener = startExchange(config, "n3");
+List.of("n0", "n1", "n2").forEach(node -> startExchange(config, node));
+
+await().during(Duration.ofSeconds(1)).atMost(TIMEOUT).until(() -> listener.isReachable("n2") && !listener.isReachable("n0") && !listener.isReachable("n1"));
+
+assertThat(callEcho(listener, "n2")).isEqualTo("n3 sent 3 bytes");
+}
+
+private static String callEcho(Exchange caller, String node) {
     return caller.call(node, new Request.Echo(new byte[3]), String.class, TIMEOUT).join();
   }
 

@@ -1,0 +1,90 @@
+package io.crosswind.server.config;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.TreeMap;
+/** Follows the configuration file of a running node. Used by one thread at a time. */
+public final class ConfigReloader {
+  private static final Logger LOG = LoggerFactory.getLogger(ConfigReloader.class);
+
+  /** The settings that a running node cannot change. */
+  private record StartupSettings(
+      String region, String listenHost, List<Integer> ports, @Nullable Integer memoryMb, PostgresConfig postgres, SecurityConfig security) {}
+
+  private final Path file;
+  private final String nodeId;
+  private ClusterConfig config;
+  private String seenStamp;
+  private String loadedStamp;
+
+  /** Loads the file, and throws {@link ConfigException} unless it lists {@code nodeId}. */
+  public ConfigReloader(Path file, String nodeId) {
+    this.file = file;
+    this.nodeId = nodeId;
+    seenStamp = readStamp(file);
+    loadedStamp = seenStamp;
+    config = loadConfig(file, nodeId);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  /**
+   * Returns the new configuration once a changed file has stayed the same between two calls, so
+   * that a half-written one is not applied. An unusable file is logged and changes nothing.
+   */
+  public Optional<ClusterConfig> pollChange() {
+    String previousStamp = seenStamp;
+    seenStamp = readStamp(file);
+    if (!seenStamp.equals(previousStamp) || seenStamp.equals(loadedStamp)) {
+      return Optional.empty();
+    }
+    loadedStamp = seenStamp;
+    try {
+      ClusterConfig newConfig = loadConfig(file, nodeId);
+      if (!getStartupSettings(newConfig).equals(getStartupSettings(config))) {
+        throw new ConfigException(
+            file + ": postgres, security, and this node's region, listen_host, ports and memory_mb change only with a restart");
+      }
+      if (newConfig.equals(config)) {
+        return Optional.empty();
+      }
+      LOG.info("applying the changed configuration file {}", file);
+      config = newConfig;
+      return Optional.of(newConfig);
+    } catch (ConfigException failure) {
+      LOG.error("keeping the previous configuration: {}", failure.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private StartupSettings getStartupSettings(ClusterConfig source) {
+    NodeConfig node = source.getNode(nodeId);
+    return new StartupSettings(
+        node.region(), node.listenHost(), List.of(node.sqlPort(), node.httpPort(), node.clusterPort()), node.memoryMb(), source.postgres(), source.security());
+  }
+
+  private static ClusterConfig loadConfig(Path file, String nodeId) {
+    ClusterConfig config = ConfigLoader.loadConfig(file);
+    if (config.findNode(nodeId).isEmpty()) {
+      throw new ConfigException(
+          "%s: nodes: no node has the id \"%s\"; the ids are %s".formatted(file, nodeId, config.nodes().stream().map(NodeConfig::id).toList()));
+    }
+    return config;
+  }
+
+  private static String readStamp(Path file) {
+    try {
+      return new TreeMap<>(Files.readAttributes(file, "size,lastModifiedTime,fileKey")).toString();
+    } catch (IOException failure) {
+      return failure.toString();
+    }
+  }
+}
