@@ -1,26 +1,35 @@
 package io.crosswind.server.cli;
 
-import java.util.concurrent.Callable;
 import io.crosswind.server.config.CertificateAuthority;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.config.ConfigLoader;
-import java.io.IOException;
-import java.util.List;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.NodeConfig;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "create-certificates",
-    description = "Creates the cluster's certificate authority and each node's certificate in security.certificate_dir. Existing files are kept.")
+    description =
+        "Creates the cluster's certificate authority and each node's certificate in security.certificate_dir. Existing files are kept.")
 final class CreateCertificatesCommand implements Callable<Integer> {
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "The configuration file.")
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The configuration file.")
   private Path configFile = Path.of("");
 
-  @Option(names = "--name", paramLabel = "HOST", description = "A further host name or address that clients connect to, such as a load balancer's.")
+  @Option(
+      names = "--name",
+      paramLabel = "HOST",
+      description =
+          "A further host name or address that clients connect to, such as a load balancer's.")
   private List<String> extraNames = List.of();
 
   @Override
@@ -33,9 +42,13 @@ final class CreateCertificatesCommand implements Callable<Integer> {
     CertificateAuthority authority = CertificateAuthority.openDirectory(directory);
     for (NodeConfig node : config.nodes()) {
       boolean isCreated = authority.issueCertificate(node, extraNames);
-      System.out.printf("%s: %s%n", NodeCertificate.locateFiles(directory, node.id()).certificateFile(), isCreated ? "created" : "kept");
+      System.out.printf(
+          "%s: %s%n",
+          NodeCertificate.locateFiles(directory, node.id()).certificateFile(),
+          isCreated ? "created" : "kept");
     }
-    System.out.println("Give each node ca.crt and its own .crt and .key files, and clients ca.crt. No node needs ca.key: keep it private.");
+    System.out.println(
+        "Give each node ca.crt and its own .crt and .key files, and clients ca.crt. No node needs ca.key: keep it private.");
     return 0;
   }
 }

@@ -1,13 +1,13 @@
 package io.crosswind.server.cli;
 
 import io.crosswind.server.config.ConfigException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.StandardOpenOption;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** Keeps a second process, and any other node, from using a node's data directory. */
 final class DataDirectoryLock {
@@ -18,18 +18,26 @@ final class DataDirectoryLock {
   /** Returns a channel that holds the lock until it is closed or the process ends. */
   static FileChannel acquireLock(Path directory, String nodeId) throws IOException {
     Path path = Files.createDirectories(directory).resolve("node-id");
-    FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    FileChannel file =
+        FileChannel.open(
+            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     try {
       if (file.tryLock() == null) {
-        throw new ConfigException("--data-dir %s is in use by another process".formatted(directory));
+        throw new ConfigException(
+            "--data-dir %s is in use by another process".formatted(directory));
       }
       // Closing any other descriptor of the file would release the lock.
-      String owner = new String(Channels.newInputStream(file).readNBytes(MAX_NODE_ID_BYTE_COUNT), StandardCharsets.UTF_8).strip();
+      String owner =
+          new String(
+                  Channels.newInputStream(file).readNBytes(MAX_NODE_ID_BYTE_COUNT),
+                  StandardCharsets.UTF_8)
+              .strip();
       if (owner.isEmpty()) {
         file.write(StandardCharsets.UTF_8.encode(nodeId + "\n"));
         file.force(true);
       } else if (!owner.equals(nodeId)) {
-        throw new ConfigException("--data-dir %s belongs to node %s, not to node %s".formatted(directory, owner, nodeId));
+        throw new ConfigException(
+            "--data-dir %s belongs to node %s, not to node %s".formatted(directory, owner, nodeId));
       }
       return file;
     } catch (IOException | RuntimeException failure) {

@@ -1,11 +1,11 @@
 package io.crosswind.server.cli;
 
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.config.ConfigException;
 import java.io.IOException;
-import java.util.Objects;
-import io.crosswind.planner.error.QueryException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -17,8 +17,6 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     versionProvider = Main.VersionProvider.class,
     subcommands = {
-      CheckCommand.class,
-      InitCommand.class,
       CreateCertificatesCommand.class,
     })
 public final class Main {
@@ -30,19 +28,20 @@ public final class Main {
 
   static CommandLine createCommandLine() {
     return new CommandLine(new Main())
-        .setExecutionExceptionHandler(
-            (failure, commandLine, _) -> {
-              if (failure instanceof ConfigException || failure instanceof QueryException) {
-                commandLine.getErr().println("error: " + failure.getMessage());
-              } else if (failure instanceof IOException) {
-                commandLine.getErr().println("error: " + describeIoFailure(failure));
-              } else if (failure instanceof UncheckedIOException) {
-                commandLine.getErr().println("error: " + describeIoFailure(Objects.requireNonNull(failure.getCause())));
-              } else {
-                throw failure;
-              }
-              return CommandLine.ExitCode.SOFTWARE;
-            });
+        .setExecutionExceptionHandler((failure, commandLine, _) -> {
+          if (failure instanceof ConfigException || failure instanceof QueryException) {
+            commandLine.getErr().println("error: " + failure.getMessage());
+          } else if (failure instanceof IOException) {
+            commandLine.getErr().println("error: " + describeIoFailure(failure));
+          } else if (failure instanceof UncheckedIOException) {
+            commandLine
+                .getErr()
+                .println("error: " + describeIoFailure(Objects.requireNonNull(failure.getCause())));
+          } else {
+            throw failure;
+          }
+          return CommandLine.ExitCode.SOFTWARE;
+        });
   }
 
   /** A file system exception's message may be only a path, with the cause in its class name. */

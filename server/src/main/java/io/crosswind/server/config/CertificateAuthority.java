@@ -1,16 +1,10 @@
 package io.crosswind.server.config;
 
-import java.util.Date;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.util.UUID;
 import com.google.common.net.InetAddresses;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -18,6 +12,12 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -78,7 +78,8 @@ public final class CertificateAuthority {
   public boolean issueCertificate(NodeConfig node, List<String> extraNames) throws IOException {
     NodeCertificate files = NodeCertificate.locateFiles(directory, node.id());
     if (files.certificateFile().equals(files.authorityFile())) {
-      throw new ConfigException("a node with TLS cannot have the id \"ca\", which names the authority's files");
+      throw new ConfigException(
+          "a node with TLS cannot have the id \"ca\", which names the authority's files");
     }
     if (Files.exists(files.certificateFile())) {
       return false;
@@ -86,23 +87,33 @@ public final class CertificateAuthority {
     GeneralName[] names =
         Stream.concat(Stream.of(node.host(), "localhost", "127.0.0.1"), extraNames.stream())
             .distinct()
-            .map(name -> new GeneralName(InetAddresses.isInetAddress(name) ? GeneralName.iPAddress : GeneralName.dNSName, name))
+            .map(name ->
+                new GeneralName(
+                    InetAddresses.isInetAddress(name) ? GeneralName.iPAddress : GeneralName.dNSName,
+                    name))
             .toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     KeyPair keys = generateKeys();
     X509v3CertificateBuilder builder =
-        createBuilder(certificate.getSubject(), new X500Name("CN=" + node.id()), keys, NODE_VALIDITY)
+        createBuilder(
+                certificate.getSubject(), new X500Name("CN=" + node.id()), keys, NODE_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-            .addExtension(Extension.authorityKeyIdentifier, false, new BcX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new BcX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
     writeFiles(files.keyFile(), keys, files.certificateFile(), signCertificate(builder, key));
     return true;
   }
 
-  private static X509v3CertificateBuilder createBuilder(X500Name issuer, X500Name subject, KeyPair keys, Duration validity) throws IOException {
-    SubjectPublicKeyInfo publicKey = SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
+  private static X509v3CertificateBuilder createBuilder(
+      X500Name issuer, X500Name subject, KeyPair keys, Duration validity) throws IOException {
+    SubjectPublicKeyInfo publicKey =
+        SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
     return new X509v3CertificateBuilder(
             issuer,
             new BigInteger(SERIAL_NUMBER_BIT_COUNT, new SecureRandom()),
@@ -110,7 +121,10 @@ public final class CertificateAuthority {
             Date.from(Instant.now().minus(CLOCK_SKEW_TOLERANCE).plus(validity)),
             subject,
             publicKey)
-        .addExtension(Extension.subjectKeyIdentifier, false, new BcX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new BcX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
   }
 
   private static KeyPair generateKeys() {
@@ -123,7 +137,8 @@ public final class CertificateAuthority {
     }
   }
 
-  private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey signingKey) {
+  private static X509CertificateHolder signCertificate(
+      X509v3CertificateBuilder builder, PrivateKey signingKey) {
     try {
       return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey));
     } catch (OperatorCreationException failure) {
@@ -132,8 +147,12 @@ public final class CertificateAuthority {
   }
 
   /** Fails rather than replace an existing key. */
-  private static void writeFiles(Path keyFile, KeyPair keys, Path certificateFile, X509CertificateHolder certificate) throws IOException {
-    Files.createFile(keyFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  private static void writeFiles(
+      Path keyFile, KeyPair keys, Path certificateFile, X509CertificateHolder certificate)
+      throws IOException {
+    Files.createFile(
+        keyFile,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null));
     writePem(certificateFile, certificate);
   }
@@ -148,7 +167,8 @@ public final class CertificateAuthority {
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
       Object content = parser.readObject();
       if (!type.isInstance(content)) {
-        throw new ConfigException(file + ": expected a PEM certificate or an unencrypted PKCS #8 key");
+        throw new ConfigException(
+            file + ": expected a PEM certificate or an unencrypted PKCS #8 key");
       }
       return type.cast(content);
     }

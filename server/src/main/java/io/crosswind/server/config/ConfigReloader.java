@@ -1,21 +1,27 @@
 package io.crosswind.server.config;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.TreeMap;
+
 /** Follows the configuration file of a running node. Used by one thread at a time. */
 public final class ConfigReloader {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigReloader.class);
 
   /** The settings that a running node cannot change. */
   private record StartupSettings(
-      String region, String listenHost, List<Integer> ports, @Nullable Integer memoryMb, PostgresConfig postgres, SecurityConfig security) {}
+      String region,
+      String listenHost,
+      List<Integer> ports,
+      @Nullable Integer memoryMb,
+      PostgresConfig postgres,
+      SecurityConfig security) {}
 
   private final Path file;
   private final String nodeId;
@@ -51,7 +57,8 @@ public final class ConfigReloader {
       ClusterConfig newConfig = loadConfig(file, nodeId);
       if (!getStartupSettings(newConfig).equals(getStartupSettings(config))) {
         throw new ConfigException(
-            file + ": postgres, security, and this node's region, listen_host, ports and memory_mb change only with a restart");
+            file
+                + ": postgres, security, and this node's region, listen_host, ports and memory_mb change only with a restart");
       }
       if (newConfig.equals(config)) {
         return Optional.empty();
@@ -68,14 +75,20 @@ public final class ConfigReloader {
   private StartupSettings getStartupSettings(ClusterConfig source) {
     NodeConfig node = source.getNode(nodeId);
     return new StartupSettings(
-        node.region(), node.listenHost(), List.of(node.sqlPort(), node.httpPort(), node.clusterPort()), node.memoryMb(), source.postgres(), source.security());
+        node.region(),
+        node.listenHost(),
+        List.of(node.sqlPort(), node.httpPort(), node.clusterPort()),
+        node.memoryMb(),
+        source.postgres(),
+        source.security());
   }
 
   private static ClusterConfig loadConfig(Path file, String nodeId) {
     ClusterConfig config = ConfigLoader.loadConfig(file);
     if (config.findNode(nodeId).isEmpty()) {
       throw new ConfigException(
-          "%s: nodes: no node has the id \"%s\"; the ids are %s".formatted(file, nodeId, config.nodes().stream().map(NodeConfig::id).toList()));
+          "%s: nodes: no node has the id \"%s\"; the ids are %s"
+              .formatted(file, nodeId, config.nodes().stream().map(NodeConfig::id).toList()));
     }
     return config;
   }

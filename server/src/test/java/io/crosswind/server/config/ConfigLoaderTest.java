@@ -1,13 +1,14 @@
 package io.crosswind.server.config;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,10 +37,13 @@ class ConfigLoaderTest {
   void appliesDefaultsAndKeepsTheSpellingOfScalars() throws IOException {
     ClusterConfig config = loadText(VALID_TEXT);
 
-    assertThat(config.nodes()).containsExactly(new NodeConfig("a", "no", "127.0.0.1", "127.0.0.1", 1, 2, 3, true, null));
-    assertThat(config.sources().getFirst().getPrimary().url()).isEqualTo(new SourceUrl("::1", 5432, "my db", "re@der", "verify-full", null));
+    assertThat(config.nodes())
+        .containsExactly(new NodeConfig("a", "no", "127.0.0.1", "127.0.0.1", 1, 2, 3, true, null));
+    assertThat(config.sources().getFirst().getPrimary().url())
+        .isEqualTo(new SourceUrl("::1", 5432, "my db", "re@der", "verify-full", null));
     assertThat(config.findServer("crm_r1").orElseThrow().maxConnections()).isEqualTo(7);
-    assertThat(config.tables().getFirst().partitions().getFirst().values()).containsExactly("010", "off");
+    assertThat(config.tables().getFirst().partitions().getFirst().values())
+        .containsExactly("010", "off");
     assertThat(config.limits().maxQueueMs()).isEqualTo(10_000);
     assertThat(loadText("\uFEFF" + VALID_TEXT.replace("\n", "\r\n\r\n"))).isEqualTo(config);
   }
@@ -60,7 +64,8 @@ class ConfigLoaderTest {
           source: crm      | source: erp       | :14: tables[0].partitions[0].source: "erp" is not listed
           [010, off]       | [010, off         | :14: invalid YAML
           """)
-  void namesFileLineAndKeyOfEachProblem(String validPart, String invalidPart, String expectedMessage) {
+  void namesFileLineAndKeyOfEachProblem(
+      String validPart, String invalidPart, String expectedMessage) {
     assertThatThrownBy(() -> loadText(VALID_TEXT.replace(validPart, invalidPart)))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("crosswind.yaml" + expectedMessage)
@@ -73,7 +78,8 @@ class ConfigLoaderTest {
     Path file = directory.resolve("crosswind.yaml");
     ConfigReloader reloader = new ConfigReloader(file, "a");
 
-    for (String text : List.of(VALID_TEXT + "typo: 1", VALID_TEXT.replace("sql_port: 1", "sql_port: 11"))) {
+    for (String text :
+        List.of(VALID_TEXT + "typo: 1", VALID_TEXT.replace("sql_port: 1", "sql_port: 11"))) {
       Files.writeString(file, text);
       assertThat(reloader.pollChange().or(reloader::pollChange)).isEmpty();
     }

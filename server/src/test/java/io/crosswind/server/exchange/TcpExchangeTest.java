@@ -1,17 +1,17 @@
 package io.crosswind.server.exchange;
 
-import java.nio.file.Files;
-import io.crosswind.server.config.CertificateAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.config.CertificateAuthority;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,26 +125,34 @@ class TcpExchangeTest {
   }
 
   @Test
-void acceptsOnlyTheClustersOwnCertificateOfTheGreetingNode() throws IOException {
-ClusterConfig config = TestConfigs.createConfig(directory, 4, "sources: []\nsecurity: {certificate_dir: own}");
-Path own = directory.resolve("own");
-CertificateAuthority authority = CertificateAuthority.openDirectory(own);
-authority.issueCertificate(config.getNode("n2"), List.of());
-authority.issueCertificate(config.getNode("n3"), List.of());
-CertificateAuthority.openDirectory(directory.resolve("other")).issueCertificate(config.getNode("n0"), List.of());
-for (String suffix : List.of(".crt", ".key")) {
-Files.copy(directory.resolve("other", "n0" + suffix), own.resolve("n0" + suffix));
-Files.copy(own.resolve("n2" + suffix), own.resolve("n1" + suffix));
-}
-TcpExchange listener = startExchange(config, "n3");
-List.of("n0", "n1", "n2").forEach(node -> startExchange(config, node));
+  void acceptsOnlyTheClustersOwnCertificateOfTheGreetingNode() throws IOException {
+    ClusterConfig config =
+        TestConfigs.createConfig(directory, 4, "sources: []\nsecurity: {certificate_dir: own}");
+    Path own = directory.resolve("own");
+    CertificateAuthority authority = CertificateAuthority.openDirectory(own);
+    authority.issueCertificate(config.getNode("n2"), List.of());
+    authority.issueCertificate(config.getNode("n3"), List.of());
+    CertificateAuthority.openDirectory(directory.resolve("other"))
+        .issueCertificate(config.getNode("n0"), List.of());
+    for (String suffix : List.of(".crt", ".key")) {
+      Files.copy(directory.resolve("other", "n0" + suffix), own.resolve("n0" + suffix));
+      Files.copy(own.resolve("n2" + suffix), own.resolve("n1" + suffix));
+    }
+    TcpExchange listener = startExchange(config, "n3");
+    List.of("n0", "n1", "n2").forEach(node -> startExchange(config, node));
 
-await().during(Duration.ofSeconds(1)).atMost(TIMEOUT).until(() -> listener.isReachable("n2") && !listener.isReachable("n0") && !listener.isReachable("n1"));
+    await()
+        .during(Duration.ofSeconds(1))
+        .atMost(TIMEOUT)
+        .until(() ->
+            listener.isReachable("n2")
+                && !listener.isReachable("n0")
+                && !listener.isReachable("n1"));
 
-assertThat(callEcho(listener, "n2")).isEqualTo("n3 sent 3 bytes");
-}
+    assertThat(callEcho(listener, "n2")).isEqualTo("n3 sent 3 bytes");
+  }
 
-private static String callEcho(Exchange caller, String node) {
+  private static String callEcho(Exchange caller, String node) {
     return caller.call(node, new Request.Echo(new byte[3]), String.class, TIMEOUT).join();
   }
 
