@@ -20,4 +20,23 @@ public record Catalog(
     Map<String, SourceProfile> sources,
     List<UserType> userTypes,
     List<String> collationDefinitions,
-    Map<TableName, QueryError> unavailableTables) {}
+    Map<TableName, QueryError> unavailableTables) {
+
+  /** Returns the definitions that this catalog assumes for tables that {@code source} has. */
+  public List<TableVersion> listTableVersions(String source, List<TableName> namesAtSource) {
+    return namesAtSource.stream()
+        .distinct()
+        .map(name -> new TableVersion(name, findDefinitionHash(source, name)))
+        .toList();
+  }
+
+  private long findDefinitionHash(String source, TableName name) {
+    for (String alias : List.of(name.name(), name.schema() + "." + name.name())) {
+      LogicalTable table = tables.get(new TableName(source, alias));
+      if (table != null && table.partitions().getFirst().table().name().equals(name)) {
+        return table.partitions().getFirst().table().definitionHash();
+      }
+    }
+    return 0;
+  }
+}

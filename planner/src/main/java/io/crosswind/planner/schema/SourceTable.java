@@ -11,6 +11,7 @@ import java.util.Map;
  * @param isHeap whether {@code ctid} ranges partition the rows: false for views, foreign tables,
  *     partitioned tables and inheritance parents
  * @param columnStatistics by column name; a column without statistics is absent
+ * @param definitionHash see {@link TableVersion}
  */
 public record SourceTable(
     String source,
@@ -21,7 +22,33 @@ public record SourceTable(
     boolean isHeap,
     double rowCount,
     long pageCount,
-    Map<String, ColumnStatistics> columnStatistics) {
+    Map<String, ColumnStatistics> columnStatistics,
+    long definitionHash) {
+
+  /** Creates a table whose definition has not been read from a source. */
+  public SourceTable(
+      String source,
+      TableName name,
+      List<Column> columns,
+      List<String> primaryKey,
+      List<Index> indexes,
+      boolean isHeap,
+      double rowCount,
+      long pageCount,
+      Map<String, ColumnStatistics> columnStatistics) {
+    this(
+        source,
+        name,
+        columns,
+        primaryKey,
+        indexes,
+        isHeap,
+        rowCount,
+        pageCount,
+        columnStatistics,
+        0);
+  }
+
   /** A valid, non-partial index on plain columns. */
   public record Index(List<String> columns, boolean isUnique) {}
 }

@@ -4,6 +4,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,10 @@ public final class CancellationToken {
 
   public boolean isCancelled() {
     return reason != null;
+  }
+
+  public Optional<QueryError> findReason() {
+    return Optional.ofNullable(reason);
   }
 
   public void throwIfCancelled() {

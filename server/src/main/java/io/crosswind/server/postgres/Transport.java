@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import jdk.net.ExtendedSocketOptions;
 
 /**
  * The byte streams of a connection.
@@ -18,6 +19,8 @@ import java.nio.channels.SocketChannel;
  */
 record Transport(InputStream input, OutputStream output, Closeable socket) {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final int KEEPALIVE_IDLE_SECONDS = 30;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 3;
   private static final byte[] SSL_REQUEST = {0, 0, 0, 8, 4, (byte) 0xd2, 0x16, 0x2f};
 
   /** Connects. Reads over TCP time out until {@link #setReadTimeout} says otherwise. */
@@ -44,6 +47,8 @@ record Transport(InputStream input, OutputStream output, Closeable socket) {
     try {
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS);
       socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
       socket.connect(
           new InetSocketAddress(endpoint.host(), endpoint.port()), CONNECT_TIMEOUT_MILLIS);

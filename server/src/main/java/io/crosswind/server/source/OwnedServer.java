@@ -1,0 +1,181 @@
+package io.crosswind.server.source;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ServerConfig;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One server for as long as this node is its gateway: reconnects, and tracks replica lag. */
+final class OwnedServer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(OwnedServer.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
+  private static final Duration LAG_INTERVAL = Duration.ofSeconds(1);
+
+  private final ServerConfig config;
+  private final long epoch;
+  private final Supplier<ServerSession> connector;
+  private final Supplier<ServerSession.PrimaryState> primaryStateReader;
+  private final SlotScheduler scheduler = new SlotScheduler(System::nanoTime);
+  private final CancellationToken shutdown = new CancellationToken();
+
+  /** Pending during the first attempt after a loss; failed while further attempts go on. */
+  private volatile CompletableFuture<ServerSession> session = new CompletableFuture<>();
+
+  private volatile double lagSeconds;
+
+  OwnedServer(
+      ServerConfig config,
+      long epoch,
+      Supplier<ServerSession> connector,
+      Supplier<ServerSession.PrimaryState> primaryStateReader) {
+    this.config = config;
+    this.epoch = epoch;
+    this.connector = connector;
+    this.primaryStateReader = primaryStateReader;
+  }
+
+  void start() {
+    Thread.startVirtualThread(this::maintainSession);
+    if (config.isReplica()) {
+      Thread.startVirtualThread(this::trackLag);
+    }
+  }
+
+  ServerConfig getConfig() {
+    return config;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  SlotScheduler getScheduler() {
+    return scheduler;
+  }
+
+  double getLagSeconds() {
+    return lagSeconds;
+  }
+
+  /** Waits for a connection attempt only if the previous one succeeded. */
+  ServerSession awaitSession(CancellationToken cancellation) {
+    ServerSession current = cancellation.await(session);
+    if (current.findFailure().isPresent()) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL.multipliedBy(2));
+      return cancellation.await(session);
+    }
+    return current;
+  }
+
+  Optional<ServerSession> findSession() {
+    CompletableFuture<ServerSession> current = session;
+    return current.state() == Future.State.SUCCESS
+        ? Optional.of(current.resultNow())
+        : Optional.empty();
+  }
+
+  boolean hasConnectionFailed() {
+    return session.isCompletedExceptionally();
+  }
+
+  ServerActivity getActivity() {
+    boolean isReachable = findSession().map(ServerSession::isResponsive).orElse(false);
+    return new ServerActivity(
+        config.name(),
+        config.source(),
+        isReachable,
+        scheduler.getSlotLimit(),
+        scheduler.getRunningCount(),
+        scheduler.getQueuedCount(),
+        lagSeconds);
+  }
+
+  @Override
+  public void close() {
+    shutdown.cancel(SourceErrors.createUnreachableError("the server's gateway has changed"));
+  }
+
+  private void maintainSession() {
+    Duration delay = MIN_RECONNECT_DELAY;
+    while (!shutdown.isCancelled()) {
+      try (ServerSession opened = connector.get();
+          var _ = shutdown.onCancel(opened::close)) {
+        logger.info("connected to server {} at epoch {}", config.name(), epoch);
+        delay = MIN_RECONNECT_DELAY;
+        superviseSession(opened);
+      } catch (RuntimeException failure) {
+        String cause = QueryError.fromThrowable(failure).message();
+        if (!hasConnectionFailed()) {
+          logger.warn("server {} is unreachable: {}", config.name(), cause);
+        }
+        publishFailure(cause);
+        Uninterruptibles.sleepUninterruptibly(delay);
+        delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RECONNECT_DELAY));
+      }
+    }
+    publishFailure("the server's gateway has changed");
+  }
+
+  /** Offers {@code opened} to statements, and returns once it has closed. */
+  private void superviseSession(ServerSession opened) {
+    scheduler.updateConnections(opened.getMaxStatementCount(), opened.getRoundTripSeconds());
+    session.complete(opened);
+    session = CompletableFuture.completedFuture(opened);
+    while (opened.findFailure().isEmpty()) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      scheduler.updateConnections(opened.getMaxStatementCount(), opened.getRoundTripSeconds());
+    }
+    session = new CompletableFuture<>();
+    if (!shutdown.isCancelled()) {
+      logger.warn(
+          "lost server {}: {}", config.name(), opened.findFailure().orElseThrow().message());
+    }
+  }
+
+  private void publishFailure(String cause) {
+    var failure = new QueryException(SourceErrors.createUnreachableError(cause));
+    session.completeExceptionally(failure);
+    session = CompletableFuture.failedFuture(failure);
+  }
+
+  /**
+   * Compares the replica with the primary's log position of one interval ago. The age of the newest
+   * replayed transaction overstates the lag after an idle period, so the time since the replica was
+   * last seen caught up caps it.
+   */
+  private void trackLag() {
+    ServerSession.PrimaryState primary = new ServerSession.PrimaryState(null, false);
+    Long caughtUpNanos = null;
+    while (!shutdown.isCancelled()) {
+      try {
+        double ageSeconds = awaitSession(shutdown).measureLagSeconds(primary);
+        long nowNanos = System.nanoTime();
+        if (ageSeconds <= 0) {
+          caughtUpNanos = nowNanos;
+        }
+        lagSeconds =
+            Math.max(
+                0,
+                caughtUpNanos == null
+                    ? ageSeconds
+                    : Math.min(ageSeconds, (nowNanos - caughtUpNanos) / 1e9));
+      } catch (QueryException failure) {
+        logger.debug("cannot measure the lag of replica {}", config.name(), failure);
+      }
+      primary = primaryStateReader.get();
+      Uninterruptibles.sleepUninterruptibly(LAG_INTERVAL);
+    }
+  }
+}

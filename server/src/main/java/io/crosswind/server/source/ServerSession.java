@@ -1,0 +1,72 @@
+package io.crosswind.server.source;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.SnapshotReport;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's connections to one run of one server. When the server restarts, falls silent or gets
+ * a new gateway, the session closes itself and its snapshots are lost.
+ */
+public interface ServerSession extends AutoCloseable {
+  /** A consistent view of the server's data. */
+  interface Snapshot extends AutoCloseable {
+    /**
+     * Streams the statement's rows, and fails if a table differs from the statement's version of it
+     * or can no longer be read as of this snapshot. May be called concurrently.
+     */
+    SourceTiming executeStatement(
+        SourceStatement statement, Consumer<Batch> output, CancellationToken cancellation);
+
+    /** Returns the report, which is present once a statement has produced a row or finished. */
+    Optional<SnapshotReport> findReport();
+
+    @Override
+    void close();
+  }
+
+  /**
+   * What is known about the primary of a replica.
+   *
+   * @param logPosition the end of its log, or null if it could not be read
+   * @param isDown whether its own gateway cannot reach it, so that it presumably commits nothing
+   */
+  record PrimaryState(@Nullable String logPosition, boolean isDown) {}
+
+  /**
+   * Returns, without waiting for the server, a snapshot that is taken after {@code notBeforeNanos}.
+   *
+   * @param isSingleStatement whether only one statement will use it
+   */
+  Snapshot acquireSnapshot(long notBeforeNanos, boolean isSingleStatement);
+
+  /** Runs {@code action} on a connection that counts as one running statement. */
+  <T> T readSchema(Function<SchemaReader, T> action, CancellationToken cancellation);
+
+  ProbeSample probeLoad(int clockReadCount);
+
+  /** Returns the end of this primary's log. */
+  String readLogPosition();
+
+  /** Returns 0 if this replica has caught up, and otherwise the age of its newest transaction. */
+  double measureLagSeconds(PrimaryState primary);
+
+  /** Returns how many statements may run at once within the server's connection limit. */
+  int getMaxStatementCount();
+
+  double getRoundTripSeconds();
+
+  /** Returns false while the server is late in answering, and after the session has closed. */
+  boolean isResponsive();
+
+  /** Returns why the session closed, or empty while it is open. */
+  Optional<QueryError> findFailure();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,104 @@
+package io.crosswind.server.source;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.SnapshotReport;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt's snapshot of one server. It is taken when the first statement gets a slot, so queued
+ * work holds nothing at the server, and it is never replaced.
+ */
+public final class SnapshotLease implements AutoCloseable {
+  private final Supplier<OwnedServer> serverFinder;
+  private final boolean isSingleStatement;
+  private final double maxLagSeconds;
+  private final long openNanos = System.nanoTime();
+  private ServerSession.@Nullable Snapshot snapshot;
+  private boolean isClosed;
+
+  SnapshotLease(
+      Supplier<OwnedServer> serverFinder, boolean isSingleStatement, double maxLagSeconds) {
+    this.serverFinder = serverFinder;
+    this.isSingleStatement = isSingleStatement;
+    this.maxLagSeconds = maxLagSeconds;
+  }
+
+  /**
+   * Waits for a slot, calls {@code onStart} and streams the rows to {@code output}, which must not
+   * wait for a consumer. Concurrent calls read the same snapshot.
+   */
+  public SourceTiming execute(
+      SourceStatement statement,
+      Runnable onStart,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
+    long startNanos = System.nanoTime();
+    OwnedServer server = serverFinder.get();
+    AtomicBoolean isInOutput = new AtomicBoolean();
+    Consumer<Batch> trackedOutput =
+        batch -> {
+          isInOutput.set(true);
+          output.accept(batch);
+          isInOutput.set(false);
+        };
+    try (var slot =
+        server
+            .getScheduler()
+            .requestSlot(statement.user(), statement.expectedIdleSeconds(), openNanos)) {
+      cancellation.await(slot.granted);
+      ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
+      onStart.run();
+      double queueSeconds = (System.nanoTime() - startNanos) / 1e9;
+      SourceTiming timing = current.executeStatement(statement, trackedOutput, cancellation);
+      return new SourceTiming(
+          queueSeconds + timing.queueSeconds(), timing.executionSeconds(), timing.networkSeconds());
+    } catch (QueryException failure) {
+      cancellation.throwIfCancelled();
+      if (isInOutput.get()) {
+        throw failure;
+      }
+      throw new QueryException(
+          SourceErrors.nameSource(server.getConfig(), failure.getError()), failure);
+    }
+  }
+
+  /** Returns the report, which is present once a statement has produced a row or finished. */
+  public synchronized Optional<SnapshotReport> findReport() {
+    return snapshot == null ? Optional.empty() : snapshot.findReport();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!isClosed && snapshot != null) {
+      snapshot.close();
+    }
+    isClosed = true;
+  }
+
+  private synchronized ServerSession.Snapshot getSnapshot(
+      OwnedServer server, ServerSession session) {
+    if (isClosed || (isSingleStatement && snapshot != null)) {
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.SERIALIZATION_FAILURE, "the snapshot has been released"));
+    }
+    if (snapshot == null) {
+      if (server.getLagSeconds() > maxLagSeconds) {
+        throw new QueryException(
+            SourceErrors.createTransientError(
+                SqlState.SERIALIZATION_FAILURE,
+                "the replica lags by %.1f s; the limit is %.1f s"
+                    .formatted(server.getLagSeconds(), maxLagSeconds)));
+      }
+      snapshot = session.acquireSnapshot(openNanos, isSingleStatement);
+    }
+    return snapshot;
+  }
+}

@@ -1,0 +1,26 @@
+package io.crosswind.server.source;
+
+import io.crosswind.server.config.SecurityConfig;
+import io.crosswind.server.config.ServerConfig;
+import java.util.function.Function;
+
+/** Everything that is specific to one database product. Failures are QueryExceptions. */
+public interface SourceDriver {
+  /**
+   * A gateway's claim to a server.
+   *
+   * @param clusterKey equal on all nodes of one cluster
+   * @param epoch higher for each new gateway of the server
+   */
+  record Ownership(String clusterKey, long epoch) {}
+
+  /**
+   * Ends the sessions of the server's earlier gateways and connects. Fails if a gateway with a
+   * higher epoch is connected.
+   */
+  ServerSession openSession(ServerConfig server, SecurityConfig security, Ownership ownership);
+
+  /** Runs {@code action} on one new connection, without disturbing the server's gateway. */
+  <T> T inspectServer(
+      ServerConfig server, SecurityConfig security, Function<SchemaReader, T> action);
+}

@@ -1,0 +1,204 @@
+package io.crosswind.server.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.exchange.Exchange;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Keeps a session with each server whose gateway is this node, and runs all work for them. */
+public final class SourceGateway implements AutoCloseable {
+  private static final Duration PRIMARY_STATE_TIMEOUT = Duration.ofSeconds(2);
+  private static final String CATALOG_USER = "";
+
+  private final Membership membership;
+  private final Exchange exchange;
+  private final SourceDriver driver;
+  private final Map<String, OwnedServer> servers = new ConcurrentHashMap<>();
+  private volatile ClusterConfig config;
+  private boolean isClosed;
+
+  /** Asks the gateway of a primary for its {@link ServerSession.PrimaryState}. */
+  public record PrimaryStateRequest(String server) {}
+
+  public SourceGateway(
+      ClusterConfig config, Membership membership, Exchange exchange, SourceDriver driver) {
+    this.config = config;
+    this.membership = membership;
+    this.exchange = exchange;
+    this.driver = driver;
+    exchange.registerCallHandler(
+        PrimaryStateRequest.class, (_, request) -> readPrimaryState(request.server()));
+    membership.addListener(this::updateOwnership);
+    updateOwnership();
+  }
+
+  /** Reconnects to the servers whose settings changed, and leaves the others alone. */
+  public void updateConfig(ClusterConfig newConfig) {
+    config = newConfig;
+    updateOwnership();
+  }
+
+  /**
+   * Returns a lease on a snapshot that is taken after this call.
+   *
+   * @param isSingleStatement whether exactly one statement will run, which saves the export
+   */
+  public SnapshotLease openSnapshot(String server, boolean isSingleStatement) {
+    return new SnapshotLease(
+        () -> getServer(server), isSingleStatement, config.limits().maxReplicaLagMs() / 1e3);
+  }
+
+  /** Runs {@code action} in a slot, which is queued like a statement of {@code idleSeconds}. */
+  public <T> T readSchema(
+      String serverName,
+      double idleSeconds,
+      Function<SchemaReader, T> action,
+      CancellationToken cancellation) {
+    OwnedServer server = getServer(serverName);
+    return nameSourceInErrors(
+        server,
+        () -> {
+          try (var slot =
+              server.getScheduler().requestSlot(CATALOG_USER, idleSeconds, System.nanoTime())) {
+            cancellation.await(slot.granted);
+            return server.awaitSession(cancellation).readSchema(action, cancellation);
+          }
+        });
+  }
+
+  public boolean isOwner(String server) {
+    return servers.containsKey(server);
+  }
+
+  public List<ServerActivity> listOwnedServers() {
+    return servers.values().stream().map(OwnedServer::getActivity).toList();
+  }
+
+  /** Measures load outside the slots. The server's clock is read {@code clockReadCount} times. */
+  public ProbeSample probeServer(String serverName, int clockReadCount) {
+    OwnedServer server = getServer(serverName);
+    return nameSourceInErrors(
+        server, () -> server.awaitSession(new CancellationToken()).probeLoad(clockReadCount));
+  }
+
+  /** Sets how many statements may keep the server busy at once, within its connection limit. */
+  public void setSlotLimit(String serverName, int slotCount) {
+    OwnedServer server = servers.get(serverName);
+    if (server != null) {
+      server.getScheduler().setSlotLimit(slotCount);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    servers.values().forEach(OwnedServer::close);
+    servers.clear();
+  }
+
+  private OwnedServer getServer(String name) {
+    OwnedServer server = servers.get(name);
+    if (server == null) {
+      throw new QueryException(
+          SourceErrors.createUnreachableError(
+              "node \"%s\" is not the gateway of source server \"%s\""
+                  .formatted(membership.getLocalNode(), name)));
+    }
+    return server;
+  }
+
+  /** A server that has no live gateway stays with this node, which is fenced if that is wrong. */
+  private synchronized void updateOwnership() {
+    if (isClosed) {
+      return;
+    }
+    Set<String> ownedNames = new HashSet<>();
+    for (ServerConfig server : config.listServers()) {
+      OwnedServer current = servers.get(server.name());
+      Optional<String> gateway = membership.findGateway(server.name());
+      if (gateway.map(membership.getLocalNode()::equals).orElse(current != null)) {
+        ownedNames.add(server.name());
+        long epoch =
+            current != null && gateway.isEmpty()
+                ? current.getEpoch()
+                : membership.getGatewayEpoch(server.name());
+        if (current == null || current.getEpoch() != epoch || !current.getConfig().equals(server)) {
+          replaceServer(server, epoch);
+        }
+      }
+    }
+    for (String name : List.copyOf(servers.keySet())) {
+      if (!ownedNames.contains(name)) {
+        requireNonNull(servers.remove(name)).close();
+      }
+    }
+  }
+
+  private void replaceServer(ServerConfig server, long epoch) {
+    // Two clusters that read the same server must not fence each other.
+    NodeConfig firstNode = config.nodes().getFirst();
+    var ownership =
+        new SourceDriver.Ownership(firstNode.host() + ":" + firstNode.clusterPort(), epoch);
+    var owned =
+        new OwnedServer(
+            server,
+            epoch,
+            () -> driver.openSession(server, config.security(), ownership),
+            () -> fetchPrimaryState(server.source()));
+    OwnedServer previous = servers.put(server.name(), owned);
+    if (previous != null) {
+      previous.close();
+    }
+    owned.start();
+  }
+
+  private ServerSession.PrimaryState fetchPrimaryState(String primary) {
+    var unknown = new ServerSession.PrimaryState(null, false);
+    return membership
+        .findGateway(primary)
+        .map(node ->
+            exchange
+                .call(
+                    node,
+                    new PrimaryStateRequest(primary),
+                    ServerSession.PrimaryState.class,
+                    PRIMARY_STATE_TIMEOUT)
+                .exceptionally(_ -> unknown)
+                .join())
+        .orElse(unknown);
+  }
+
+  private ServerSession.PrimaryState readPrimaryState(String name) {
+    OwnedServer server = getServer(name);
+    return new ServerSession.PrimaryState(
+        server
+            .findSession()
+            .filter(ServerSession::isResponsive)
+            .map(ServerSession::readLogPosition)
+            .orElse(null),
+        server.hasConnectionFailed());
+  }
+
+  private static <T> T nameSourceInErrors(OwnedServer server, Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (QueryException failure) {
+      throw new QueryException(
+          SourceErrors.nameSource(server.getConfig(), failure.getError()), failure);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.crosswind.server.source.postgresql;
+
+import com.google.common.net.InetAddresses;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.config.SecurityConfig;
+import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.config.SourceUrl;
+import io.crosswind.server.postgres.ConnectionOptions;
+import io.crosswind.server.postgres.Endpoint;
+import io.crosswind.server.postgres.PostgresConnection;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to one server with the settings that protect it and fix what SQL means. */
+record Connector(
+    ServerConfig server, SecurityConfig security, Function<String, @Nullable String> environment) {
+  /** How long either side tolerates silence before it ends the connection. */
+  static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
+
+  /** How often a busy backend checks that its client is still connected. */
+  static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  private static final String UNDEFINED_OBJECT = "42704";
+  private static final String INVALID_PASSWORD = "28P01";
+  private static final String SILENCE_MILLIS = Long.toString(SILENCE_TIMEOUT.toMillis());
+
+  private static final Map<String, String> SETTINGS =
+      Map.ofEntries(
+          // Override whatever the role or the database sets, so that SQL means the same everywhere.
+          Map.entry("search_path", "pg_catalog"),
+          Map.entry("standard_conforming_strings", "on"),
+          Map.entry("array_nulls", "on"),
+          Map.entry("transform_null_equals", "off"),
+          Map.entry("quote_all_identifiers", "off"),
+          Map.entry("lc_monetary", "C"),
+          Map.entry("lc_numeric", "C"),
+          Map.entry("lc_time", "C"),
+          Map.entry("TimeZone", "UTC"),
+          Map.entry("DateStyle", "ISO, MDY"),
+          Map.entry("IntervalStyle", "postgres"),
+          Map.entry("extra_float_digits", "1"),
+          Map.entry("default_transaction_isolation", "read committed"),
+          Map.entry("default_transaction_read_only", "on"),
+          Map.entry("client_min_messages", "error"),
+          // One slot is one process.
+          Map.entry("max_parallel_workers_per_gather", "0"),
+          Map.entry("jit", "off"),
+          // For the prepared checks. A stage's own statement overrides it.
+          Map.entry("plan_cache_mode", "force_generic_plan"),
+          // A gateway that dies, hangs or is cut off leaves nothing behind.
+          Map.entry(
+              "client_connection_check_interval",
+              Long.toString(DISCONNECT_CHECK_INTERVAL.toMillis())),
+          Map.entry("idle_in_transaction_session_timeout", SILENCE_MILLIS),
+          Map.entry("tcp_user_timeout", SILENCE_MILLIS),
+          Map.entry("tcp_keepalives_idle", "30"),
+          Map.entry("tcp_keepalives_interval", "3"),
+          Map.entry("lock_timeout", "5s"),
+          Map.entry("statement_timeout", "5min"));
+
+  PostgresConnection openWorker(String applicationName) {
+    return openConnection(applicationName, "0");
+  }
+
+  /** Opens a connection that either side closes after {@link #SILENCE_TIMEOUT}. */
+  PostgresConnection openControl(String applicationName) {
+    PostgresConnection connection = openConnection(applicationName, SILENCE_MILLIS);
+    connection.setReadTimeout(SILENCE_TIMEOUT);
+    return connection;
+  }
+
+  private PostgresConnection openConnection(String applicationName, String idleTimeoutMillis) {
+    Map<String, String> parameters = new HashMap<>(SETTINGS);
+    parameters.put("application_name", applicationName);
+    parameters.put("idle_session_timeout", idleTimeoutMillis);
+    SourceUrl url = server.url();
+    String rootCertificate = url.sslRootCert();
+    var endpoint =
+        new Endpoint.Tcp(
+            url.host(),
+            url.port(),
+            chooseTlsMode(),
+            rootCertificate == null || rootCertificate.equals("system")
+                ? null
+                : Path.of(rootCertificate));
+    try {
+      return PostgresConnection.open(
+          new ConnectionOptions(endpoint, url.database(), url.user(), readPassword(), parameters));
+    } catch (QueryException failure) {
+      if (failure.getError().sqlState().equals(UNDEFINED_OBJECT)) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "PostgreSQL 14 or later is required: " + failure.getMessage());
+      }
+      throw failure;
+    }
+  }
+
+  private Endpoint.TlsMode chooseTlsMode() {
+    String mode = server.url().sslMode();
+    if (mode != null) {
+      return Endpoint.TlsMode.valueOf(mode.toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
+    String host = server.url().host();
+    boolean isLoopback =
+        host.equalsIgnoreCase("localhost")
+            || (InetAddresses.isInetAddress(host)
+                && InetAddresses.forString(host).isLoopbackAddress());
+    boolean needsNoVerification =
+        (security.isInsecure() || isLoopback) && server.url().sslRootCert() == null;
+    return needsNoVerification ? Endpoint.TlsMode.PREFER : Endpoint.TlsMode.VERIFY_FULL;
+  }
+
+  private @Nullable String readPassword() {
+    String variable = server.passwordEnv();
+    if (variable == null) {
+      return null;
+    }
+    String password = environment.apply(variable);
+    if (password == null) {
+      throw new QueryException(
+          INVALID_PASSWORD,
+          "the environment variable %s (password_env) is not set".formatted(variable));
+    }
+    return password;
+  }
+}

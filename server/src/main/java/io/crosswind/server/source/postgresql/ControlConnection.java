@@ -1,0 +1,135 @@
+package io.crosswind.server.source.postgresql;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.postgres.PostgresConnection;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection that many threads share without waiting for each other's round trips. It counts the
+ * transactions that it starts, because their number is part of a snapshot identifier.
+ */
+final class ControlConnection {
+  private static final int MAX_PENDING_COUNT = 10_000;
+
+  private final PostgresConnection connection;
+  private final CancellationToken sessionToken;
+  private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+  private volatile @Nullable Request currentRequest;
+  private volatile long lastSendNanos = System.nanoTime();
+  private long transactionCount;
+  private boolean isInTransaction;
+
+  private record Request(
+      List<Command> commands, long sendNanos, CompletableFuture<List<CommandResult>> results) {}
+
+  /** Any failure cancels {@code sessionToken}, and its cancellation closes this connection. */
+  ControlConnection(PostgresConnection connection, CancellationToken sessionToken) {
+    this.connection = connection;
+    this.sessionToken = sessionToken;
+    sessionToken.onCancel(() -> {
+      connection.close();
+      requests.add(new Request(List.of(), 0, new CompletableFuture<>()));
+    });
+    Thread.startVirtualThread(this::receiveResults);
+  }
+
+  /** Runs {@code command} in the open transaction, or else in one of its own. */
+  synchronized CompletableFuture<CommandResult> submitCommand(Command command) {
+    if (isInTransaction) {
+      // A transaction otherwise keeps its first view of pg_stat_activity.
+      return sendCommands(Command.of("SELECT pg_stat_clear_snapshot()").withCaching(), command)
+          .thenApply(List::getLast);
+    }
+    transactionCount++;
+    return sendCommands(command).thenApply(List::getLast);
+  }
+
+  /** Runs {@code command} in the open transaction, and begins one if there is none. */
+  synchronized CompletableFuture<CommandResult> submitInTransaction(Command command) {
+    if (isInTransaction) {
+      return sendCommands(command).thenApply(List::getLast);
+    }
+    isInTransaction = true;
+    transactionCount++;
+    return sendCommands(Command.of("BEGIN"), command).thenApply(List::getLast);
+  }
+
+  synchronized void commitTransaction() {
+    isInTransaction = false;
+    var _ = sendCommands(Command.of("COMMIT"));
+  }
+
+  /** Returns the number of the newest transaction. */
+  synchronized long getTransactionCount() {
+    return transactionCount;
+  }
+
+  /** Makes a round trip that starts no transaction, and returns its duration in seconds. */
+  synchronized CompletableFuture<Double> sendHeartbeat() {
+    long startNanos = System.nanoTime();
+    return sendCommands().thenApply(_ -> (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  long getIdleNanos() {
+    return System.nanoTime() - lastSendNanos;
+  }
+
+  /** Returns the age of the oldest unanswered request, or 0. */
+  long getWaitNanos() {
+    Request request = currentRequest;
+    return request == null ? 0 : System.nanoTime() - request.sendNanos();
+  }
+
+  private CompletableFuture<List<CommandResult>> sendCommands(Command... commands) {
+    lastSendNanos = System.nanoTime();
+    var request = new Request(List.of(commands), lastSendNanos, new CompletableFuture<>());
+    try {
+      sessionToken.throwIfCancelled();
+      if (requests.size() >= MAX_PENDING_COUNT) {
+        throw new QueryException(
+            SqlState.CONNECTION_FAILURE,
+            "%d control requests are unanswered".formatted(MAX_PENDING_COUNT));
+      }
+      requests.add(request);
+      connection.sendPipeline(request.commands());
+    } catch (QueryException failure) {
+      failRequest(request, failure);
+    }
+    return request.results();
+  }
+
+  private void receiveResults() {
+    while (!sessionToken.isCancelled()) {
+      Request request = Uninterruptibles.takeUninterruptibly(requests);
+      currentRequest = request;
+      try {
+        request.results().complete(connection.receivePipeline(request.commands()));
+      } catch (RuntimeException failure) {
+        failRequest(request, failure);
+      }
+      currentRequest = null;
+    }
+    synchronized (this) {
+      requests.forEach(request ->
+          failRequest(
+              request, new QueryException(SqlState.CONNECTION_FAILURE, "the session has closed")));
+    }
+  }
+
+  private void failRequest(Request request, RuntimeException failure) {
+    sessionToken.cancel(QueryError.fromThrowable(failure).withKind(QueryError.Kind.TRANSIENT));
+    request
+        .results()
+        .completeExceptionally(new QueryException(sessionToken.findReason().orElseThrow()));
+  }
+}

@@ -1,0 +1,67 @@
+package io.crosswind.server.source.postgresql;
+
+import com.google.common.hash.Hashing;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.source.SourceDriver;
+import io.crosswind.server.source.SourceErrors;
+
+/**
+ * Keeps two gateways from using one server at once, with the server as the arbiter.
+ *
+ * <p>Each connection's {@code application_name} is {@code crosswind TAG EPOCH ROLE}, where TAG
+ * identifies the cluster and the server. A new gateway terminates every session with its tag and an
+ * epoch up to its own, which a role may do to its own sessions. A gateway that sees a control
+ * session with a higher epoch stays disconnected.
+ */
+final class Fence {
+  private static final String CLAIM_SQL =
+      """
+      WITH other AS MATERIALIZED (
+        SELECT pid, split_part(application_name, ' ', 3)::bigint AS epoch,
+               split_part(application_name, ' ', 4) = 'control' AS is_control
+        FROM pg_stat_activity
+        WHERE application_name ~ ('^' || $1 || '[0-9]{1,18} ') AND usename = session_user
+          AND pid <> pg_backend_pid())
+      SELECT max(epoch) FILTER (WHERE is_control AND epoch > $2::bigint),
+             count(CASE WHEN epoch <= $2::bigint THEN pg_terminate_backend(pid) END)
+      FROM other\
+      """;
+
+  private final String prefix;
+  private final long epoch;
+
+  Fence(String server, SourceDriver.Ownership ownership) {
+    int tag =
+        Hashing.murmur3_32_fixed()
+            .hashUnencodedChars(ownership.clusterKey() + " " + server)
+            .asInt();
+    prefix = "crosswind %08x ".formatted(tag);
+    epoch = ownership.epoch();
+  }
+
+  String getControlName() {
+    return prefix + epoch + " control";
+  }
+
+  String getWorkerName() {
+    return prefix + epoch + " worker";
+  }
+
+  /** Claims the server through the session's first connection, before any other is opened. */
+  void claimServer(PostgresConnection connection) {
+    String higherEpoch =
+        connection
+            .execute(CLAIM_SQL, prefix, Long.toString(epoch))
+            .getFirstRow()
+            .getNullableString(0);
+    if (higherEpoch != null) {
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.CANNOT_CONNECT_NOW,
+              "a gateway at epoch %s has replaced this one at epoch %d"
+                  .formatted(higherEpoch, epoch)));
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.crosswind.server.source.postgresql;
+
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.source.ProbeSample;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Measures load on the server's own clock. The probe reads the clock in a loop; a gap of over 200
+ * microseconds between two readings is time in which the backend had no processor.
+ */
+final class LoadProbe {
+  private static final String SQL =
+      """
+      SELECT (SELECT count(backend_xmin) FROM pg_stat_get_activity(NULL)
+              WHERE datid IS NOT NULL AND NOT starts_with(application_name, 'crosswind ')) AS b,
+             coalesce(sum(gap), 0) AS e, coalesce(sum(gap) FILTER (WHERE gap < 0.0002), 0) AS c,
+             date_part('epoch', clock_timestamp() - statement_timestamp()) AS s
+      FROM (SELECT date_part('epoch', reading - lag(reading) OVER ()) AS gap
+            FROM (SELECT clock_timestamp() AS reading, generate_series(1, $1::int)) AS readings
+           ) AS gaps\
+      """;
+
+  private LoadProbe() {}
+
+  static CompletableFuture<ProbeSample> sendProbe(ControlConnection control, int clockReadCount) {
+    long startNanos = System.nanoTime();
+    return control
+        .submitCommand(Command.of(SQL, Integer.toString(clockReadCount)).withCaching())
+        .thenApply(result -> {
+          CommandResult.Row row = result.getFirstRow();
+          double roundTripSeconds =
+              Math.max(0, (System.nanoTime() - startNanos) / 1e9 - row.getDouble(3));
+          return new ProbeSample(
+              roundTripSeconds, (int) row.getLong(0), row.getDouble(1), row.getDouble(2));
+        });
+  }
+}

@@ -1,0 +1,37 @@
+package io.crosswind.server.source.postgresql;
+
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.SecurityConfig;
+import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.source.SchemaReader;
+import io.crosswind.server.source.ServerSession;
+import io.crosswind.server.source.SourceDriver;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Connects to PostgreSQL sources. */
+public final class PostgresDriver implements SourceDriver {
+  private final Function<String, @Nullable String> environment;
+
+  /** {@code environment} returns the value of a {@code password_env} variable. */
+  public PostgresDriver(Function<String, @Nullable String> environment) {
+    this.environment = environment;
+  }
+
+  @Override
+  public ServerSession openSession(
+      ServerConfig server, SecurityConfig security, Ownership ownership) {
+    return PostgresSession.open(
+        server, new Connector(server, security, environment), new Fence(server.name(), ownership));
+  }
+
+  @Override
+  public <T> T inspectServer(
+      ServerConfig server, SecurityConfig security, Function<SchemaReader, T> action) {
+    try (PostgresConnection connection =
+        new Connector(server, security, environment).openWorker("crosswind check")) {
+      return action.apply(new PostgresSchemaReader(connection, server, new CancellationToken()));
+    }
+  }
+}

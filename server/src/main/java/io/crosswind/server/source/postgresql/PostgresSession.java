@@ -1,0 +1,219 @@
+package io.crosswind.server.source.postgresql;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.source.ProbeSample;
+import io.crosswind.server.source.SchemaReader;
+import io.crosswind.server.source.ServerSession;
+import io.crosswind.server.source.SourceErrors;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles the connections of a {@link ServerSession} and keeps them alive. */
+final class PostgresSession implements ServerSession {
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
+  private static final long HEARTBEAT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** From this limit on, there is a second control connection, and one is left for a takeover. */
+  private static final int MIN_CONNECTIONS_WITH_SPARES = 8;
+
+  /** Beyond this round trip, opening a connection is so slow that the whole pool is kept warm. */
+  private static final double FAR_ROUND_TRIP_SECONDS = 0.01;
+
+  private static final int NEAR_WARM_COUNT = 4;
+  private static final String LAG_SQL =
+      """
+      SELECT CASE
+        WHEN NOT pg_is_in_recovery() OR pg_last_wal_replay_lsn() >= coalesce($1::pg_lsn,
+          CASE WHEN $2::boolean OR EXISTS (SELECT FROM pg_stat_wal_receiver)
+               THEN coalesce(pg_last_wal_receive_lsn(), '0/0') END) THEN 0
+        ELSE date_part('epoch', clock_timestamp()
+          - coalesce(pg_last_xact_replay_timestamp(), pg_postmaster_start_time())) END\
+      """;
+
+  private final ServerConfig server;
+  private final Connector connector;
+  private final Fence fence;
+  private final CancellationToken sessionToken;
+  private final List<ControlConnection> controls;
+  private final ControlConnection monitorControl;
+  private final ExporterPool exporters;
+  private final StatementMonitor statementMonitor;
+  private final WorkerPool workers;
+  private volatile double roundTripSeconds;
+
+  private PostgresSession(
+      ServerConfig server, Connector connector, Fence fence, CancellationToken sessionToken) {
+    this.server = server;
+    this.connector = connector;
+    this.fence = fence;
+    this.sessionToken = sessionToken;
+    PostgresConnection first = connector.openControl(fence.getControlName());
+    sessionToken.onCancel(first::close);
+    fence.claimServer(first);
+    monitorControl = new ControlConnection(first, sessionToken);
+    boolean hasSpares = server.maxConnections() >= MIN_CONNECTIONS_WITH_SPARES;
+    workers =
+        new WorkerPool(
+            this::openWorker, server.maxConnections() - (hasSpares ? 3 : 1), sessionToken);
+    controls =
+        hasSpares
+            ? List.of(
+                new ControlConnection(connector.openControl(fence.getControlName()), sessionToken),
+                monitorControl)
+            : List.of(monitorControl);
+    workers.growPool(0);
+    roundTripSeconds = sessionToken.await(monitorControl.sendHeartbeat());
+    exporters = new ExporterPool(controls, server);
+    statementMonitor = new StatementMonitor(monitorControl, server.name());
+  }
+
+  static PostgresSession open(ServerConfig server, Connector connector, Fence fence) {
+    var sessionToken = new CancellationToken();
+    try {
+      var session = new PostgresSession(server, connector, fence, sessionToken);
+      Thread.startVirtualThread(session::maintainConnections);
+      return session;
+    } catch (RuntimeException failure) {
+      sessionToken.cancel(QueryError.fromThrowable(failure));
+      throw failure;
+    }
+  }
+
+  @Override
+  public Snapshot acquireSnapshot(long notBeforeNanos, boolean isSingleStatement) {
+    return new PostgresSnapshot(
+        this, exporters, isSingleStatement ? null : exporters.acquireExport(notBeforeNanos));
+  }
+
+  @Override
+  public <T> T readSchema(Function<SchemaReader, T> action, CancellationToken cancellation) {
+    try (WorkerLease worker = leaseWorker(cancellation)) {
+      try {
+        return action.apply(new PostgresSchemaReader(worker.getConnection(), server, cancellation));
+      } catch (QueryException failure) {
+        worker.throwIfAborted();
+        throw PostgresSnapshot.classifyFailure(failure);
+      }
+    }
+  }
+
+  @Override
+  public ProbeSample probeLoad(int clockReadCount) {
+    ProbeSample sample = sessionToken.await(LoadProbe.sendProbe(monitorControl, clockReadCount));
+    recordRoundTrip(sample.roundTripSeconds());
+    return sample;
+  }
+
+  @Override
+  public String readLogPosition() {
+    return queryControl(
+            "SELECT CASE WHEN pg_is_in_recovery() THEN coalesce(pg_last_wal_replay_lsn(), '0/0') ELSE pg_current_wal_flush_lsn() END")
+        .getString(0);
+  }
+
+  @Override
+  public double measureLagSeconds(PrimaryState primary) {
+    return queryControl(LAG_SQL, primary.logPosition(), Boolean.toString(primary.isDown()))
+        .getDouble(0);
+  }
+
+  @Override
+  public int getMaxStatementCount() {
+    return workers.getMaxSize();
+  }
+
+  @Override
+  public double getRoundTripSeconds() {
+    return roundTripSeconds;
+  }
+
+  @Override
+  public boolean isResponsive() {
+    return !sessionToken.isCancelled() && monitorControl.getWaitNanos() < UNRESPONSIVE_NANOS;
+  }
+
+  @Override
+  public Optional<QueryError> findFailure() {
+    return sessionToken.findReason();
+  }
+
+  @Override
+  public void close() {
+    sessionToken.cancel(
+        SourceErrors.createTransientError(
+            SqlState.CONNECTION_FAILURE, "the gateway has closed its connections"));
+  }
+
+  ServerConfig getServer() {
+    return server;
+  }
+
+  WorkerLease leaseWorker(CancellationToken cancellation) {
+    var lease =
+        new WorkerLease(
+            workers.acquireConnection(cancellation),
+            closed -> {
+              statementMonitor.removeLease(closed);
+              workers.releaseConnection(closed.getConnection());
+            });
+    statementMonitor.addLease(lease);
+    return lease;
+  }
+
+  private CommandResult.Row queryControl(String sql, @Nullable String... parameters) {
+    return sessionToken
+        .await(monitorControl.submitCommand(Command.of(sql, parameters).withCaching()))
+        .getFirstRow();
+  }
+
+  /**
+   * The heartbeat before proves that this gateway has not been fenced. The one after proves that
+   * the worker belongs to the same run of the server, whose snapshot identifiers repeat after a
+   * restart.
+   */
+  private PostgresConnection openWorker() {
+    sessionToken.await(monitorControl.sendHeartbeat());
+    PostgresConnection connection = connector.openWorker(fence.getWorkerName());
+    try {
+      CompletableFuture<Double> heartbeat = monitorControl.sendHeartbeat();
+      connection.executePipeline(StatementPipeline.createWarmUpCommands(), sessionToken);
+      sessionToken.await(heartbeat);
+      return connection;
+    } catch (QueryException failure) {
+      connection.close();
+      throw failure;
+    }
+  }
+
+  private void maintainConnections() {
+    while (!sessionToken.isCancelled()) {
+      statementMonitor.sampleStatements();
+      for (ControlConnection control : controls) {
+        if (control.getIdleNanos() > HEARTBEAT_NANOS) {
+          var _ = control.sendHeartbeat().thenAccept(this::recordRoundTrip);
+        }
+      }
+      workers.growPool(
+          roundTripSeconds > FAR_ROUND_TRIP_SECONDS ? workers.getMaxSize() : NEAR_WARM_COUNT);
+      Uninterruptibles.sleepUninterruptibly(MAINTENANCE_INTERVAL);
+    }
+  }
+
+  /** Follows the minimum, because a busy server delays its answers without being farther away. */
+  private synchronized void recordRoundTrip(double seconds) {
+    roundTripSeconds = Math.min(seconds, 1.05 * roundTripSeconds + 1e-5);
+  }
+}

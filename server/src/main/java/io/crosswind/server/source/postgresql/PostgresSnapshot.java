@@ -1,0 +1,140 @@
+package io.crosswind.server.source.postgresql;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.source.ServerSession;
+import io.crosswind.server.source.SourceStatement;
+import io.crosswind.server.source.SourceTiming;
+import io.crosswind.server.source.postgresql.SnapshotExporter.Export;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs statements in an exported snapshot, or a single statement in a snapshot of its own. */
+final class PostgresSnapshot implements ServerSession.Snapshot {
+  /** Recovery conflict, deadlock, too many connections, lock timeout and snapshot too old. */
+  private static final Set<String> TRANSIENT_STATES =
+      Set.of("40001", "40P01", "53300", "55P03", "72000");
+
+  /** Undefined table and undefined column. */
+  private static final Set<String> SCHEMA_STATES = Set.of("42P01", "42703");
+
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final double CANCEL_GRACE_SECONDS = 0.05;
+  private static final double MAX_CANCEL_GRACE_SECONDS = 0.5;
+
+  private final PostgresSession session;
+  private final ExporterPool exporters;
+  private final @Nullable Export export;
+  private volatile @Nullable SnapshotReport report;
+
+  PostgresSnapshot(PostgresSession session, ExporterPool exporters, @Nullable Export export) {
+    this.session = session;
+    this.exporters = exporters;
+    this.export = export;
+  }
+
+  /** Marks the errors after which a new snapshot or a new catalog may succeed. */
+  static QueryException classifyFailure(QueryException failure) {
+    QueryError error = failure.getError();
+    if (error.kind() == QueryError.Kind.PERMANENT && TRANSIENT_STATES.contains(error.sqlState())) {
+      return new QueryException(error.withKind(QueryError.Kind.TRANSIENT), failure);
+    }
+    if (SCHEMA_STATES.contains(error.sqlState())) {
+      return new QueryException(error.withKind(QueryError.Kind.SCHEMA_CHANGED), failure);
+    }
+    return failure;
+  }
+
+  /**
+   * Repeats the pipeline if it failed before it had its snapshot: the pooled connection was dead,
+   * or the identifier was mispredicted. Nothing has been read then.
+   */
+  @Override
+  public SourceTiming executeStatement(
+      SourceStatement statement, Consumer<Batch> output, CancellationToken cancellation) {
+    long startNanos = System.nanoTime();
+    List<byte[]> parameters =
+        statement.inputs().stream()
+            .flatMap(
+                input -> ArrayLiterals.encodeColumns(input.batches(), input.columnCount()).stream())
+            .toList();
+    for (int attempt = 1; ; attempt++) {
+      try (WorkerLease worker = session.leaseWorker(cancellation);
+          var _ = cancellation.onCancel(() -> abortAfterGrace(worker, cancellation))) {
+        cancellation.throwIfCancelled();
+        var pipeline =
+            new StatementPipeline(
+                session.getServer(),
+                statement,
+                parameters,
+                export,
+                cancellation,
+                taken -> report = taken,
+                output);
+        long sendNanos = System.nanoTime();
+        try {
+          double serverSeconds = pipeline.executeOn(worker.getConnection());
+          double executionSeconds = (System.nanoTime() - sendNanos) / 1e9;
+          double busySeconds = serverSeconds * (1 - worker.getBlockedFraction());
+          return new SourceTiming(
+              (sendNanos - startNanos) / 1e9,
+              executionSeconds,
+              Math.clamp(executionSeconds - busySeconds, 0, executionSeconds));
+        } catch (QueryException failure) {
+          worker.throwIfAborted();
+          Optional<QueryError> sessionFailure = session.findFailure();
+          if (sessionFailure.isPresent()) {
+            throw new QueryException(sessionFailure.get(), failure);
+          }
+          if (pipeline.hasSnapshot()) {
+            throw classifyFailure(failure);
+          }
+          if (attempt == MAX_ATTEMPT_COUNT) {
+            throw new QueryException(
+                failure.getError().withKind(QueryError.Kind.TRANSIENT), failure);
+          }
+          Metrics.counter(
+                  "crosswind.source.statement.retries", "server", session.getServer().name())
+              .increment();
+        }
+      }
+      if (export != null) {
+        cancellation.await(export.confirmation());
+      }
+    }
+  }
+
+  @Override
+  public Optional<SnapshotReport> findReport() {
+    return Optional.ofNullable(report);
+  }
+
+  @Override
+  public void close() {
+    if (export != null) {
+      exporters.releaseExport(export);
+    }
+  }
+
+  /** A short statement finishes within the grace period, which saves its connection. */
+  private void abortAfterGrace(WorkerLease worker, CancellationToken cancellation) {
+    double remainingSeconds =
+        Math.min(session.getRoundTripSeconds() + CANCEL_GRACE_SECONDS, MAX_CANCEL_GRACE_SECONDS)
+            - worker.getAgeNanos() / 1e9;
+    Thread.startVirtualThread(() -> {
+      Uninterruptibles.sleepUninterruptibly(
+          Duration.ofNanos((long) (Math.max(0, remainingSeconds) * 1e9)));
+      worker.abortStatement(cancellation.findReason().orElseThrow());
+    });
+  }
+}

@@ -1,0 +1,214 @@
+package io.crosswind.server.source.postgresql;
+
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.server.source.SchemaReader;
+import io.crosswind.server.source.SourceSchema;
+
+/** The catalog queries of an import. Each returns JSON objects in the shape of a record. */
+final class SchemaQueries {
+  /** The readable tables and views, as {@code c}, with their schemas, as {@code n}. */
+  private static final String READABLE_TABLES =
+      """
+       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+      WHERE c.relkind IN ('r', 'p', 'v', 'm', 'f') AND c.oid >= 16384 AND c.relpersistence <> 't'
+        AND n.nspname <> 'information_schema'
+        AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')
+      """;
+
+  /** A {@link Column} from a row {@code a} like those of {@code pg_attribute}. */
+  private static final String COLUMN =
+      """
+      json_build_object('name', a.attname, 'isNotNull', a.attnotnull, 'type', json_build_object(
+        'name', format_type(a.atttypid, CASE WHEN a.atttypid < 16384 THEN a.atttypmod END),
+        'collation', (SELECT collnamespace::regnamespace || '.' || quote_ident(collname)
+                      FROM pg_collation WHERE oid = a.attcollation AND oid <> 100)))\
+      """;
+
+  /** The row counts and page counts of the relations that {@code c} reads. */
+  private static final String SIZE =
+      TableState.MEMBERS_SQL
+          + """
+          SELECT CASE c.relkind WHEN 'v' THEN max(row_count) ELSE sum(row_count) END AS row_count,
+                 sum(page_count) AS page_count,
+                 (array_agg(m.oid ORDER BY row_count DESC))[1] AS largest_id
+          FROM pg_class m,
+            LATERAL (SELECT CASE WHEN m.relpages > 0 THEN m.relpages ELSE pg_relation_size(m.oid)
+                       / current_setting('block_size')::int END AS page_count) AS pages,
+            LATERAL (SELECT CASE WHEN m.relpages > 0 AND m.reltuples >= 0 THEN m.reltuples
+                       ELSE coalesce(nullif(pg_stat_get_live_tuples(m.oid), 0), page_count * 60)
+                       END AS row_count) AS tuples
+          WHERE m.oid = ANY (ARRAY(SELECT id FROM member)) AND m.relkind IN ('r', 'm')\
+          """;
+
+  /**
+   * Autovacuum does not analyze a partitioned table, so its largest partition stands in. Long lists
+   * and wide values are left out, which bounds what every node must hold.
+   */
+  private static final String STATISTICS =
+      """
+      SELECT json_object_agg(attname, json_build_object(
+        'nullFraction', null_frac, 'averageWidthBytes', avg_width,
+        'distinctCount', CASE WHEN n_distinct < 0 THEN -n_distinct * size.row_count
+                              ELSE n_distinct END,
+        'mostCommonValues', coalesce(CASE WHEN avg_width <= 100
+          THEN (most_common_vals::text::text[])[1:100] END, '{}'),
+        'mostCommonFrequencies', coalesce(CASE WHEN avg_width <= 100
+          THEN most_common_freqs[1:100] END, '{}'),
+        'histogramBounds', ARRAY(
+          SELECT bound FROM unnest(bounds) WITH ORDINALITY AS b (bound, position)
+          WHERE avg_width <= 100 AND (position = cardinality(bounds)
+            OR (position - 1) % ((cardinality(bounds) + 100) / 101) = 0)
+          ORDER BY position),
+        'correlation', coalesce(correlation, 0)))
+      FROM (
+        SELECT DISTINCT ON (s.attname) s.*, s.histogram_bounds::text::text[] AS bounds
+        FROM pg_class sc JOIN pg_namespace sn ON sn.oid = sc.relnamespace,
+          LATERAL (SELECT * FROM pg_stats
+                   WHERE schemaname = sn.nspname AND tablename = sc.relname OFFSET 0) AS s
+        WHERE sc.oid IN (c.oid, CASE c.relkind WHEN 'p' THEN size.largest_id END)
+          AND NOT c.relispartition
+        ORDER BY s.attname, sc.oid <> c.oid, s.inherited DESC) AS chosen\
+      """;
+
+  /** A key of an inheritance parent says nothing about the rows of its children. */
+  private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";
+
+  /** One {@link SourceTable} for each table. {@code $1} is the source's name. */
+  static final String TABLES =
+      """
+      SELECT json_build_object('source', $1::text,
+        'name', json_build_object('schema', c.nspname, 'name', c.relname),
+        'definitionHash', %1$s,
+        'columns', ARRAY(SELECT %2$s FROM pg_attribute a
+          WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum),
+        'primaryKey', ARRAY(
+          SELECT (SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = key)
+          FROM pg_constraint, unnest(conkey) WITH ORDINALITY AS k (key, position)
+          WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable AND %3$s
+          ORDER BY position),
+        'indexes', ARRAY(
+          SELECT json_build_object('isUnique', indisunique AND indimmediate AND %3$s,
+            'columns', ARRAY(
+              SELECT (SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = key)
+              FROM unnest(indkey::int2[]) WITH ORDINALITY AS k (key, position)
+              WHERE position <= indnkeyatts ORDER BY position))
+          FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_am am ON am.oid = i.relam
+          WHERE indrelid = c.oid AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+            AND am.amname IN ('btree', 'hash')
+          ORDER BY i.relname),
+        'isHeap', c.relkind IN ('r', 'm') AND NOT c.relhassubclass AND c.relam = 2,
+        'rowCount', coalesce(size.row_count, greatest(c.reltuples, 1000)),
+        'pageCount', coalesce(size.page_count, 0)::bigint,
+        'columnStatistics', coalesce((%4$s), '{}'))
+      FROM (SELECT c.*, n.nspname %5$s) AS c, LATERAL (%6$s) AS size
+      ORDER BY c.nspname, c.relname\
+      """
+          .formatted(
+              TableState.DEFINITION_HASH_SQL, COLUMN, KEYS_HOLD, STATISTICS, READABLE_TABLES, SIZE);
+
+  /** One {@link SourceSchema.Type} for each user-defined type that the tables use. */
+  static final String TYPES =
+      """
+      WITH RECURSIVE part AS (
+        SELECT t.oid AS id, attnum, attname, atttypid, atttypmod, attcollation
+        FROM pg_type t JOIN pg_attribute ON attrelid = t.typrelid
+        WHERE t.oid >= 16384 AND attnum > 0 AND NOT attisdropped
+        UNION ALL SELECT oid, 1, '', typbasetype, typtypmod, typcollation
+        FROM pg_type WHERE typtype = 'd'
+        UNION ALL SELECT rngtypid, 1, '', rngsubtype, -1, rngcollation FROM pg_range
+        UNION ALL SELECT typarray, 1, '', oid, -1, 0 FROM pg_type WHERE typarray >= 16384
+      ), used (id) AS (
+        SELECT atttypid FROM pg_attribute
+        WHERE attnum > 0 AND NOT attisdropped AND atttypid >= 16384
+          AND attrelid IN (SELECT c.oid %1$s)
+        UNION SELECT atttypid FROM used JOIN part USING (id) WHERE atttypid >= 16384)
+      SELECT json_build_object('name', format_type(t.oid, NULL),
+        'unquotedName', json_build_object('schema', n.nspname, 'name', t.typname),
+        'kind', CASE WHEN t.typtype = 'e' THEN 'ENUM' WHEN t.typtype = 'd' THEN 'DOMAIN'
+          WHEN t.typtype = 'c' THEN 'COMPOSITE'
+          WHEN EXISTS (SELECT FROM pg_range JOIN pg_opclass o ON o.oid = rngsubopc
+            WHERE rngtypid = t.oid AND rngcanonical = 0 AND opcdefault AND o.oid < 16384)
+          THEN 'RANGE' ELSE 'OPAQUE' END,
+        'labels', ARRAY(
+          SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
+        'members', ARRAY(SELECT %2$s FROM (SELECT *, false AS attnotnull FROM part) AS a
+          WHERE a.id = t.oid ORDER BY a.attnum))
+      FROM used JOIN pg_type t ON t.oid = used.id JOIN pg_namespace n ON n.oid = t.typnamespace
+      WHERE NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid)
+      ORDER BY n.nspname, t.typname\
+      """
+          .formatted(READABLE_TABLES, COLUMN);
+
+  /** One {@link SourceSchema.Collation} for each. The locale's column depends on the version. */
+  static final String COLLATIONS =
+      """
+      SELECT json_build_object('name', collnamespace::regnamespace || '.' || quote_ident(collname),
+        'unquotedName', json_build_object('schema', n.nspname, 'name', collname),
+        'isDeterministic', collisdeterministic,
+        'locale', json_build_object(
+          'collate', coalesce(collcollate, 'C'), 'ctype', coalesce(collctype, 'C'),
+          'icuLocale', CASE collprovider WHEN 'i' THEN coalesce(
+            to_json(k) ->> 'colllocale', to_json(k) ->> 'colliculocale', collcollate) END))
+      FROM pg_collation k JOIN pg_namespace n ON n.oid = collnamespace
+      WHERE k.oid >= 16384 ORDER BY n.nspname, collname\
+      """;
+
+  /** The major version, the encoding and the {@link DatabaseLocale}. */
+  static final String DATABASE =
+      """
+      SELECT current_setting('server_version_num')::int / 10000, getdatabaseencoding(),
+        json_build_object(
+          'collate', CASE d ->> 'datlocprovider' WHEN 'b' THEN 'C' ELSE datcollate END,
+          'ctype', CASE d ->> 'datlocprovider' WHEN 'b' THEN d ->> 'datlocale' ELSE datctype END,
+          'icuLocale', CASE d ->> 'datlocprovider'
+            WHEN 'i' THEN coalesce(d ->> 'datlocale', d ->> 'daticulocale') END)
+      FROM pg_database, to_json(pg_database) AS d WHERE datname = current_database()\
+      """;
+
+  /** The two parts of a {@link SchemaReader.SchemaDigest}. */
+  static final String DIGEST =
+      """
+      SELECT concat(sum(%s # hashtextextended(concat(n.nspname, '.', c.relname, ARRAY(
+          SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0)),
+          (SELECT sum(xmin::text::bigint) FROM pg_enum)),
+        concat(sum(c.relpages), ' ', sum(c.reltuples::float8), ' ',
+          sum(pg_stat_get_analyze_count(c.oid) + pg_stat_get_autoanalyze_count(c.oid)))
+      %s\
+      """
+          .formatted(TableState.DEFINITION_HASH_SQL, READABLE_TABLES);
+
+  /** One sentence for each finding. */
+  static final String WARNINGS =
+      """
+      SELECT 'the role is a superuser; a role with only SELECT is enough'
+      WHERE current_setting('is_superuser')::boolean
+      UNION ALL
+      SELECT 'the role may write to ' || count(*) || ' tables; SELECT is enough' %1$s
+        AND has_table_privilege(c.oid, 'INSERT, UPDATE, DELETE, TRUNCATE')
+      HAVING count(*) > 0
+      UNION ALL
+      SELECT 'the role lacks SELECT or USAGE for ' || count(*) || ' tables, such as '
+        || min(oid::regclass::text)
+      FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND oid >= 16384
+        AND relpersistence <> 't' AND oid NOT IN (SELECT c.oid %1$s)
+      HAVING count(*) > 0
+      UNION ALL
+      SELECT count(*) || ' tables have no statistics, such as ' || min(c.oid::regclass::text)
+        || '; run ANALYZE' %1$s AND c.relkind = 'r' AND c.reltuples < 0
+      HAVING count(*) > 0
+      UNION ALL
+      SELECT 'hot_standby_feedback is off, so vacuum on the primary can end long queries'
+      WHERE pg_is_in_recovery() AND NOT current_setting('hot_standby_feedback')::boolean
+      UNION ALL
+      SELECT 'it is configured as a replica, but is not in recovery'
+      WHERE $1::boolean AND NOT pg_is_in_recovery()
+      UNION ALL
+      SELECT 'the role''s connection limit is ' || rolconnlimit || ', below max_connections'
+      FROM pg_roles WHERE rolname = session_user AND rolconnlimit BETWEEN 0 AND $2::int - 1\
+      """
+          .formatted(READABLE_TABLES);
+
+  private SchemaQueries() {}
+}

@@ -1,0 +1,83 @@
+package io.crosswind.server.source.postgresql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.source.SourceErrors;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Watches statements that have run for a while. It aborts one whose lock blocks another session,
+ * because a queued ALTER TABLE in turn blocks the source's own reads and writes, and it samples
+ * whether each is waiting for the network, so that a slow link does not look like load.
+ */
+final class StatementMonitor {
+  private static final long MIN_AGE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String SAMPLE_SQL =
+      """
+      SELECT id, (SELECT wait_event_type FROM pg_stat_get_activity(id)) IS NOT DISTINCT FROM 'Client',
+             id IN (SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks
+                    WHERE NOT granted AND locktype = 'relation')
+      FROM unnest($1::int[]) AS id\
+      """;
+
+  private final ControlConnection control;
+  private final Counter abortCounter;
+  private final Set<WorkerLease> leases = ConcurrentHashMap.newKeySet();
+
+  StatementMonitor(ControlConnection control, String server) {
+    this.control = control;
+    abortCounter = Metrics.counter("crosswind.source.lock.aborts", "server", server);
+  }
+
+  void addLease(WorkerLease lease) {
+    leases.add(lease);
+  }
+
+  void removeLease(WorkerLease lease) {
+    leases.remove(lease);
+  }
+
+  /** Sends one sample query if any statement is old enough, without waiting for the answer. */
+  void sampleStatements() {
+    Map<String, WorkerLease> leasesByProcessId = new HashMap<>();
+    for (WorkerLease lease : leases) {
+      if (lease.getAgeNanos() > MIN_AGE_NANOS) {
+        leasesByProcessId.put(Integer.toString(lease.getConnection().getProcessId()), lease);
+      }
+    }
+    if (!leasesByProcessId.isEmpty()) {
+      var _ =
+          control
+              .submitCommand(
+                  Command.of(SAMPLE_SQL, ArrayLiterals.encodeStrings(leasesByProcessId.keySet()))
+                      .withCaching())
+              .thenAccept(result ->
+                  result
+                      .getRows()
+                      .forEach(row ->
+                          applySample(
+                              requireNonNull(leasesByProcessId.get(row.getString(0))), row)));
+    }
+  }
+
+  private void applySample(WorkerLease lease, CommandResult.Row row) {
+    lease.recordSample(row.getBoolean(1));
+    if (row.getBoolean(2)) {
+      abortCounter.increment();
+      lease.abortStatement(
+          SourceErrors.createTransientError(
+              LOCK_NOT_AVAILABLE,
+              "the statement was stopped because its lock blocked another session"));
+    }
+  }
+}
