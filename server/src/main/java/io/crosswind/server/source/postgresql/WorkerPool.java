@@ -61,7 +61,9 @@ final class WorkerPool {
       return cancellation.await(waiter);
     } catch (QueryException failure) {
       synchronized (this) {
-        if (!waiters.remove(waiter) && waiter.state() == Future.State.SUCCESS) {
+        waiter.cancel(false);
+        waiters.removeIf(Future::isDone);
+        if (waiter.state() == Future.State.SUCCESS) {
           releaseConnection(waiter.resultNow());
         }
       }

@@ -1,0 +1,355 @@
+package io.crosswind.server.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.config.SourceConfig;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.source.SourceGateway;
+import io.crosswind.server.source.SourceSchema;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds this node's catalog, watches the sources that it is the gateway of, and shares them. */
+public final class CatalogService implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(CatalogService.class);
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MISSING_FETCH_TICK_COUNT = 10;
+
+  private final Membership membership;
+  private final Exchange exchange;
+  private final SourceGateway gateway;
+  private final StateStore store;
+  private final Map<String, SourceState> states = new ConcurrentHashMap<>();
+  private final Map<String, SourceWatcher> watchers = new ConcurrentHashMap<>();
+  private final Map<String, FetchLock> fetchLocks = new ConcurrentHashMap<>();
+  private final Set<String> fetchingSources = ConcurrentHashMap.newKeySet();
+  private final List<Consumer<Catalog>> listeners = new ArrayList<>();
+  private final AtomicBoolean isStale = new AtomicBoolean();
+  private final CancellationToken shutdown = new CancellationToken();
+  private final long creationNanos = System.nanoTime();
+  private volatile ClusterConfig config;
+  private volatile Catalog catalog;
+  private volatile boolean isLoaded;
+
+  /** The versions of the sources that the sender watches. */
+  public record Announcement(Map<String, Long> versions) {}
+
+  /** Asks a source's gateway for its state, after polling the source if {@code isRefresh}. */
+  public record StateRequest(String source, long knownVersion, boolean isRefresh) {}
+
+  /** {@code state} is null if the caller has it already, or if there is none yet. */
+  public record StateResponse(@Nullable SourceState state) {}
+
+  /** Asks a replica's gateway for the replica's schema. */
+  public record ImportRequest(String server) {}
+
+  public CatalogService(
+      ClusterConfig config,
+      Membership membership,
+      Exchange exchange,
+      SourceGateway gateway,
+      Path directory) {
+    this.config = config;
+    this.membership = membership;
+    this.exchange = exchange;
+    this.gateway = gateway;
+    store = new StateStore(directory);
+    for (SourceConfig source : config.sources()) {
+      store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
+    }
+    catalog = CatalogMerger.mergeCatalog(config, states);
+    exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
+    exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
+    exchange.registerCallHandler(
+        ImportRequest.class,
+        (_, request) -> SourceWatcher.importSchema(gateway, request.server(), shutdown));
+  }
+
+  public void start() {
+    Thread.startVirtualThread(this::maintainCatalog);
+  }
+
+  /** Returns the newest catalog that every listener has received. */
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Calls {@code listener} now and with each later catalog. */
+  public synchronized void addListener(Consumer<Catalog> listener) {
+    listeners.add(listener);
+    listener.accept(catalog);
+  }
+
+  /** Returns whether each source has been imported or has failed, or has had time to. */
+  public boolean isLoaded() {
+    return isLoaded;
+  }
+
+  /** Returns why the source's gateway cannot read its primary, if it cannot. */
+  public Optional<QueryError> findSourceError(String source) {
+    return Optional.ofNullable(states.get(source)).map(SourceState::error);
+  }
+
+  /** Reads the source's schema, and returns once the listeners have a catalog that includes it. */
+  public void refreshSource(String source) {
+    SourceWatcher watcher = watchers.get(source);
+    if (watcher != null) {
+      watcher.refreshSchema();
+    } else {
+      membership.findGateway(source).ifPresent(node -> fetchState(node, source, true));
+    }
+    rebuildCatalog();
+  }
+
+  public void updateConfig(ClusterConfig newConfig) {
+    config = newConfig;
+    states.keySet().removeIf(source -> newConfig.findSource(source).isEmpty());
+    isStale.set(true);
+    rebuildCatalog();
+  }
+
+  @Override
+  public void close() {
+    shutdown.cancel(QueryError.of(SqlState.CANNOT_CONNECT_NOW, "the node is shutting down"));
+    synchronized (this) {
+      listeners.clear();
+    }
+  }
+
+  private void maintainCatalog() {
+    Map<String, Long> announcedIncarnations = new HashMap<>();
+    long announcementTickCount = ANNOUNCEMENT_INTERVAL.dividedBy(TICK);
+    for (long tick = 0; !shutdown.isCancelled(); tick++) {
+      try {
+        updateWatchers();
+        if (tick % announcementTickCount == 0) {
+          announcedIncarnations.clear();
+        }
+        for (String node : listPeers()) {
+          Long incarnation = membership.isAlive(node) ? membership.getIncarnation(node) : 0;
+          if (!incarnation.equals(announcedIncarnations.put(node, incarnation))) {
+            announceVersions(node, watchers.keySet());
+          }
+        }
+        if (tick % MISSING_FETCH_TICK_COUNT == 0) {
+          fetchMissingStates();
+        }
+        boolean isComplete =
+            config.sources().stream().allMatch(source -> states.containsKey(source.name()));
+        rebuildCatalog();
+        if (isComplete || System.nanoTime() - creationNanos > LOAD_TIMEOUT.toNanos()) {
+          isLoaded = true;
+        }
+      } catch (RuntimeException failure) {
+        logger.error("cannot update the catalog", failure);
+      }
+      Uninterruptibles.sleepUninterruptibly(TICK);
+    }
+    watchers.values().forEach(SourceWatcher::close);
+  }
+
+  private void updateWatchers() {
+    for (String source : List.copyOf(watchers.keySet())) {
+      if (!gateway.isOwner(source)) {
+        requireNonNull(watchers.remove(source)).close();
+      }
+    }
+    for (SourceConfig source : config.sources()) {
+      String name = source.name();
+      if (gateway.isOwner(name) && !watchers.containsKey(name)) {
+        var watcher =
+            new SourceWatcher(
+                name,
+                states.get(name),
+                gateway,
+                () -> config,
+                () -> importFromReplica(name),
+                state -> publishState(name, state));
+        watchers.put(name, watcher);
+        watcher.start();
+        listPeers().forEach(node -> announceVersions(node, Set.of(name)));
+      }
+    }
+  }
+
+  /** Changes that arrive during a rebuild share the next one. */
+  private synchronized void rebuildCatalog() {
+    if (isStale.getAndSet(false)) {
+      Catalog merged = CatalogMerger.mergeCatalog(config, Map.copyOf(states));
+      try {
+        listeners.forEach(listener -> listener.accept(merged));
+      } catch (RuntimeException failure) {
+        isStale.set(true);
+        throw failure;
+      }
+      catalog = merged;
+    }
+  }
+
+  private void publishState(String source, SourceState state) {
+    storeState(source, state);
+    listPeers().forEach(node -> announceVersions(node, Set.of(source)));
+  }
+
+  /** A gateway that has never reached a source does not erase what this node knows of it. */
+  private void storeState(String source, SourceState state) {
+    SourceState merged =
+        states.merge(
+            source,
+            state,
+            (known, _) ->
+                state.schema() != null
+                    ? state
+                    : new SourceState(
+                        state.version(), known.schema(), known.checks(), state.error()));
+    isStale.set(true);
+    if (merged.schema() != null) {
+      store.saveState(source, merged);
+    }
+  }
+
+  private List<String> listPeers() {
+    return membership.listNodes().stream()
+        .map(NodeConfig::id)
+        .filter(node -> !node.equals(membership.getLocalNode()))
+        .toList();
+  }
+
+  private void announceVersions(String node, Set<String> sources) {
+    Map<String, Long> versions = new HashMap<>();
+    sources.forEach(source -> versions.put(source, getVersion(source)));
+    if (!versions.isEmpty() && membership.isAlive(node)) {
+      exchange.send(node, new Announcement(versions), Exchange.Priority.CONTROL);
+    }
+  }
+
+  private long getVersion(String source) {
+    SourceState state = states.get(source);
+    return state == null ? 0 : state.version();
+  }
+
+  private void receiveAnnouncement(String sender, Announcement announcement) {
+    announcement
+        .versions()
+        .forEach((source, version) -> {
+          if (version != 0
+              && version != getVersion(source)
+              && !watchers.containsKey(source)
+              && config.findSource(source).isPresent()) {
+            Thread.startVirtualThread(() -> fetchState(sender, source, false));
+          }
+        });
+  }
+
+  /**
+   * Covers a lost announcement, and a source that was added here after its gateway announced it.
+   */
+  private void fetchMissingStates() {
+    for (SourceConfig source : config.sources()) {
+      String name = source.name();
+      Optional<String> node = membership.findGateway(name);
+      if (!states.containsKey(name)
+          && !watchers.containsKey(name)
+          && node.isPresent()
+          && fetchingSources.add(name)) {
+        Thread.startVirtualThread(() -> {
+          fetchState(node.get(), name, false);
+          fetchingSources.remove(name);
+        });
+      }
+    }
+  }
+
+  /** Fetches of one source run in turn, so that an older state never replaces a newer one. */
+  private void fetchState(String node, String source, boolean isRefresh) {
+    long requestNanos = System.nanoTime();
+    FetchLock lock = fetchLocks.computeIfAbsent(source, _ -> new FetchLock(requestNanos));
+    synchronized (lock) {
+      if (lock.refreshNanos - requestNanos > 0) {
+        return;
+      }
+      try {
+        long startNanos = System.nanoTime();
+        SourceState state =
+            shutdown
+                .await(
+                    exchange.call(
+                        node,
+                        new StateRequest(source, getVersion(source), isRefresh),
+                        StateResponse.class,
+                        CALL_TIMEOUT))
+                .state();
+        if (state != null) {
+          storeState(source, state);
+        }
+        lock.refreshNanos = isRefresh ? startNanos : lock.refreshNanos;
+      } catch (QueryException failure) {
+        logger.debug("cannot fetch the schema of source {} from node {}", source, node, failure);
+      }
+    }
+  }
+
+  /** {@code refreshNanos} is when the last refresh began; it also serves every earlier request. */
+  private static final class FetchLock {
+    private long refreshNanos;
+
+    FetchLock(long refreshNanos) {
+      this.refreshNanos = refreshNanos;
+    }
+  }
+
+  private StateResponse serveState(StateRequest request) {
+    SourceWatcher watcher = watchers.get(request.source());
+    if (watcher != null && request.isRefresh()) {
+      watcher.refreshSchema();
+    }
+    SourceState state = states.get(request.source());
+    return new StateResponse(
+        state == null || state.version() == request.knownVersion() ? null : state);
+  }
+
+  private Optional<SourceSchema> importFromReplica(String source) {
+    for (ServerConfig server : config.listServers()) {
+      Optional<String> node = membership.findGateway(server.name());
+      if (server.isReplica() && server.source().equals(source) && node.isPresent()) {
+        try {
+          return Optional.of(
+              shutdown.await(
+                  exchange.call(
+                      node.get(),
+                      new ImportRequest(server.name()),
+                      SourceSchema.class,
+                      CALL_TIMEOUT)));
+        } catch (QueryException failure) {
+          logger.debug("cannot import replica {}", server.name(), failure);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}

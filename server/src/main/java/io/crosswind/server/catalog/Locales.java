@@ -1,0 +1,68 @@
+package io.crosswind.server.catalog;
+
+import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.server.source.SourceSchema;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the logical schema's default collation, and compares those of sources with it. */
+final class Locales {
+  private static final DatabaseLocale C_LOCALE = new DatabaseLocale("C", "C", null);
+  private static final Pattern LIBC_NAME_PATTERN = Pattern.compile("C|POSIX|.*[._].*");
+
+  private Locales() {}
+
+  /**
+   * Returns the configured locale, or else the most common one among UTF-8 sources. A name such as
+   * {@code en_US.UTF-8} is a libc locale, and one such as {@code en-US} an ICU locale.
+   */
+  static DatabaseLocale chooseLocale(
+      @Nullable String configuredName, Collection<SourceSchema> schemas) {
+    if (configuredName != null) {
+      return LIBC_NAME_PATTERN.matcher(configuredName).matches()
+          ? new DatabaseLocale(configuredName, configuredName, null)
+          : new DatabaseLocale("C", "C", configuredName);
+    }
+    Map<String, List<DatabaseLocale>> groups =
+        schemas.stream()
+            .filter(Locales::isUtf8)
+            .map(SourceSchema::locale)
+            .collect(
+                Collectors.groupingBy(
+                    Locales::normalizeLocale, LinkedHashMap::new, Collectors.toList()));
+    return groups.values().stream()
+        .max(Comparator.comparingInt(List::size))
+        .map(List::getFirst)
+        .orElse(C_LOCALE);
+  }
+
+  static boolean hasLocale(SourceSchema schema, DatabaseLocale locale) {
+    return isUtf8(schema) && normalizeLocale(schema.locale()).equals(normalizeLocale(locale));
+  }
+
+  static String describeLocale(DatabaseLocale locale) {
+    return locale.icuLocale() != null ? "ICU " + locale.icuLocale() : locale.collate();
+  }
+
+  private static boolean isUtf8(SourceSchema schema) {
+    return schema.encoding().equals("UTF8");
+  }
+
+  private static String normalizeLocale(DatabaseLocale locale) {
+    String name =
+        locale.icuLocale() != null
+            ? "icu " + locale.icuLocale()
+            : locale.collate() + " " + locale.ctype();
+    return name.toLowerCase(Locale.ROOT)
+        .replace("posix", "c")
+        .replace("utf-8", "utf8")
+        .replace('_', '-');
+  }
+}

@@ -1,0 +1,15 @@
+/**
+ * Builds the logical catalog from the sources' schemas, and keeps it current on every node.
+ *
+ * <p>The gateway of a source's primary imports and checks it. Other nodes fetch the result when its
+ * version changes, and every node merges the results in the same way.
+ *
+ * <p>Invariants: a source that cannot be read affects only its own tables. A stale catalog costs a
+ * retry, never an answer, because each statement checks its tables' definitions at the source.
+ *
+ * <p>Thread safety: {@link io.crosswind.server.catalog.CatalogService} may be called from any
+ * thread; its listeners run one at a time.
+ *
+ * <p>Dependencies: {@code source}, {@code config}, {@code cluster} and {@code exchange}.
+ */
+package io.crosswind.server.catalog;
