@@ -24,15 +24,6 @@ import java.util.stream.Collectors;
 final class TypeMerger {
   private static final int MAX_NAME_PREFIX_LENGTH = 12;
 
-  /** An opaque type passes its text through and has no operators, so nothing is approximated. */
-  private static final String OPAQUE_DEFINITION =
-      """
-      CREATE TYPE %1$s;
-      CREATE FUNCTION %2$s(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT AS 'textin';
-      CREATE FUNCTION %3$s(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'textout';
-      CREATE TYPE %1$s (INPUT = %2$s, OUTPUT = %3$s, LIKE = text, COLLATABLE = true)\
-      """;
-
   private final Set<TableName> tableNames;
   private final Map<String, UserType> types = new LinkedHashMap<>();
   private final Map<String, String> collationDefinitions = new LinkedHashMap<>();
@@ -142,8 +133,14 @@ final class TypeMerger {
       case RANGE ->
           "CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s)"
               .formatted(name, members.getFirst(), nameHelper(type, name, "multirange"));
+      // An opaque type passes its text through and has no operators, so nothing is approximated.
       case OPAQUE ->
-          OPAQUE_DEFINITION.formatted(
+          """
+      CREATE TYPE %1$s;
+      CREATE FUNCTION %2$s(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT AS 'textin';
+      CREATE FUNCTION %3$s(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'textout';
+      CREATE TYPE %1$s (INPUT = %2$s, OUTPUT = %3$s, LIKE = text, COLLATABLE = true)\
+      """.formatted(
               name, nameHelper(type, name, "input"), nameHelper(type, name, "output"));
     };
   }

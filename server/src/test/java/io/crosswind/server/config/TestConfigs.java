@@ -28,7 +28,7 @@ public final class TestConfigs {
   }
 
   /** The range is below the ephemeral ports, which outgoing connections may take at any time. */
-  private static int findFreePort() {
+  public static int findFreePort() {
     while (true) {
       int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {

@@ -28,7 +28,6 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   /** Undefined table and undefined column. */
   private static final Set<String> SCHEMA_STATES = Set.of("42P01", "42703");
 
-  private static final int MAX_ATTEMPT_COUNT = 3;
   private static final double CANCEL_GRACE_SECONDS = 0.05;
   private static final double MAX_CANCEL_GRACE_SECONDS = 0.5;
 
@@ -99,7 +98,8 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
           if (pipeline.hasSnapshot()) {
             throw classifyFailure(failure);
           }
-          if (attempt == MAX_ATTEMPT_COUNT) {
+          // Each pooled connection may have been terminated, and one import may be mispredicted.
+          if (attempt > session.getMaxStatementCount() + 1) {
             throw new QueryException(
                 failure.getError().withKind(QueryError.Kind.TRANSIENT), failure);
           }

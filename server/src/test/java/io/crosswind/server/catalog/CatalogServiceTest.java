@@ -1,0 +1,167 @@
+import static io.crosswind.server.postgres.TestPostgres.waitUntil;
+import io.crosswind.server.exchange.TcpExchange;
+import io.crosswind.server.local.LocalDatabase;
+/** Node n0 is the gateway of sources a and b, and the assertions read the catalog of node n1. */
+class CatalogServiceTest {
+  private static final TableName ORDERS = new TableName("public", "orders");
+  private static final String TABLES = "tables: [{name: orders, partition_column: region, partitions: [{source: a, values: [eu]}, {source: b, values: [us, \"o'k\"]}]}]\n";
+  private static TestPostgres server;
+
+  @TempDir Path directory;
+  private final List<AutoCloseable> resources = new ArrayList<>();
+
+  @BeforeAll
+  static void startServer(@TempDir Path serverDirectory) {
+    server = new TestPostgres(serverDirectory);
+    server.executeScript("postgres", "CREATE DATABASE a");
+    server.executeScript("postgres", "CREATE DATABASE b");
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @BeforeEach
+  void createTables() {
+    String reset = "DROP SCHEMA IF EXISTS public, \"Other\" CASCADE; CREATE SCHEMA public;";
+    server.executeScript("a", reset +
+        """
+        CREATE TABLE orders (id int PRIMARY KEY, region text NOT NULL, note varchar(10), extra int);
+        CREATE INDEX ON orders (region, note) INCLUDE (extra); CREATE INDEX ON orders (lower(note));
+        INSERT INTO orders SELECT n, 'eu', n % 3 FROM generate_series(1, 1000) AS n; ANALYZE orders""");
+    server.executeScript("b", reset +
+        """
+        CREATE TABLE orders (note varchar(20), region text, id int) PARTITION BY LIST (region);
+        CREATE TABLE orders_rest PARTITION OF orders DEFAULT;
+        INSERT INTO orders SELECT 'x', 'us', n FROM generate_series(1, 50) AS n; ANALYZE orders_rest""");
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+    resources.clear();
+  }
+
+  @Test
+  void mergesPartitionsByColumnNameWithStatistics() throws IOException {
+    LogicalTable orders = startNodes(createConfig("b", TABLES)).getCatalog().tables().get(ORDERS);
+    assertThat(orders.columns()).containsExactly(new Column("id", ValueType.of("integer"), false), new Column("region", ValueType.of("text"), false), new Column("note", ValueType.of("character varying"), false));
+    assertThat(orders.primaryKey()).isEmpty();
+    SourceTable plain = orders.partitions().getFirst().table();
+    assertThat(plain.primaryKey()).containsExactly("id");
+    assertThat(plain.indexes()).containsExactly(new SourceTable.Index(List.of("id"), true), new SourceTable.Index(List.of("region", "note"), false));
+    assertThat(plain.rowCount()).isEqualTo(1000);
+    assertThat(plain.isHeap()).isTrue();
+    assertThat(plain.columnStatistics().get("id").distinctCount()).isEqualTo(1000);
+    assertThat(plain.columnStatistics().get("id").histogramBounds()).hasSize(101).startsWith("1").endsWith("1000");
+    assertThat(plain.columnStatistics().get("note").mostCommonValues()).containsExactly("1", "0", "2");
+    SourceTable partitioned = orders.partitions().getLast().table();
+    assertThat(partitioned.isHeap()).isFalse();
+    assertThat(partitioned.rowCount()).isEqualTo(50);
+    assertThat(partitioned.columnStatistics().get("region").mostCommonValues()).containsExactly("us");
+  }
+
+  @Test
+  void privatePostgresAcceptsEveryKindOfTypeAndCollation() throws IOException {
+    server.executeScript("a",
+        """
+        CREATE SCHEMA "Other"; CREATE EXTENSION citext; CREATE TYPE mood AS ENUM ('sad', 'it''s');
+        CREATE COLLATION "Other".folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE DOMAIN "Other"."Code" AS varchar(5) COLLATE "C" NOT NULL CHECK (VALUE <> '');
+        CREATE TYPE pair AS (m mood[], "C" "Other"."Code"); CREATE TYPE span AS RANGE (subtype = text, collation = "C");
+        CREATE TABLE "Other"."Mixed Case" (m mood, p pair[], s span, ms span_multirange, c citext, f text COLLATE "Other".folded, o orders);
+        CREATE VIEW "Other".orders AS SELECT id FROM public.orders""");
+    server.executeScript("b", "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE moods (m mood[])");
+    Catalog catalog = startNodes(createConfig("b", TABLES)).getCatalog();
+    assertThat(catalog.tables().get(new TableName("b", "moods")).columns().getFirst().type().name()).isEqualTo("public.\"mood#2\"[]");
+    assertThat(catalog.listTableVersions("a", List.of(new TableName("Other", "orders"), ORDERS))).extracting(TableVersion::definitionHash).doesNotContain(0L).doesNotHaveDuplicates();
+    try (LocalDatabase database = LocalDatabase.start(new LocalDatabase.Options(directory.resolve("local"), null, 1, 1 << 20))) {
+      database.installCatalog(catalog, Map.of());
+      for (LogicalTable table : catalog.tables().values()) {
+        var query = database.analyzeQuery("SELECT * FROM " + SqlText.quoteTableName(table.name()), List.of(), SessionSettings.createDefault("UTC"), "user");
+        assertThat(query.columns()).extracting(column -> column.type().name()).isEqualTo(table.columns().stream().map(column -> column.type().name()).toList());
+      }
+    }
+  }
+
+  @Test
+  void refreshSeesChangesAndNamesTheSourceOfAMismatch() throws IOException {
+    CatalogService service = startNodes(createConfig("b", TABLES));
+    long version = service.getCatalog().schemaVersion();
+    server.executeScript("b", "ALTER TABLE orders ADD extra int");
+    service.refreshSource("b");
+    assertThat(service.getCatalog().tables().get(ORDERS).columns()).hasSize(4);
+    assertThat(service.getCatalog().schemaVersion()).isNotEqualTo(version);
+    server.executeScript("b", "ALTER TABLE orders ALTER id TYPE bigint");
+    service.refreshSource("b");
+    assertThat(service.getCatalog().unavailableTables().get(ORDERS).message()).isEqualTo("column \"id\" of table \"orders\" is bigint at source \"b\" but integer at source \"a\"");
+  }
+
+  @Test
+  void undeclaredPartitionValueMakesTheTableUnavailable() throws IOException {
+    server.executeScript("b", "INSERT INTO orders (region) VALUES ('eu')");
+    ClusterConfig config = createConfig("b", TABLES);
+    CatalogService service = startNodes(config);
+    waitUntil(() -> service.getCatalog().unavailableTables().containsKey(ORDERS));
+    String message = service.getCatalog().unavailableTables().get(ORDERS).message();
+    assertThat(message).startsWith("source \"b\": table \"orders\" has a row with region = 'eu'");
+    assertThat(checkSources(config, false)).contains(message);
+    server.executeScript("b", "DELETE FROM orders WHERE region = 'eu'");
+    assertThat(checkSources(config, true)).contains("ok: table \"orders\"", "omits column \"extra\"");
+    waitUntil(() -> service.getCatalog().tables().containsKey(ORDERS));
+    assertThat(service.getCatalog().tables().get(ORDERS).partitions().getLast().values()).containsExactly("us", "o'k");
+  }
+
+  @Test
+  void unreachableSourceAffectsOnlyItsOwnTables() throws IOException {
+    ClusterConfig config = createConfig("missing", TABLES.replace("]}]\n", "]}, {name: only_b, source: b}]\n"));
+    CatalogService service = startNodes(config);
+    String message = "source \"b\": database \"missing\" does not exist";
+    assertThat(service.getCatalog().tables().get(ORDERS).partitions().getLast().table().definitionHash()).isZero();
+    assertThat(service.getCatalog().unavailableTables().get(new TableName("public", "only_b")).message()).isEqualTo(message);
+    assertThat(service.findSourceError("a")).isEmpty();
+    assertThat(checkSources(config, false)).contains("error: " + message, "ok: source \"a\"");
+  }
+
+  @Test
+  void restartedNodeKnowsSourcesThatAreDown() throws Exception {
+    startNodes(createConfig("b", TABLES));
+    closeResources();
+    CatalogService service = startNodes(createConfig("missing", TABLES));
+    waitUntil(() -> service.findSourceError("b").isPresent());
+    assertThat(service.getCatalog().tables()).containsKey(new TableName("b", "orders"));
+  }
+
+  private ClusterConfig createConfig(String databaseOfB, String tables) throws IOException {
+    String source = "{name: %s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/%s'}";
+    return TestConfigs.createConfig(directory, 2, "sources: [%s, %s]\n%s".formatted(source.formatted("a", server.getPort(), "a"), source.formatted("b", server.getPort(), databaseOfB), tables));
+  }
+
+  private CatalogService startNodes(ClusterConfig config) {
+    startNode(config, "n0");
+    CatalogService service = startNode(config, "n1");
+    waitUntil(() -> service.getCatalog().tables().containsKey(new TableName("a", "orders")) && (service.getCatalog().tables().containsKey(new TableName("b", "orders")) || service.findSourceError("b").isPresent()) && service.isLoaded());
+    return service;
+  }
+
+  private CatalogService startNode(ClusterConfig config, String node) {
+    var exchange = new TcpExchange(config, node);
+    var membership = new FakeMembership(config, node, "n0", 1);
+    var gateway = new SourceGateway(config, membership, exchange, new PostgresDriver(_ -> null));
+    var service = new CatalogService(config, membership, exchange, gateway, directory.resolve(node));
+    resources.addAll(List.of(exchange, gateway, service));
+    exchange.start();
+    service.start();
+    return service;
+  }
+
+  private static String checkSources(ClusterConfig config, boolean isExpectedValid) {
+    var output = new StringWriter();
+    boolean isValid = new SourceChecker(new PostgresDriver(_ -> null)).checkSources(config, new PrintWriter(output));
+    assertThat(isValid).as(output.toString()).isEqualTo(isExpectedValid);
+    return output.toString();
+  }
+}

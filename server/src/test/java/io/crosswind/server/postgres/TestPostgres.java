@@ -1,0 +1,56 @@
+/** A disposable PostgreSQL server on a loopback port, with a role {@code reader}. */
+public final class TestPostgres implements AutoCloseable {
+  private final int port = TestConfigs.findFreePort();
+  private final PostgresProcess process;
+
+  public TestPostgres(Path directory) {
+    process = PostgresProcess.start(PostgresInstallation.findBinaryDirectory(), directory, Map.of("listen_addresses", "127.0.0.1", "port", Integer.toString(port), "synchronous_commit", "on", "autovacuum", "off"));
+    executeScript("postgres", "CREATE ROLE reader LOGIN IN ROLE pg_read_all_data");
+  }
+
+  /** Polls until {@code condition} holds. The timeout only ends a test that has already failed. */
+  public static void waitUntil(BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(90));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  public Path getDataDirectory() {
+    return process.getDataDirectory();
+  }
+
+  /** Connects as the superuser. */
+  public PostgresConnection openConnection(String database) {
+    return PostgresConnection.open(new ConnectionOptions(new Endpoint.UnixSocket(process.getSocketPath()), database, PostgresProcess.SUPERUSER, null, Map.of()));
+  }
+
+  public void executeScript(String database, String script) {
+    try (PostgresConnection connection = openConnection(database)) {
+      connection.executeScript(script);
+    }
+  }
+
+  public long queryLong(String sql) {
+    try (PostgresConnection connection = openConnection("postgres")) {
+      return connection.execute(sql).getFirstRow().getLong(0);
+    }
+  }
+
+  /** Kills one backend, upon which the server ends all sessions and runs crash recovery. */
+  public void crashServer() {
+    try (PostgresConnection connection = openConnection("postgres")) {
+      ProcessHandle.of(connection.getProcessId()).orElseThrow().destroyForcibly();
+    }
+  }
+
+  @Override
+  public void close() {
+    process.close();
+  }
+}

@@ -1,0 +1,23 @@
+/** A membership in which one node, set by the test, is the gateway of every server. */
+public final class FakeMembership implements Membership {
+  private final ClusterConfig config;
+  private final String localNode;
+  private final String gateway;
+  private final long epoch;
+
+  public FakeMembership(ClusterConfig config, String localNode, String gateway, long epoch) {
+    this.config = config;
+    this.localNode = localNode;
+    this.gateway = gateway;
+    this.epoch = epoch;
+  }
+
+  @Override public String getLocalNode() { return localNode; }
+  @Override public long getIncarnation(String node) { return 1; }
+  @Override public boolean isAlive(String node) { return true; }
+  @Override public boolean isDraining(String node) { return false; }
+  @Override public List<NodeConfig> listNodes() { return config.nodes(); }
+  @Override public Optional<String> findGateway(String server) { return Optional.of(gateway); }
+  @Override public long getGatewayEpoch(String server) { return epoch; }
+  @Override public void addListener(Runnable listener) {}
+}

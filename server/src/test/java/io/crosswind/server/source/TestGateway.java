@@ -1,0 +1,52 @@
+import io.crosswind.server.exchange.TcpExchange;
+/** A gateway of one source, {@code s}, with shortcuts for running statements. */
+final class TestGateway implements AutoCloseable {
+  final SourceGateway gateway;
+  private final TcpExchange exchange;
+
+  TestGateway(ClusterConfig config, long epoch) {
+    exchange = new TcpExchange(config, "n0");
+    gateway = new SourceGateway(config, new FakeMembership(config, "n0", "n0", epoch), exchange, new PostgresDriver(_ -> null));
+  }
+
+  static ClusterConfig createConfig(Path directory, int port, int maxConnections) throws IOException {
+    return TestConfigs.createConfig(directory, 1, "sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres', max_connections: %d}]\n".formatted(port, maxConnections));
+  }
+
+  static SourceStatement createStatement(String sql, List<TableVersion> tables) {
+    return new SourceStatement(sql, tables, List.of(), SessionSettings.createDefault("UTC"), "user", 0.001, 600_000);
+  }
+
+  static List<List<String>> executeStatement(SnapshotLease lease, SourceStatement statement, CancellationToken cancellation) {
+    List<Batch> batches = new ArrayList<>();
+    lease.execute(statement, () -> {}, batches::add, cancellation);
+    return TestBatches.listRows(batches);
+  }
+
+  static String queryValue(SnapshotLease lease, String sql, TableVersion... tables) {
+    return executeStatement(lease, createStatement(sql, List.of(tables)), new CancellationToken()).getFirst().getFirst();
+  }
+
+  static QueryError getError(SnapshotLease lease, String sql, TableVersion... tables) {
+    return catchThrowableOfType(QueryException.class, () -> queryValue(lease, sql, tables)).getError();
+  }
+
+  SnapshotLease openSnapshot() {
+    return gateway.openSnapshot("s", false);
+  }
+
+  TableVersion readVersion(String table) {
+    SourceSchema schema = gateway.readSchema("s", 0, SchemaReader::importSchema, new CancellationToken());
+    return schema.tables().stream().filter(found -> found.name().name().equals(table)).map(found -> new TableVersion(found.name(), found.definitionHash())).findFirst().orElseThrow();
+  }
+
+  boolean isReachable() {
+    return gateway.listOwnedServers().getFirst().isReachable();
+  }
+
+  @Override
+  public void close() {
+    gateway.close();
+    exchange.close();
+  }
+}

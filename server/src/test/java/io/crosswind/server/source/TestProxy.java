@@ -1,0 +1,54 @@
+/** Forwards loopback connections to a port, and can hold back everything that the server sends. */
+final class TestProxy implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private volatile CompletableFuture<Boolean> responsesAllowed = CompletableFuture.completedFuture(true);
+
+  TestProxy(int serverPort) throws IOException {
+    Thread.startVirtualThread(() -> acceptConnections(serverPort));
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  void holdResponses() {
+    responsesAllowed = new CompletableFuture<>();
+  }
+
+  void releaseResponses() {
+    responsesAllowed.complete(true);
+  }
+
+  @Override
+  public void close() throws IOException {
+    releaseResponses();
+    listener.close();
+  }
+
+  private void acceptConnections(int serverPort) {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
+        Thread.startVirtualThread(() -> copyBytes(client, server, false));
+        Thread.startVirtualThread(() -> copyBytes(server, client, true));
+      }
+    } catch (IOException closed) {
+      // The test has ended.
+    }
+  }
+
+  private void copyBytes(Socket from, Socket to, boolean isResponse) {
+    byte[] buffer = new byte[8192];
+    try (from; to) {
+      for (int count = from.getInputStream().read(buffer); count > 0; count = from.getInputStream().read(buffer)) {
+        if (isResponse) {
+          responsesAllowed.join();
+        }
+        to.getOutputStream().write(buffer, 0, count);
+      }
+    } catch (IOException closed) {
+      // The other direction has closed both sockets.
+    }
+  }
+}
