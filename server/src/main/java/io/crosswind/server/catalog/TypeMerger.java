@@ -136,12 +136,12 @@ final class TypeMerger {
       // An opaque type passes its text through and has no operators, so nothing is approximated.
       case OPAQUE ->
           """
-      CREATE TYPE %1$s;
-      CREATE FUNCTION %2$s(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT AS 'textin';
-      CREATE FUNCTION %3$s(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'textout';
-      CREATE TYPE %1$s (INPUT = %2$s, OUTPUT = %3$s, LIKE = text, COLLATABLE = true)\
-      """.formatted(
-              name, nameHelper(type, name, "input"), nameHelper(type, name, "output"));
+          CREATE TYPE %1$s;
+          CREATE FUNCTION %2$s(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT AS 'textin';
+          CREATE FUNCTION %3$s(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'textout';
+          CREATE TYPE %1$s (INPUT = %2$s, OUTPUT = %3$s, LIKE = text, COLLATABLE = true)\
+          """
+              .formatted(name, nameHelper(type, name, "input"), nameHelper(type, name, "output"));
     };
   }
 

@@ -1,10 +1,44 @@
+package io.crosswind.server.catalog;
+
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.source.FakeMembership;
+import io.crosswind.server.source.SourceGateway;
+import io.crosswind.server.source.postgresql.PostgresDriver;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Node n0 is the gateway of sources a and b, and the assertions read the catalog of node n1. */
 class CatalogServiceTest {
   private static final TableName ORDERS = new TableName("public", "orders");
-  private static final String TABLES = "tables: [{name: orders, partition_column: region, partitions: [{source: a, values: [eu]}, {source: b, values: [us, \"o'k\"]}]}]\n";
+  private static final String TABLES =
+      "tables: [{name: orders, partition_column: region, partitions: [{source: a, values: [eu]}, {source: b, values: [us, \"o'k\"]}]}]\n";
   private static TestPostgres server;
 
   @TempDir Path directory;
@@ -25,16 +59,22 @@ class CatalogServiceTest {
   @BeforeEach
   void createTables() {
     String reset = "DROP SCHEMA IF EXISTS public, \"Other\" CASCADE; CREATE SCHEMA public;";
-    server.executeScript("a", reset +
-        """
-        CREATE TABLE orders (id int PRIMARY KEY, region text NOT NULL, note varchar(10), extra int);
-        CREATE INDEX ON orders (region, note) INCLUDE (extra); CREATE INDEX ON orders (lower(note));
-        INSERT INTO orders SELECT n, 'eu', n % 3 FROM generate_series(1, 1000) AS n; ANALYZE orders""");
-    server.executeScript("b", reset +
-        """
-        CREATE TABLE orders (note varchar(20), region text, id int) PARTITION BY LIST (region);
-        CREATE TABLE orders_rest PARTITION OF orders DEFAULT;
-        INSERT INTO orders SELECT 'x', 'us', n FROM generate_series(1, 50) AS n; ANALYZE orders_rest""");
+    server.executeScript(
+        "a",
+        reset
+            + """
+            CREATE TABLE orders (id int PRIMARY KEY, region text NOT NULL, note varchar(10), extra int);
+            CREATE INDEX ON orders (region, note) INCLUDE (extra); CREATE INDEX ON orders (lower(note));
+            INSERT INTO orders SELECT n, 'eu', n % 3 FROM generate_series(1, 1000) AS n; ANALYZE orders\
+            """);
+    server.executeScript(
+        "b",
+        reset
+            + """
+            CREATE TABLE orders (note varchar(20), region text, id int) PARTITION BY LIST (region);
+            CREATE TABLE orders_rest PARTITION OF orders DEFAULT;
+            INSERT INTO orders SELECT 'x', 'us', n FROM generate_series(1, 50) AS n; ANALYZE orders_rest\
+            """);
   }
 
   @AfterEach
@@ -48,41 +88,68 @@ class CatalogServiceTest {
   @Test
   void mergesPartitionsByColumnNameWithStatistics() throws IOException {
     LogicalTable orders = startNodes(createConfig("b", TABLES)).getCatalog().tables().get(ORDERS);
-    assertThat(orders.columns()).containsExactly(new Column("id", ValueType.of("integer"), false), new Column("region", ValueType.of("text"), false), new Column("note", ValueType.of("character varying"), false));
+    assertThat(orders.columns())
+        .containsExactly(
+            new Column("id", ValueType.of("integer"), false),
+            new Column("region", ValueType.of("text"), false),
+            new Column("note", ValueType.of("character varying"), false));
     assertThat(orders.primaryKey()).isEmpty();
     SourceTable plain = orders.partitions().getFirst().table();
     assertThat(plain.primaryKey()).containsExactly("id");
-    assertThat(plain.indexes()).containsExactly(new SourceTable.Index(List.of("id"), true), new SourceTable.Index(List.of("region", "note"), false));
+    assertThat(plain.indexes())
+        .containsExactly(
+            new SourceTable.Index(List.of("id"), true),
+            new SourceTable.Index(List.of("region", "note"), false));
     assertThat(plain.rowCount()).isEqualTo(1000);
     assertThat(plain.isHeap()).isTrue();
     assertThat(plain.columnStatistics().get("id").distinctCount()).isEqualTo(1000);
-    assertThat(plain.columnStatistics().get("id").histogramBounds()).hasSize(101).startsWith("1").endsWith("1000");
-    assertThat(plain.columnStatistics().get("note").mostCommonValues()).containsExactly("1", "0", "2");
+    assertThat(plain.columnStatistics().get("id").histogramBounds())
+        .hasSize(101)
+        .startsWith("1")
+        .endsWith("1000");
+    assertThat(plain.columnStatistics().get("note").mostCommonValues())
+        .containsExactly("1", "0", "2");
     SourceTable partitioned = orders.partitions().getLast().table();
     assertThat(partitioned.isHeap()).isFalse();
     assertThat(partitioned.rowCount()).isEqualTo(50);
-    assertThat(partitioned.columnStatistics().get("region").mostCommonValues()).containsExactly("us");
+    assertThat(partitioned.columnStatistics().get("region").mostCommonValues())
+        .containsExactly("us");
   }
 
   @Test
   void privatePostgresAcceptsEveryKindOfTypeAndCollation() throws IOException {
-    server.executeScript("a",
+    server.executeScript(
+        "a",
         """
         CREATE SCHEMA "Other"; CREATE EXTENSION citext; CREATE TYPE mood AS ENUM ('sad', 'it''s');
         CREATE COLLATION "Other".folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
         CREATE DOMAIN "Other"."Code" AS varchar(5) COLLATE "C" NOT NULL CHECK (VALUE <> '');
         CREATE TYPE pair AS (m mood[], "C" "Other"."Code"); CREATE TYPE span AS RANGE (subtype = text, collation = "C");
         CREATE TABLE "Other"."Mixed Case" (m mood, p pair[], s span, ms span_multirange, c citext, f text COLLATE "Other".folded, o orders);
-        CREATE VIEW "Other".orders AS SELECT id FROM public.orders""");
+        CREATE VIEW "Other".orders AS SELECT id FROM public.orders\
+        """);
     server.executeScript("b", "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE moods (m mood[])");
     Catalog catalog = startNodes(createConfig("b", TABLES)).getCatalog();
-    assertThat(catalog.tables().get(new TableName("b", "moods")).columns().getFirst().type().name()).isEqualTo("public.\"mood#2\"[]");
-    assertThat(catalog.listTableVersions("a", List.of(new TableName("Other", "orders"), ORDERS))).extracting(TableVersion::definitionHash).doesNotContain(0L).doesNotHaveDuplicates();
-    try (LocalDatabase database = LocalDatabase.start(new LocalDatabase.Options(directory.resolve("local"), null, 1, 1 << 20))) {
+    assertThat(catalog.tables().get(new TableName("b", "moods")).columns().getFirst().type().name())
+        .isEqualTo("public.\"mood#2\"[]");
+    assertThat(catalog.listTableVersions("a", List.of(new TableName("Other", "orders"), ORDERS)))
+        .extracting(TableVersion::definitionHash)
+        .doesNotContain(0L)
+        .doesNotHaveDuplicates();
+    try (LocalDatabase database =
+        LocalDatabase.start(
+            new LocalDatabase.Options(directory.resolve("local"), null, 1, 1 << 20, "UTC"))) {
       database.installCatalog(catalog, Map.of());
       for (LogicalTable table : catalog.tables().values()) {
-        var query = database.analyzeQuery("SELECT * FROM " + SqlText.quoteTableName(table.name()), List.of(), SessionSettings.createDefault("UTC"), "user");
-        assertThat(query.columns()).extracting(column -> column.type().name()).isEqualTo(table.columns().stream().map(column -> column.type().name()).toList());
+        var query =
+            database.analyzeQuery(
+                "SELECT * FROM " + SqlText.quoteTableName(table.name()),
+                List.of(),
+                SessionSettings.createDefault("UTC"),
+                "user");
+        assertThat(query.columns())
+            .extracting(column -> column.type().name())
+            .isEqualTo(table.columns().stream().map(column -> column.type().name()).toList());
       }
     }
   }
@@ -97,7 +164,9 @@ class CatalogServiceTest {
     assertThat(service.getCatalog().schemaVersion()).isNotEqualTo(version);
     server.executeScript("b", "ALTER TABLE orders ALTER id TYPE bigint");
     service.refreshSource("b");
-    assertThat(service.getCatalog().unavailableTables().get(ORDERS).message()).isEqualTo("column \"id\" of table \"orders\" is bigint at source \"b\" but integer at source \"a\"");
+    assertThat(service.getCatalog().unavailableTables().get(ORDERS).message())
+        .isEqualTo(
+            "column \"id\" of table \"orders\" is bigint at source \"b\" but integer at source \"a\"");
   }
 
   @Test
@@ -110,18 +179,36 @@ class CatalogServiceTest {
     assertThat(message).startsWith("source \"b\": table \"orders\" has a row with region = 'eu'");
     assertThat(checkSources(config, false)).contains(message);
     server.executeScript("b", "DELETE FROM orders WHERE region = 'eu'");
-    assertThat(checkSources(config, true)).contains("ok: table \"orders\"", "omits column \"extra\"");
+    assertThat(checkSources(config, true))
+        .contains("ok: table \"orders\"", "omits column \"extra\"");
     waitUntil(() -> service.getCatalog().tables().containsKey(ORDERS));
-    assertThat(service.getCatalog().tables().get(ORDERS).partitions().getLast().values()).containsExactly("us", "o'k");
+    assertThat(service.getCatalog().tables().get(ORDERS).partitions().getLast().values())
+        .containsExactly("us", "o'k");
   }
 
   @Test
   void unreachableSourceAffectsOnlyItsOwnTables() throws IOException {
-    ClusterConfig config = createConfig("missing", TABLES.replace("]}]\n", "]}, {name: only_b, source: b}]\n"));
+    ClusterConfig config =
+        createConfig("missing", TABLES.replace("]}]\n", "]}, {name: only_b, source: b}]\n"));
     CatalogService service = startNodes(config);
     String message = "source \"b\": database \"missing\" does not exist";
-    assertThat(service.getCatalog().tables().get(ORDERS).partitions().getLast().table().definitionHash()).isZero();
-    assertThat(service.getCatalog().unavailableTables().get(new TableName("public", "only_b")).message()).isEqualTo(message);
+    assertThat(
+            service
+                .getCatalog()
+                .tables()
+                .get(ORDERS)
+                .partitions()
+                .getLast()
+                .table()
+                .definitionHash())
+        .isZero();
+    assertThat(
+            service
+                .getCatalog()
+                .unavailableTables()
+                .get(new TableName("public", "only_b"))
+                .message())
+        .isEqualTo(message);
     assertThat(service.findSourceError("a")).isEmpty();
     assertThat(checkSources(config, false)).contains("error: " + message, "ok: source \"a\"");
   }
@@ -137,13 +224,24 @@ class CatalogServiceTest {
 
   private ClusterConfig createConfig(String databaseOfB, String tables) throws IOException {
     String source = "{name: %s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/%s'}";
-    return TestConfigs.createConfig(directory, 2, "sources: [%s, %s]\n%s".formatted(source.formatted("a", server.getPort(), "a"), source.formatted("b", server.getPort(), databaseOfB), tables));
+    return TestConfigs.createConfig(
+        directory,
+        2,
+        "sources: [%s, %s]\n%s"
+            .formatted(
+                source.formatted("a", server.getPort(), "a"),
+                source.formatted("b", server.getPort(), databaseOfB),
+                tables));
   }
 
   private CatalogService startNodes(ClusterConfig config) {
     startNode(config, "n0");
     CatalogService service = startNode(config, "n1");
-    waitUntil(() -> service.getCatalog().tables().containsKey(new TableName("a", "orders")) && (service.getCatalog().tables().containsKey(new TableName("b", "orders")) || service.findSourceError("b").isPresent()) && service.isLoaded());
+    waitUntil(() ->
+        service.getCatalog().tables().containsKey(new TableName("a", "orders"))
+            && (service.getCatalog().tables().containsKey(new TableName("b", "orders"))
+                || service.findSourceError("b").isPresent())
+            && service.isLoaded());
     return service;
   }
 
@@ -151,7 +249,8 @@ class CatalogServiceTest {
     var exchange = new TcpExchange(config, node);
     var membership = new FakeMembership(config, node, "n0", 1);
     var gateway = new SourceGateway(config, membership, exchange, new PostgresDriver(_ -> null));
-    var service = new CatalogService(config, membership, exchange, gateway, directory.resolve(node));
+    var service =
+        new CatalogService(config, membership, exchange, gateway, directory.resolve(node));
     resources.addAll(List.of(exchange, gateway, service));
     exchange.start();
     service.start();
@@ -160,7 +259,9 @@ class CatalogServiceTest {
 
   private static String checkSources(ClusterConfig config, boolean isExpectedValid) {
     var output = new StringWriter();
-    boolean isValid = new SourceChecker(new PostgresDriver(_ -> null)).checkSources(config, new PrintWriter(output));
+    boolean isValid =
+        new SourceChecker(new PostgresDriver(_ -> null))
+            .checkSources(config, new PrintWriter(output));
     assertThat(isValid).as(output.toString()).isEqualTo(isExpectedValid);
     return output.toString();
   }

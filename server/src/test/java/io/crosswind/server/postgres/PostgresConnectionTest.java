@@ -1,16 +1,45 @@
+package io.crosswind.server.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.common.base.Splitter;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.TestBatches;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class PostgresConnectionTest {
   private static TestPostgres server;
 
   @BeforeAll
   static void startServer(@TempDir Path directory) throws Exception {
     server = new TestPostgres(directory);
-    server.executeScript("postgres",
+    server.executeScript(
+        "postgres",
         """
         CREATE ROLE scram LOGIN PASSWORD 'sécret'; CREATE ROLE clear LOGIN PASSWORD 'sécret';
-        SET password_encryption = md5; CREATE ROLE digest LOGIN PASSWORD 'sécret'""");
+        SET password_encryption = md5; CREATE ROLE digest LOGIN PASSWORD 'sécret'\
+        """);
     Path data = server.getDataDirectory();
-    Files.writeString(data.resolve("pg_hba.conf"),
+    Files.writeString(
+        data.resolve("pg_hba.conf"),
         """
         local all all trust
         host all scram 127.0.0.1/32 scram-sha-256
@@ -18,13 +47,21 @@ class PostgresConnectionTest {
         host all clear 127.0.0.1/32 password
         host all reader 127.0.0.1/32 trust
         """);
-    String command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout server.key -out server.crt";
-    assertThat(new ProcessBuilder(Splitter.on(' ').splitToList(command)).directory(data.toFile()).start().waitFor()).isZero();
-    Files.setPosixFilePermissions(data.resolve("server.key"), PosixFilePermissions.fromString("rw-------"));
+    String command =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout server.key -out server.crt";
+    assertThat(
+            new ProcessBuilder(Splitter.on(' ').splitToList(command))
+                .directory(data.toFile())
+                .start()
+                .waitFor())
+        .isZero();
+    Files.setPosixFilePermissions(
+        data.resolve("server.key"), PosixFilePermissions.fromString("rw-------"));
     Files.setOwner(data.resolve("server.key"), Files.getOwner(data));
     server.executeScript("postgres", "ALTER SYSTEM SET ssl = on");
     server.executeScript("postgres", "SELECT pg_reload_conf()");
-    TestPostgres.waitUntil(() -> server.queryLong("SELECT current_setting('ssl')::boolean::int") == 1);
+    TestPostgres.waitUntil(
+        () -> server.queryLong("SELECT current_setting('ssl')::boolean::int") == 1);
   }
 
   @AfterAll
@@ -39,8 +76,11 @@ class PostgresConnectionTest {
       try (var connection = openConnection(endpoint, user, "sécret")) {
         assertThat(connection.execute("SELECT user").getFirstRow().getString(0)).isEqualTo(user);
       }
-      assertThatThrownBy(() -> openConnection(endpoint, user, "hunter2")).hasMessageContaining("password authentication failed").hasMessageNotContaining("hunter2");
-      assertThatThrownBy(() -> openConnection(endpoint, user, null)).hasMessageContaining("none is configured");
+      assertThatThrownBy(() -> openConnection(endpoint, user, "hunter2"))
+          .hasMessageContaining("password authentication failed")
+          .hasMessageNotContaining("hunter2");
+      assertThatThrownBy(() -> openConnection(endpoint, user, null))
+          .hasMessageContaining("none is configured");
     }
   }
 
@@ -48,13 +88,26 @@ class PostgresConnectionTest {
   void verifiesCertificateAndHostNameAsTheModeRequires() {
     Path root = server.getDataDirectory().resolve("server.crt");
     int port = server.getPort();
-    for (var endpoint : List.of(new Endpoint.Tcp("localhost", port, Endpoint.TlsMode.VERIFY_FULL, root), new Endpoint.Tcp("127.0.0.1", port, Endpoint.TlsMode.VERIFY_CA, root), new Endpoint.Tcp("127.0.0.1", port, Endpoint.TlsMode.REQUIRE, null))) {
+    for (var endpoint :
+        List.of(
+            new Endpoint.Tcp("localhost", port, Endpoint.TlsMode.VERIFY_FULL, root),
+            new Endpoint.Tcp("127.0.0.1", port, Endpoint.TlsMode.VERIFY_CA, root),
+            new Endpoint.Tcp("127.0.0.1", port, Endpoint.TlsMode.REQUIRE, null))) {
       try (var connection = openConnection(endpoint, "scram", "sécret")) {
-        assertThat(connection.execute("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()").getFirstRow().getBoolean(0)).isTrue();
+        assertThat(
+                connection
+                    .execute("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()")
+                    .getFirstRow()
+                    .getBoolean(0))
+            .isTrue();
       }
     }
-    for (var endpoint : List.of(new Endpoint.Tcp("127.0.0.1", port, Endpoint.TlsMode.VERIFY_FULL, root), new Endpoint.Tcp("localhost", port, Endpoint.TlsMode.VERIFY_FULL, null))) {
-      assertThatThrownBy(() -> openConnection(endpoint, "reader", null)).hasMessageContaining("TLS handshake failed");
+    for (var endpoint :
+        List.of(
+            new Endpoint.Tcp("127.0.0.1", port, Endpoint.TlsMode.VERIFY_FULL, root),
+            new Endpoint.Tcp("localhost", port, Endpoint.TlsMode.VERIFY_FULL, null))) {
+      assertThatThrownBy(() -> openConnection(endpoint, "reader", null))
+          .hasMessageContaining("TLS handshake failed");
     }
   }
 
@@ -62,10 +115,15 @@ class PostgresConnectionTest {
   void staysUsableAfterAnErrorSkipsACachedStatement() {
     try (var connection = server.openConnection("postgres")) {
       Command cached = Command.of("SELECT $1::int + 1", "1").withCaching();
-      var failure = catchThrowableOfType(QueryException.class, () -> connection.executePipeline(List.of(Command.of("SELECT 1 / 0"), cached)));
+      var failure =
+          catchThrowableOfType(
+              QueryException.class,
+              () -> connection.executePipeline(List.of(Command.of("SELECT 1 / 0"), cached)));
       assertThat(failure.getError().sqlState()).isEqualTo("22012");
       for (int run = 0; run < 2; run++) {
-        assertThat(connection.executePipeline(List.of(cached, cached))).extracting(result -> result.getFirstRow().getLong(0)).containsExactly(2L, 2L);
+        assertThat(connection.executePipeline(List.of(cached, cached)))
+            .extracting(result -> result.getFirstRow().getLong(0))
+            .containsExactly(2L, 2L);
       }
     }
   }
@@ -75,39 +133,59 @@ class PostgresConnectionTest {
     try (var connection = server.openConnection("postgres")) {
       byte[] line = "7\n".getBytes(UTF_8);
       List<Batch> batches = new ArrayList<>();
-      List<CommandResult> results = connection.executePipeline(List.of(
-          Command.of("CREATE TEMP TABLE copied (n int)"),
-          Command.of("COPY copied FROM STDIN").withCopyInput(writer -> IntStream.range(0, 50_000).forEach(_ -> writer.writeBytes(line, 0, 2))),
-          Command.describeStatement("SELECT n AS name FROM copied WHERE n = $1"),
-          Command.of("SELECT n, NULL FROM copied").withOutput(batches::add),
-          Command.of("SELECT repeat('x', 1000000)")));
+      List<CommandResult> results =
+          connection.executePipeline(
+              List.of(
+                  Command.of("CREATE TEMP TABLE copied (n int)"),
+                  Command.of("COPY copied FROM STDIN")
+                      .withCopyInput(writer ->
+                          IntStream.range(0, 50_000).forEach(_ -> writer.writeBytes(line, 0, 2))),
+                  Command.describeStatement("SELECT n AS name FROM copied WHERE n = $1"),
+                  Command.of("SELECT n, NULL FROM copied").withOutput(batches::add),
+                  Command.of("SELECT repeat('x', 1000000)")));
       assertThat(results.get(1).tag()).isEqualTo("COPY 50000");
       assertThat(results.get(2).parameterTypeOids()).containsExactly(23);
       assertThat(results.get(2).fields().getFirst().name()).isEqualTo("name");
-      assertThat(TestBatches.listRows(batches)).hasSize(50_000).containsOnly(Arrays.asList("7", null));
+      assertThat(TestBatches.listRows(batches))
+          .hasSize(50_000)
+          .containsOnly(Arrays.asList("7", null));
       assertThat(results.get(4).getFirstRow().getString(0)).hasSize(1_000_000);
     }
   }
 
   @Test
   void arrayLiteralsKeepEveryValue() {
-    List<String> fragments = List.of("", "NULL", "null", "\"", "\\", "{", "}", ",", " ", "\n", "'", "é", "\u00a0", "😀", "a", "1", ";");
+    List<String> fragments =
+        List.of(
+            "", "NULL", "null", "\"", "\\", "{", "}", ",", " ", "\n", "'", "é", "\u00a0", "😀", "a",
+            "1", ";");
     var random = new Random(1);
     try (var connection = server.openConnection("postgres")) {
       for (int run = 0; run < 200; run++) {
         List<List<String>> rows = new ArrayList<>();
         for (int count = random.nextInt(20); count > 0; count--) {
-          String value = random.ints(random.nextInt(4), 0, fragments.size()).mapToObj(fragments::get).collect(Collectors.joining());
+          String value =
+              random
+                  .ints(random.nextInt(4), 0, fragments.size())
+                  .mapToObj(fragments::get)
+                  .collect(Collectors.joining());
           rows.add(Collections.singletonList(random.nextInt(8) == 0 ? null : value));
         }
-        byte[] literal = ArrayLiterals.encodeColumns(TestBatches.createBatches(1, rows), 1).getFirst();
-        CommandResult result = connection.executePipeline(List.of(Command.of("SELECT unnest($1::text[])").withParameter(literal))).getFirst();
+        byte[] literal =
+            ArrayLiterals.encodeColumns(TestBatches.createBatches(1, rows), 1).getFirst();
+        CommandResult result =
+            connection
+                .executePipeline(
+                    List.of(Command.of("SELECT unnest($1::text[])").withParameter(literal)))
+                .getFirst();
         assertThat(TestBatches.listRows(result.batches())).isEqualTo(rows);
       }
     }
   }
 
-  private static PostgresConnection openConnection(Endpoint endpoint, String user, String password) {
-    return PostgresConnection.open(new ConnectionOptions(endpoint, "postgres", user, password, Map.of()));
+  private static PostgresConnection openConnection(
+      Endpoint endpoint, String user, String password) {
+    return PostgresConnection.open(
+        new ConnectionOptions(endpoint, "postgres", user, password, Map.of()));
   }
 }

@@ -1,10 +1,35 @@
+package io.crosswind.server.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.local.PostgresInstallation;
+import io.crosswind.server.local.PostgresProcess;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
 /** A disposable PostgreSQL server on a loopback port, with a role {@code reader}. */
 public final class TestPostgres implements AutoCloseable {
   private final int port = TestConfigs.findFreePort();
   private final PostgresProcess process;
 
   public TestPostgres(Path directory) {
-    process = PostgresProcess.start(PostgresInstallation.findBinaryDirectory(), directory, Map.of("listen_addresses", "127.0.0.1", "port", Integer.toString(port), "synchronous_commit", "on", "autovacuum", "off"));
+    process =
+        PostgresProcess.start(
+            PostgresInstallation.findBinaryDirectory(),
+            directory,
+            Map.of(
+                "listen_addresses",
+                "127.0.0.1",
+                "port",
+                Integer.toString(port),
+                "synchronous_commit",
+                "on",
+                "autovacuum",
+                "off"));
     executeScript("postgres", "CREATE ROLE reader LOGIN IN ROLE pg_read_all_data");
   }
 
@@ -12,7 +37,8 @@ public final class TestPostgres implements AutoCloseable {
   public static void waitUntil(BooleanSupplier condition) {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(90));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(90));
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
   }
@@ -27,7 +53,13 @@ public final class TestPostgres implements AutoCloseable {
 
   /** Connects as the superuser. */
   public PostgresConnection openConnection(String database) {
-    return PostgresConnection.open(new ConnectionOptions(new Endpoint.UnixSocket(process.getSocketPath()), database, PostgresProcess.SUPERUSER, null, Map.of()));
+    return PostgresConnection.open(
+        new ConnectionOptions(
+            new Endpoint.UnixSocket(process.getSocketPath()),
+            database,
+            PostgresProcess.SUPERUSER,
+            null,
+            Map.of()));
   }
 
   public void executeScript(String database, String script) {

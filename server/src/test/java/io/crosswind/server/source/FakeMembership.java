@@ -1,3 +1,11 @@
+package io.crosswind.server.source;
+
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import java.util.List;
+import java.util.Optional;
+
 /** A membership in which one node, set by the test, is the gateway of every server. */
 public final class FakeMembership implements Membership {
   private final ClusterConfig config;
@@ -12,12 +20,44 @@ public final class FakeMembership implements Membership {
     this.epoch = epoch;
   }
 
-  @Override public String getLocalNode() { return localNode; }
-  @Override public long getIncarnation(String node) { return 1; }
-  @Override public boolean isAlive(String node) { return true; }
-  @Override public boolean isDraining(String node) { return false; }
-  @Override public List<NodeConfig> listNodes() { return config.nodes(); }
-  @Override public Optional<String> findGateway(String server) { return Optional.of(gateway); }
-  @Override public long getGatewayEpoch(String server) { return epoch; }
-  @Override public void addListener(Runnable listener) {}
+  @Override
+  public String getLocalNode() {
+    return localNode;
+  }
+
+  @Override
+  public long getIncarnation(String node) {
+    return 1;
+  }
+
+  @Override
+  public boolean isAlive(String node) {
+    return true;
+  }
+
+  @Override
+  public boolean isDraining(String node) {
+    return false;
+  }
+
+  @Override
+  public List<NodeConfig> listNodes() {
+    return config.nodes();
+  }
+
+  @Override
+  public Optional<String> findGateway(String server) {
+    return Optional.of(gateway);
+  }
+
+  @Override
+  public long getGatewayEpoch(String server) {
+    return epoch;
+  }
+
+  @Override
+  public void addListener(Runnable listener) {}
+
+  @Override
+  public double getRttMillis(String node) { return 0; }
 }

@@ -1,7 +1,18 @@
+package io.crosswind.server.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crosswind.server.source.SlotScheduler.Slot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
 class SlotSchedulerTest {
   private static final double SHORT_SECONDS = 0.002;
   private static final double LONG_SECONDS = 5;
@@ -12,7 +23,9 @@ class SlotSchedulerTest {
   @Test
   void shortStatementDoesNotWaitBehindLongOnes() {
     scheduler.updateConnections(17, 0);
-    assertThat(requestSlots("a", LONG_SECONDS, 20)).filteredOn(SlotSchedulerTest::isGranted).hasSize(6);
+    assertThat(requestSlots("a", LONG_SECONDS, 20))
+        .filteredOn(SlotSchedulerTest::isGranted)
+        .hasSize(6);
     assertThat(requestSlots("a", SHORT_SECONDS, 1)).allMatch(SlotSchedulerTest::isGranted);
   }
 
@@ -41,16 +54,21 @@ class SlotSchedulerTest {
   void roundTripsInFlightDoNotCountAsLoad() {
     scheduler.setSlotLimit(2);
     scheduler.updateConnections(17, 0.18);
-    assertThat(requestSlots("a", SHORT_SECONDS, 50)).filteredOn(SlotSchedulerTest::isGranted).hasSize(17);
+    assertThat(requestSlots("a", SHORT_SECONDS, 50))
+        .filteredOn(SlotSchedulerTest::isGranted)
+        .hasSize(17);
   }
 
   @Property(seed = "1", tries = 200)
-  void grantsEveryRequestWithinTheConnectionLimit(@ForAll long seed, @ForAll @IntRange(min = 1, max = 20) int connectionLimit) {
+  void grantsEveryRequestWithinTheConnectionLimit(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 20) int connectionLimit) {
     var random = new Random(seed);
     scheduler.updateConnections(connectionLimit, random.nextDouble(0.2));
     List<Slot> slots = new ArrayList<>();
     for (int count = 0; count < 60; count++) {
-      slots.addAll(requestSlots("user" + random.nextInt(4), random.nextBoolean() ? SHORT_SECONDS : LONG_SECONDS, 1));
+      slots.addAll(
+          requestSlots(
+              "user" + random.nextInt(4), random.nextBoolean() ? SHORT_SECONDS : LONG_SECONDS, 1));
     }
     while (!slots.isEmpty()) {
       scheduler.setSlotLimit(random.nextInt(10));
@@ -66,7 +84,9 @@ class SlotSchedulerTest {
   }
 
   private List<Slot> requestSlots(String user, double idleSeconds, int count) {
-    return Stream.generate(() -> scheduler.requestSlot(user, idleSeconds, clock.get())).limit(count).toList();
+    return Stream.generate(() -> scheduler.requestSlot(user, idleSeconds, clock.get()))
+        .limit(count)
+        .toList();
   }
 
   private static boolean isGranted(Slot slot) {

@@ -1,14 +1,50 @@
+package io.crosswind.server.source;
+
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static io.crosswind.server.source.TestGateway.createStatement;
 import static io.crosswind.server.source.TestGateway.executeStatement;
 import static io.crosswind.server.source.TestGateway.getError;
 import static io.crosswind.server.source.TestGateway.queryValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryError.Kind;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.TestBatches;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+
 class SourceGatewayTest {
-  private static final String SESSION_COUNT_SQL = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'reader'";
+  private static final String SESSION_COUNT_SQL =
+      "SELECT count(*) FROM pg_stat_activity WHERE usename = 'reader'";
   private static final String COUNT_SQL = "SELECT count(*) FROM public.t";
   private static TestPostgres server;
 
@@ -34,7 +70,8 @@ class SourceGatewayTest {
         CREATE TABLE p (a int) PARTITION BY RANGE (a);
         CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (10); INSERT INTO p VALUES (1);
         CREATE TABLE p2 AS SELECT 11 AS a; CREATE VIEW v AS SELECT * FROM p;
-        CREATE MATERIALIZED VIEW m AS SELECT * FROM t""");
+        CREATE MATERIALIZED VIEW m AS SELECT * FROM t\
+        """);
     gateway = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1);
   }
 
@@ -54,32 +91,36 @@ class SourceGatewayTest {
       for (boolean isSingleStatement : List.of(false, true)) {
         try (SnapshotLease second = gateway.gateway.openSnapshot("s", isSingleStatement)) {
           assertThat(queryValue(second, COUNT_SQL, table)).isEqualTo("40");
-          assertThat(Instant.parse(second.findReport().orElseThrow().takenAt())).isAfter(Instant.parse(first.findReport().orElseThrow().takenAt()));
+          assertThat(Instant.parse(second.findReport().orElseThrow().takenAt()))
+              .isAfter(Instant.parse(first.findReport().orElseThrow().takenAt()));
         }
       }
       assertThat(queryValue(first, COUNT_SQL, table)).isEqualTo("100");
-      assertThat(queryValue(first, "SELECT pg_current_snapshot()")).isEqualTo(first.findReport().orElseThrow().snapshot());
+      assertThat(queryValue(first, "SELECT pg_current_snapshot()"))
+          .isEqualTo(first.findReport().orElseThrow().snapshot());
     }
     waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND xact_start IS NOT NULL") == 0);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock =
-      """
-      t | TRANSIENT      | TRUNCATE t
-      t | TRANSIENT      | VACUUM FULL t
-      t | TRANSIENT      | ALTER TABLE t ALTER a TYPE int USING a + 1
-      t | TRANSIENT      | DROP TABLE t CASCADE; CREATE TABLE t (a int, b int)
-      p | TRANSIENT      | ALTER TABLE p ATTACH PARTITION p2 FOR VALUES FROM (10) TO (20)
-      p | TRANSIENT      | ALTER TABLE p DETACH PARTITION p1
-      v | TRANSIENT      | TRUNCATE p1
-      v | TRANSIENT      | CREATE OR REPLACE VIEW v AS SELECT * FROM p2
-      m | TRANSIENT      | REFRESH MATERIALIZED VIEW m
-      t | SCHEMA_CHANGED | ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b
-      t | SCHEMA_CHANGED | ALTER TABLE t ADD c int
-      t | SCHEMA_CHANGED | ALTER TABLE t DROP a CASCADE
-      t | SCHEMA_CHANGED | DROP TABLE t CASCADE
-      """)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          t | TRANSIENT      | TRUNCATE t
+          t | TRANSIENT      | VACUUM FULL t
+          t | TRANSIENT      | DROP MATERIALIZED VIEW m; ALTER TABLE t ALTER a TYPE int USING a + 1
+          t | TRANSIENT      | DROP TABLE t CASCADE; CREATE TABLE t (a int, b int)
+          p | TRANSIENT      | ALTER TABLE p ATTACH PARTITION p2 FOR VALUES FROM (10) TO (20)
+          p | TRANSIENT      | ALTER TABLE p DETACH PARTITION p1
+          v | TRANSIENT      | TRUNCATE p1
+          v | TRANSIENT      | CREATE OR REPLACE VIEW v AS SELECT * FROM p2
+          m | TRANSIENT      | REFRESH MATERIALIZED VIEW m
+          t | SCHEMA_CHANGED | ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b
+          t | SCHEMA_CHANGED | ALTER TABLE t ADD c int
+          t | SCHEMA_CHANGED | ALTER TABLE t DROP a CASCADE
+          t | SCHEMA_CHANGED | DROP TABLE t CASCADE
+          """)
   void failsInsteadOfReadingAChangedTable(String tableName, Kind expectedKind, String change) {
     TableVersion table = gateway.readVersion(tableName);
     String sql = "SELECT sum(a) FROM public." + tableName;
@@ -87,7 +128,16 @@ class SourceGatewayTest {
       assertThat(queryValue(lease, sql, table)).isNotNull();
       executeScript(change);
       List<Batch> batches = new ArrayList<>();
-      QueryError error = catchThrowableOfType(QueryException.class, () -> lease.execute(createStatement(sql, List.of(table)), () -> {}, batches::add, new CancellationToken())).getError();
+      QueryError error =
+          catchThrowableOfType(
+                  QueryException.class,
+                  () ->
+                      lease.execute(
+                          createStatement(sql, List.of(table)),
+                          () -> {},
+                          batches::add,
+                          new CancellationToken()))
+              .getError();
       assertThat(error.kind()).isEqualTo(expectedKind);
       assertThat(error.message()).startsWith("source \"s\": ");
       assertThat(batches).isEmpty();
@@ -99,20 +149,36 @@ class SourceGatewayTest {
     TableVersion table = gateway.readVersion("p2");
     executeScript("ALTER TABLE p2 ALTER a TYPE numeric");
     try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
-      assertThat(getError(lease, "SELECT a FROM public.p2", table).kind()).isEqualTo(Kind.SCHEMA_CHANGED);
+      assertThat(getError(lease, "SELECT a FROM public.p2", table).kind())
+          .isEqualTo(Kind.SCHEMA_CHANGED);
     }
   }
 
   @Test
   void appliesInputsSettingsAndTimeoutToOneStatementOnly() {
     try (SnapshotLease lease = gateway.openSnapshot()) {
-      var input = new SourceStatement.Input(TestBatches.createBatches(2, List.of(List.of("2026-07-01 12:00Z", "a,b"))), 2);
+      var input =
+          new SourceStatement.Input(
+              TestBatches.createBatches(2, List.of(List.of("2026-07-01 12:00Z", "a,b"))), 2);
       SessionSettings settings = SessionSettings.createDefault("Europe/Berlin");
-      var statement = new SourceStatement("SELECT * FROM unnest($1::timestamptz[], $2::text[])", List.of(), List.of(input), settings, "user", 0, 600_000);
-      assertThat(executeStatement(lease, statement, new CancellationToken())).containsExactly(List.of("2026-07-01 14:00:00+02", "a,b"));
-      var slow = new SourceStatement("SELECT pg_sleep(600)", List.of(), List.of(), settings, "user", 0, 50);
-      assertThatThrownBy(() -> executeStatement(lease, slow, new CancellationToken())).hasMessageContaining("statement timeout");
-      assertThat(getError(lease, "SELECT 1 / 0")).isEqualTo(QueryError.of("22012", "division by zero"));
+      var statement =
+          new SourceStatement(
+              "SELECT * FROM unnest($1::timestamptz[], $2::text[])",
+              List.of(),
+              List.of(input),
+              settings,
+              "user",
+              0,
+              600_000);
+      assertThat(executeStatement(lease, statement, new CancellationToken()))
+          .containsExactly(List.of("2026-07-01 14:00:00+02", "a,b"));
+      var slow =
+          new SourceStatement(
+              "SELECT pg_sleep(600)", List.of(), List.of(), settings, "user", 0, 50);
+      assertThatThrownBy(() -> executeStatement(lease, slow, new CancellationToken()))
+          .hasMessageContaining("statement timeout");
+      assertThat(getError(lease, "SELECT 1 / 0"))
+          .isEqualTo(QueryError.of("22012", "division by zero"));
       assertThat(queryValue(lease, "SHOW TimeZone")).isEqualTo("UTC");
     }
   }
@@ -120,15 +186,27 @@ class SourceGatewayTest {
   @Test
   void exportsAndImportsWithoutWaitingForAnyResponse() throws IOException {
     gateway.close();
-    try (var proxy = new TestProxy(server.getPort()); PostgresConnection blocker = server.openConnection("postgres")) {
+    try (var proxy = new TestProxy(server.getPort());
+        PostgresConnection blocker = server.openConnection("postgres")) {
       gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 10), 2);
       TableVersion table = gateway.readVersion("t");
-      waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND application_name LIKE '% 2 worker' AND query <> ''") >= 4);
+      waitUntil(() ->
+          server.queryLong(
+                  SESSION_COUNT_SQL + " AND application_name LIKE '% 2 worker' AND query <> ''")
+              >= 4);
       blocker.execute("SELECT pg_advisory_lock(7)");
       proxy.holdResponses();
       try (SnapshotLease lease = gateway.openSnapshot()) {
-        var results = Stream.generate(() -> startTask(() -> queryValue(lease, COUNT_SQL + ", pg_advisory_xact_lock_shared(7)", table))).limit(2).toList();
-        waitUntil(() -> server.queryLong("SELECT count(*) FROM pg_locks WHERE objid = 7 AND objsubid = 1 AND NOT granted") == 2);
+        var results =
+            Stream.generate(() ->
+                    startTask(() ->
+                        queryValue(lease, COUNT_SQL + ", pg_advisory_xact_lock_shared(7)", table)))
+                .limit(2)
+                .toList();
+        waitUntil(() ->
+            server.queryLong(
+                    "SELECT count(*) FROM pg_locks WHERE objid = 7 AND objsubid = 1 AND NOT granted")
+                == 2);
         blocker.execute("SELECT pg_advisory_unlock(7)");
         proxy.releaseResponses();
         assertThat(results).extracting(CompletableFuture::join).containsOnly("100");
@@ -141,10 +219,12 @@ class SourceGatewayTest {
     TableVersion table = gateway.readVersion("t");
     for (int run = 0; run < 3; run++) {
       // So many invalidations make idle backends catch up, which consumes a transaction number.
-      executeScript("DO $$ BEGIN FOR i IN 1..200 LOOP CREATE TABLE x (a text); DROP TABLE x; END LOOP; END $$");
+      executeScript(
+          "DO $$ BEGIN FOR i IN 1..200 LOOP CREATE TABLE x (a text); DROP TABLE x; END LOOP; END $$");
       try (SnapshotLease lease = gateway.openSnapshot()) {
         assertThat(queryValue(lease, COUNT_SQL, table)).isEqualTo("100");
-        executeScript("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name LIKE '%worker'");
+        executeScript(
+            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name LIKE '%worker'");
         assertThat(queryValue(lease, COUNT_SQL, table)).isEqualTo("100");
       }
     }
@@ -152,23 +232,30 @@ class SourceGatewayTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 10})
-  void runsABurstOfOverlappingLeasesWithinTheConnectionLimit(int maxConnections) throws IOException {
+  void runsABurstOfOverlappingLeasesWithinTheConnectionLimit(int maxConnections)
+      throws IOException {
     gateway.close();
-    gateway = new TestGateway(TestGateway.createConfig(directory, server.getPort(), maxConnections), 2);
+    gateway =
+        new TestGateway(TestGateway.createConfig(directory, server.getPort(), maxConnections), 2);
     TableVersion table = gateway.readVersion("t");
     int queryCount = 300;
     var firstStatements = new CountDownLatch(queryCount);
-    var results = Stream.generate(() -> startTask(() -> {
-      try (SnapshotLease lease = gateway.openSnapshot()) {
-        String firstCount = queryValue(lease, COUNT_SQL, table);
-        firstStatements.countDown();
-        Uninterruptibles.awaitUninterruptibly(firstStatements);
-        return firstCount.equals(queryValue(lease, COUNT_SQL, table));
-      }
-    })).limit(queryCount).toList();
+    var results =
+        Stream.generate(() ->
+                startTask(() -> {
+                  try (SnapshotLease lease = gateway.openSnapshot()) {
+                    String firstCount = queryValue(lease, COUNT_SQL, table);
+                    firstStatements.countDown();
+                    Uninterruptibles.awaitUninterruptibly(firstStatements);
+                    return firstCount.equals(queryValue(lease, COUNT_SQL, table));
+                  }
+                }))
+            .limit(queryCount)
+            .toList();
     while (!results.stream().allMatch(CompletableFuture::isDone)) {
       executeScript("INSERT INTO t VALUES (0, 0)");
-      assertThat(server.queryLong(SESSION_COUNT_SQL + " AND application_name LIKE '% 2 %'")).isLessThanOrEqualTo(maxConnections);
+      assertThat(server.queryLong(SESSION_COUNT_SQL + " AND application_name LIKE '% 2 %'"))
+          .isLessThanOrEqualTo(maxConnections);
       results.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
     }
     assertThat(results).extracting(CompletableFuture::join).containsOnly(true);
@@ -182,7 +269,10 @@ class SourceGatewayTest {
       assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("100");
       for (int run = 0; run < 20; run++) {
         var cancellation = new CancellationToken();
-        var result = startTask(() -> executeStatement(lease, createStatement("SELECT pg_sleep(600)", List.of()), cancellation));
+        var result =
+            startTask(() ->
+                executeStatement(
+                    lease, createStatement("SELECT pg_sleep(600)", List.of()), cancellation));
         Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(random.nextInt(2_000_000)));
         cancellation.cancel(reason);
         assertThatThrownBy(result::join).hasMessageEndingWith("cancelled");
@@ -220,13 +310,16 @@ class SourceGatewayTest {
   @Test
   void newerGatewayFencesTheOlderOne() throws IOException {
     ClusterConfig config = TestGateway.createConfig(directory, server.getPort(), 10);
-    try (var older = new TestGateway(config, 5); SnapshotLease lease = older.openSnapshot()) {
+    try (var older = new TestGateway(config, 5);
+        SnapshotLease lease = older.openSnapshot()) {
       assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("100");
-      try (var newer = new TestGateway(config, 6); SnapshotLease newLease = newer.openSnapshot()) {
+      try (var newer = new TestGateway(config, 6);
+          SnapshotLease newLease = newer.openSnapshot()) {
         assertThat(queryValue(newLease, COUNT_SQL)).isEqualTo("100");
         waitUntil(() -> !older.isReachable());
         waitUntil(() -> getError(older.openSnapshot(), COUNT_SQL).message().contains("epoch 6"));
-        waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND application_name LIKE '% 5 %'") == 0);
+        waitUntil(
+            () -> server.queryLong(SESSION_COUNT_SQL + " AND application_name LIKE '% 5 %'") == 0);
         assertThat(queryValue(newLease, COUNT_SQL)).isEqualTo("100");
       }
     }
@@ -236,7 +329,8 @@ class SourceGatewayTest {
 
   @Test
   void probeCountsOnlyOtherClients() {
-    try (SnapshotLease lease = gateway.openSnapshot(); PostgresConnection other = server.openConnection("postgres")) {
+    try (SnapshotLease lease = gateway.openSnapshot();
+        PostgresConnection other = server.openConnection("postgres")) {
       assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("100");
       other.executeScript("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
       ProbeSample sample = gateway.gateway.probeServer("s", 1000);

@@ -1,4 +1,23 @@
+package io.crosswind.server.source;
+
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.TestBatches;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
+import io.crosswind.server.source.postgresql.PostgresDriver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A gateway of one source, {@code s}, with shortcuts for running statements. */
 final class TestGateway implements AutoCloseable {
   final SourceGateway gateway;
@@ -6,29 +25,44 @@ final class TestGateway implements AutoCloseable {
 
   TestGateway(ClusterConfig config, long epoch) {
     exchange = new TcpExchange(config, "n0");
-    gateway = new SourceGateway(config, new FakeMembership(config, "n0", "n0", epoch), exchange, new PostgresDriver(_ -> null));
+    gateway =
+        new SourceGateway(
+            config,
+            new FakeMembership(config, "n0", "n0", epoch),
+            exchange,
+            new PostgresDriver(_ -> null));
   }
 
-  static ClusterConfig createConfig(Path directory, int port, int maxConnections) throws IOException {
-    return TestConfigs.createConfig(directory, 1, "sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres', max_connections: %d}]\n".formatted(port, maxConnections));
+  static ClusterConfig createConfig(Path directory, int port, int maxConnections)
+      throws IOException {
+    return TestConfigs.createConfig(
+        directory,
+        1,
+        "sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres', max_connections: %d}]\n"
+            .formatted(port, maxConnections));
   }
 
   static SourceStatement createStatement(String sql, List<TableVersion> tables) {
-    return new SourceStatement(sql, tables, List.of(), SessionSettings.createDefault("UTC"), "user", 0.001, 600_000);
+    return new SourceStatement(
+        sql, tables, List.of(), SessionSettings.createDefault("UTC"), "user", 0.001, 600_000);
   }
 
-  static List<List<String>> executeStatement(SnapshotLease lease, SourceStatement statement, CancellationToken cancellation) {
+  static List<List<String>> executeStatement(
+      SnapshotLease lease, SourceStatement statement, CancellationToken cancellation) {
     List<Batch> batches = new ArrayList<>();
     lease.execute(statement, () -> {}, batches::add, cancellation);
     return TestBatches.listRows(batches);
   }
 
   static String queryValue(SnapshotLease lease, String sql, TableVersion... tables) {
-    return executeStatement(lease, createStatement(sql, List.of(tables)), new CancellationToken()).getFirst().getFirst();
+    return executeStatement(lease, createStatement(sql, List.of(tables)), new CancellationToken())
+        .getFirst()
+        .getFirst();
   }
 
   static QueryError getError(SnapshotLease lease, String sql, TableVersion... tables) {
-    return catchThrowableOfType(QueryException.class, () -> queryValue(lease, sql, tables)).getError();
+    return catchThrowableOfType(QueryException.class, () -> queryValue(lease, sql, tables))
+        .getError();
   }
 
   SnapshotLease openSnapshot() {
@@ -36,8 +70,13 @@ final class TestGateway implements AutoCloseable {
   }
 
   TableVersion readVersion(String table) {
-    SourceSchema schema = gateway.readSchema("s", 0, SchemaReader::importSchema, new CancellationToken());
-    return schema.tables().stream().filter(found -> found.name().name().equals(table)).map(found -> new TableVersion(found.name(), found.definitionHash())).findFirst().orElseThrow();
+    SourceSchema schema =
+        gateway.readSchema("s", 0, SchemaReader::importSchema, new CancellationToken());
+    return schema.tables().stream()
+        .filter(found -> found.name().name().equals(table))
+        .map(found -> new TableVersion(found.name(), found.definitionHash()))
+        .findFirst()
+        .orElseThrow();
   }
 
   boolean isReachable() {

@@ -1,7 +1,16 @@
+package io.crosswind.server.source;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+
 /** Forwards loopback connections to a port, and can hold back everything that the server sends. */
 final class TestProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-  private volatile CompletableFuture<Boolean> responsesAllowed = CompletableFuture.completedFuture(true);
+  private volatile CompletableFuture<Boolean> responsesAllowed =
+      CompletableFuture.completedFuture(true);
 
   TestProxy(int serverPort) throws IOException {
     Thread.startVirtualThread(() -> acceptConnections(serverPort));
@@ -40,8 +49,11 @@ final class TestProxy implements AutoCloseable {
 
   private void copyBytes(Socket from, Socket to, boolean isResponse) {
     byte[] buffer = new byte[8192];
-    try (from; to) {
-      for (int count = from.getInputStream().read(buffer); count > 0; count = from.getInputStream().read(buffer)) {
+    try (from;
+        to) {
+      for (int count = from.getInputStream().read(buffer);
+          count > 0;
+          count = from.getInputStream().read(buffer)) {
         if (isResponse) {
           responsesAllowed.join();
         }
