@@ -59,5 +59,7 @@ public final class FakeMembership implements Membership {
   public void addListener(Runnable listener) {}
 
   @Override
-  public double getRttMillis(String node) { return 0; }
+  public int getRttMillis(String node) {
+    return 0;
+  }
 }
