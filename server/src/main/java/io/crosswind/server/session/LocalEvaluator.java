@@ -2,6 +2,9 @@ package io.crosswind.server.session;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -16,16 +19,22 @@ import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryRequest;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 
 /** Has the private PostgreSQL evaluate what needs no source: queries, parameters and formats. */
 public final class LocalEvaluator {
   private static final long MAX_RESULT_BYTE_COUNT = 1L << 30;
   private static final int MAX_CACHED_SETTING_COUNT = 1000;
   private static final int MAX_SETTING_LENGTH = 1024;
+  private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** Keeps one user's long queries from taking every connection that catalog browsing needs. */
+  private static final int SLOT_COUNT_PER_USER = 12;
 
   /** The column count, type OID and length that precede the value in record_send's output. */
   private static final int RECORD_HEADER_BYTE_COUNT = 12;
@@ -34,6 +43,10 @@ public final class LocalEvaluator {
 
   private final LocalDatabase database;
   private final SpoolFactory spoolFactory;
+  private final LoadingCache<String, Semaphore> slotsByUser =
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(CacheLoader.from(() -> new Semaphore(SLOT_COUNT_PER_USER, true)));
   private final Cache<Assignment, String> normalizedValues =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_SETTING_COUNT).build();
 
@@ -53,7 +66,7 @@ public final class LocalEvaluator {
     parameters.put("statement_timeout", Long.toString(Math.min(timeoutMillis, Integer.MAX_VALUE)));
     Thread.startVirtualThread(() -> {
       try {
-        database.executeDirect(command, parameters, request.user(), cancellation);
+        executeInUserSlot(command, parameters, request.user(), cancellation);
         spool.finish();
       } catch (RuntimeException failure) {
         spool.fail(QueryError.fromThrowable(failure));
@@ -121,6 +134,22 @@ public final class LocalEvaluator {
         .map(row ->
             HexFormat.of().parseHex(row.getString(0).substring(2 * RECORD_HEADER_BYTE_COUNT)))
         .toList();
+  }
+
+  private void executeInUserSlot(
+      Command command,
+      Map<String, String> parameters,
+      String user,
+      CancellationToken cancellation) {
+    Semaphore slots = slotsByUser.getUnchecked(user);
+    while (!Uninterruptibles.tryAcquireUninterruptibly(slots, CANCELLATION_CHECK_INTERVAL)) {
+      cancellation.throwIfCancelled();
+    }
+    try {
+      database.executeDirect(command, parameters, user, cancellation);
+    } finally {
+      slots.release();
+    }
   }
 
   private String queryValue(Command command, SessionSettings settings) {

@@ -1,0 +1,80 @@
+package io.crosswind.server.node;
+
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeCertificate;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.http.HttpServer;
+import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.pgwire.PgWireServer;
+import io.crosswind.server.query.QueryService;
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.session.QueryDispatcher;
+import io.crosswind.server.telemetry.ClusterStatus;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+
+/** A node's SQL and HTTP ports, with the users and the audit log that they share. */
+final class ClientInterfaces implements AutoCloseable {
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Supplier<ClusterConfig> config;
+  private final Supplier<ClusterStatus> clusterStatus;
+  private final AccessControl accessControl;
+  private final QueryDispatcher dispatcher;
+  private final List<Runnable> closeActions = new ArrayList<>();
+
+  /** Reads the users file. No port is open before {@link #start}. */
+  ClientInterfaces(
+      Supplier<ClusterConfig> config,
+      Path dataDirectory,
+      QueryService queryService,
+      LocalDatabase localDatabase,
+      SpoolFactory spoolFactory,
+      Supplier<ClusterStatus> clusterStatus) {
+    this.config = config;
+    this.clusterStatus = clusterStatus;
+    accessControl =
+        new AccessControl(config.get().security().usersFile(), dataDirectory.resolve("audit.log"));
+    dispatcher =
+        new QueryDispatcher(
+            config, queryService, localDatabase, spoolFactory, accessControl, clusterStatus);
+    new JvmMemoryMetrics().bindTo(metrics);
+    new ProcessorMetrics().bindTo(metrics);
+    Metrics.addRegistry(metrics);
+  }
+
+  void start(Exchange exchange, Membership membership) {
+    NodeConfig node = config.get().getNode(membership.getLocalNode());
+    SSLContext tlsContext =
+        NodeCertificate.findFiles(config.get().security(), node.id())
+            .map(NodeCertificate::createListenerContext)
+            .orElse(null);
+    var sqlAddress = new InetSocketAddress(node.listenHost(), node.sqlPort());
+    closeActions.add(
+        new PgWireServer(sqlAddress, tlsContext, dispatcher, accessControl, exchange, membership)
+            ::close);
+    var httpAddress = new InetSocketAddress(node.listenHost(), node.httpPort());
+    closeActions.add(
+        new HttpServer(httpAddress, tlsContext, dispatcher, accessControl, clusterStatus, metrics)
+            ::close);
+  }
+
+  @Override
+  public void close() {
+    closeActions.forEach(Runnable::run);
+    Metrics.removeRegistry(metrics);
+    accessControl.close();
+  }
+}
