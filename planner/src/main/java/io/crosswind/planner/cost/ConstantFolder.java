@@ -1,5 +1,8 @@
 package io.crosswind.planner.cost;
 
+
+
+import java.time.DayOfWeek;
 import com.google.common.base.Splitter;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.ArrayConstructor;
@@ -131,7 +134,7 @@ final class ConstantFolder {
           case "year" -> date.withDayOfYear(1);
           case "quarter" -> date.withDayOfMonth(1).with(date.getMonth().firstMonthOfQuarter());
           case "month" -> date.withDayOfMonth(1);
-          case "week" -> date.with(java.time.DayOfWeek.MONDAY);
+          case "week" -> date.with(DayOfWeek.MONDAY);
           case "day" -> date;
           default -> null;
         };

@@ -97,7 +97,8 @@ class SelectivityEstimatorTest {
 
   @Test
   void matchesLikePatternAgainstCommonValues() {
-    assertSelectivity(0.2, compare("status", "~~", text("%n h_ld%")));
+    // 0.2 from the common value, and 0.55^5 of the 0.1 that the statistics do not list.
+    assertSelectivity(0.205, compare("status", "~~", text("%n h_ld%")));
     assertSelectivity(0.7, compare("status", "!~~*", text("%N HOLD")));
   }
 

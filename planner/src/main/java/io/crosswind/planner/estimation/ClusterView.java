@@ -1,0 +1,144 @@
+package io.crosswind.planner.estimation;
+
+import io.crosswind.planner.cost.Backlog;
+import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.plan.Site;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+import io.crosswind.planner.estimation.Report.LinkReport;
+import io.crosswind.planner.estimation.Report.NodeReport;
+import io.crosswind.planner.estimation.Report.ServerReport;
+
+/** The latest report on each node, link and server, from which one node builds its cluster state. */
+public final class ClusterView {
+  /** The growth of a value's log variance while no newer report arrives. */
+  private static final double VARIANCE_PER_SECOND = 0.003;
+
+  /** A backlog is reported whenever it changes, so only a silent gateway's backlog gets this old. */
+  private static final double MAX_BACKLOG_AGE_SECONDS = 30;
+
+  private static final LoadState UNMEASURED_LOAD = LoadState.of(1, 4, 1);
+  private static final LinkState UNMEASURED_PATH = LinkState.of(0.002, 1e8);
+
+  /** A report and when it arrived. */
+  public record Received<R extends Report>(R report, double receiveSeconds) {}
+
+  /** A server that has a live gateway. */
+  public record ServerPlacement(Site.Server site, String region) {}
+
+  private record ServerKey(String gatewayNode, String server) {}
+
+  private final Map<String, Received<NodeReport>> nodes = new HashMap<>();
+  private final Map<String, Map<String, Received<LinkReport>>> links = new HashMap<>();
+  private final Map<ServerKey, Received<ServerReport>> servers = new HashMap<>();
+  private final ReservationLedger reservations = new ReservationLedger();
+
+  public ReservationLedger getReservations() {
+    return reservations;
+  }
+
+  public void applyReport(double nowSeconds, String fromNode, Report report) {
+    switch (report) {
+      case NodeReport node -> nodes.put(fromNode, new Received<>(node, nowSeconds));
+      case LinkReport link ->
+          links
+              .computeIfAbsent(fromNode, _ -> new HashMap<>())
+              .put(link.toNode(), new Received<>(link, nowSeconds));
+      case ServerReport server ->
+          servers.put(new ServerKey(fromNode, server.server()), new Received<>(server, nowSeconds));
+    }
+  }
+
+  public Optional<Received<LinkReport>> findLink(String fromNode, String toNode) {
+    return Optional.ofNullable(links.getOrDefault(fromNode, Map.of()).get(toNode));
+  }
+
+  public Optional<Received<ServerReport>> findServer(String gatewayNode, String server) {
+    return Optional.ofNullable(servers.get(new ServerKey(gatewayNode, server)));
+  }
+
+  /**
+   * Returns the state of the given nodes and servers. Unreachable and lagging servers are left out,
+   * unless their source has no other copy: the query then fails with the server's own error.
+   *
+   * @param regionsByNode the nodes that may run stages
+   * @param isLoadIgnored whether every site counts as idle
+   */
+  public ClusterState.Builder buildState(
+      double nowSeconds,
+      Map<String, String> regionsByNode,
+      List<ServerPlacement> placements,
+      boolean isLoadIgnored) {
+    ClusterState.Builder state = ClusterState.builder();
+    regionsByNode.forEach(
+        (node, region) -> {
+          Received<NodeReport> received = nodes.get(node);
+          LoadState load =
+              received == null
+                  ? UNMEASURED_LOAD
+                  : ageLoad(received.report().load(), nowSeconds - received.receiveSeconds());
+          state.addNode(
+              node, region, adjustLoad(nowSeconds, new Site.Node(node, 0), load, isLoadIgnored));
+        });
+    links.forEach(
+        (fromNode, outgoingLinks) ->
+            outgoingLinks.forEach(
+                (toNode, received) -> state.addLink(fromNode, toNode, received.report().link())));
+    Set<String> usableSources = new HashSet<>();
+    for (ServerPlacement placement : placements) {
+      if (isUsable(placement.site())) {
+        usableSources.add(placement.site().source());
+      }
+    }
+    for (ServerPlacement placement : placements) {
+      Site.Server site = placement.site();
+      Received<ServerReport> received = servers.get(new ServerKey(site.node(), site.server()));
+      if (received == null) {
+        state.addServer(
+            site,
+            placement.region(),
+            adjustLoad(nowSeconds, site, UNMEASURED_LOAD, isLoadIgnored),
+            UNMEASURED_PATH);
+      } else if (isUsable(site)
+          || (!usableSources.contains(site.source()) && !received.report().isLagging())) {
+        LoadState load = ageLoad(received.report().load(), nowSeconds - received.receiveSeconds());
+        state.addServer(
+            site,
+            placement.region(),
+            adjustLoad(nowSeconds, site, load, isLoadIgnored),
+            received.report().path());
+      }
+    }
+    return state;
+  }
+
+  private boolean isUsable(Site.Server site) {
+    Received<ServerReport> received = servers.get(new ServerKey(site.node(), site.server()));
+    return received == null || (received.report().path().isUp() && !received.report().isLagging());
+  }
+
+  private LoadState adjustLoad(double nowSeconds, Site site, LoadState load, boolean isIgnored) {
+    return isIgnored
+        ? LoadState.of(load.coreCount(), load.slotCount(), 1)
+        : reservations.addReservedWork(nowSeconds, site, load);
+  }
+
+  private static LoadState ageLoad(LoadState load, double ageSeconds) {
+    return new LoadState(
+        load.coreCount(),
+        load.backgroundProcessCount(),
+        load.workFactor(),
+        load.slotCount(),
+        ageSeconds > MAX_BACKLOG_AGE_SECONDS ? Backlog.EMPTY : load.backlog(),
+        Math.min(
+            1,
+            Math.sqrt(load.logDeviation() * load.logDeviation() + VARIANCE_PER_SECOND * ageSeconds)));
+  }
+}

@@ -1,0 +1,239 @@
+package io.crosswind.planner.estimation;
+
+
+
+import io.crosswind.planner.cost.LinkState;
+
+/**
+ * Estimates one direction of a path from round trips and from the acknowledgements of transfers.
+ *
+ * <p>A message occupies the bottleneck from the later of the previous acknowledgement and its own
+ * send time plus one round trip, until its own acknowledgement. Bytes divided by that time measure
+ * bandwidth whether or not the sender kept the link busy. If the time is within the jitter, or
+ * TCP's ramp-up explains most of it, the sample is a lower bound and never lowers the estimate.
+ */
+public final class LinkEstimator {
+  private static final double VARIANCE_PER_SECOND = 0.004;
+  private static final double MAX_LOG_DEVIATION = 0.4;
+  private static final double MIN_TIMING_NOISE_SECONDS = 0.002;
+  private static final double SAMPLE_LOG_DEVIATION = 0.15;
+
+  /** Deliveries are summed over at least this long, because losses bunch acknowledgements. */
+  private static final double MIN_SAMPLE_SECONDS = 0.2;
+
+  /** With two round trips, bounds how long TCP needs to repair one loss. */
+  private static final double RETRANSMISSION_TIMEOUT_SECONDS = 0.25;
+
+  private static final double LOSS_HALF_LIFE_SECONDS = 4;
+  private static final double LOSS_PRIOR_SEGMENT_COUNT = 100;
+  private static final double MIN_BYTES_PER_SECOND = 2000;
+
+  /** What the last bandwidth sample showed. */
+  public enum SampleKind {
+    NONE,
+    LOWER_BOUND,
+    MEASURED
+  }
+
+  private final SampleWindow roundTrips = new SampleWindow(5);
+  private final SampleWindow jitters = new SampleWindow(31);
+  private final StepFilter logBandwidth =
+      new StepFilter(Math.log(LinkState.UNMEASURED.bytesPerSecond()), VARIANCE_PER_SECOND);
+  private double settledRoundTripSeconds = Double.NaN;
+  private double roundTripSampleSeconds = Double.NEGATIVE_INFINITY;
+  private double initialBytesPerSecond = Double.POSITIVE_INFINITY;
+  private double unackedByteCount;
+  private boolean isUp = true;
+  private double segmentCount;
+  private double lostSegmentCount;
+  private double lossUpdateSeconds;
+  private double lastAckSeconds = Double.NEGATIVE_INFINITY;
+  private double pendingByteCount;
+  private double pendingSeconds;
+  private double pendingRampUpSeconds;
+  private double burstByteCount;
+  private double burstInitialBytesPerSecond = Double.POSITIVE_INFINITY;
+  private SampleKind lastSampleKind = SampleKind.NONE;
+  private long changeCount;
+
+  public void recordRoundTrip(double nowSeconds, double seconds) {
+    roundTripSampleSeconds = nowSeconds;
+    double current = getRoundTripSeconds();
+    boolean isBehindOwnBytes = nowSeconds - lastAckSeconds < seconds || unackedByteCount > 0;
+    if (isBehindOwnBytes && seconds > current * 1.1 && roundTrips.getSampleCount() > 0) {
+      // The queue of our own bytes is counted as bandwidth, so it must not count as delay too.
+      if (Math.max(unackedByteCount, burstByteCount) / getBytesPerSecond() > (seconds - current) / 4) {
+        return;
+      }
+    }
+    if (roundTrips.getSampleCount() > 0) {
+      jitters.addSample(Math.abs(seconds - current));
+    }
+    roundTrips.addSample(seconds);
+    double updated = getRoundTripSeconds();
+    if (Double.isNaN(settledRoundTripSeconds)
+        || Math.abs(updated - settledRoundTripSeconds)
+            > 0.02 + 0.5 * Math.min(updated, settledRoundTripSeconds)) {
+      settledRoundTripSeconds = updated;
+      changeCount++;
+    }
+  }
+
+  /** Records a message that was acknowledged now, {@code elapsedSeconds} after it was sent. */
+  public void recordDelivery(double nowSeconds, double byteCount, double elapsedSeconds) {
+    double earliestAckSeconds = nowSeconds - elapsedSeconds + getRoundTripSeconds();
+    if (earliestAckSeconds > lastAckSeconds + getRoundTripSeconds()) {
+      burstByteCount = 0;
+      burstInitialBytesPerSecond = initialBytesPerSecond;
+    }
+    var burstStart =
+        new LinkState(
+            true, getRoundTripSeconds(), getBytesPerSecond(), burstInitialBytesPerSecond, 0, 0, 0);
+    pendingRampUpSeconds +=
+        burstStart.predictRampUpSeconds(burstByteCount + byteCount)
+            - burstStart.predictRampUpSeconds(burstByteCount);
+    burstByteCount += byteCount;
+    pendingByteCount += byteCount;
+    pendingSeconds += Math.max(0, nowSeconds - Math.max(earliestAckSeconds, lastAckSeconds));
+    lastAckSeconds = nowSeconds;
+    if (pendingSeconds >= Math.max(MIN_SAMPLE_SECONDS, 2 * getRoundTripSeconds())) {
+      flushDeliveries(nowSeconds);
+    }
+  }
+
+  /**
+   * Records the sender's state; to be called several times a second.
+   *
+   * @param stalledSeconds how long the unacknowledged bytes have seen no acknowledgement
+   * @param senderBytesPerSecond the rate that TCP's window and pacing allow now
+   */
+  public void recordSenderState(
+      double nowSeconds,
+      double newUnackedByteCount,
+      double stalledSeconds,
+      double senderBytesPerSecond) {
+    unackedByteCount = newUnackedByteCount;
+    if (unackedByteCount == 0) {
+      flushDeliveries(nowSeconds);
+      initialBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, senderBytesPerSecond);
+      return;
+    }
+    // A transfer that is still running is an observation too: it bounds the bandwidth from above.
+    double excessSeconds =
+        stalledSeconds
+            - getLossRepairSeconds()
+            - getState(nowSeconds).predictRampUpSeconds(unackedByteCount);
+    if (excessSeconds > 2 * unackedByteCount / getBytesPerSecond()) {
+      logBandwidth.reset(nowSeconds, Math.log(unackedByteCount / stalledSeconds), 0.25);
+      changeCount++;
+    }
+  }
+
+  /** Records a whole transfer whose acknowledgements are not visible, such as a server's result. */
+  public void recordTransfer(double nowSeconds, double byteCount, double elapsedSeconds) {
+    pendingByteCount = byteCount;
+    pendingSeconds = Math.max(0, elapsedSeconds - getRoundTripSeconds());
+    flushDeliveries(nowSeconds);
+  }
+
+  /** Records the segments sent and retransmitted since the last call. */
+  public void recordSegments(double nowSeconds, double sentCount, double retransmittedCount) {
+    double decay = Math.pow(0.5, Math.max(0, nowSeconds - lossUpdateSeconds) / LOSS_HALF_LIFE_SECONDS);
+    segmentCount = segmentCount * decay + sentCount;
+    lostSegmentCount = lostSegmentCount * decay + retransmittedCount;
+    lossUpdateSeconds = nowSeconds;
+  }
+
+  public void setUp(boolean isNowUp) {
+    changeCount += isUp == isNowUp ? 0 : 1;
+    isUp = isNowUp;
+  }
+
+  public LinkState getState(double nowSeconds) {
+    double bytesPerSecond = getBytesPerSecond();
+    return new LinkState(
+        isUp,
+        getRoundTripSeconds(),
+        bytesPerSecond,
+        Math.min(bytesPerSecond, initialBytesPerSecond),
+        lostSegmentCount / (segmentCount + LOSS_PRIOR_SEGMENT_COUNT),
+        Math.max(0, unackedByteCount - bytesPerSecond * getRoundTripSeconds()),
+        Math.min(MAX_LOG_DEVIATION, Math.sqrt(logBandwidth.getVariance(nowSeconds))));
+  }
+
+  public boolean hasRoundTrip() {
+    return roundTrips.getSampleCount() > 0;
+  }
+
+  /** Returns whether there are enough round trips for one outlier not to matter. */
+  public boolean hasSettledRoundTrip() {
+    return roundTrips.getSampleCount() >= 3;
+  }
+
+  public double getAgeSeconds(double nowSeconds) {
+    return nowSeconds - Math.max(roundTripSampleSeconds, lastAckSeconds);
+  }
+
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  double getLastAckSeconds() {
+    return lastAckSeconds;
+  }
+
+  /** Returns whether every acknowledgement so far has been evaluated and none is outstanding. */
+  boolean isIdle() {
+    return unackedByteCount == 0 && pendingByteCount == 0;
+  }
+
+  boolean isStepSuspected() {
+    return logBandwidth.isStepSuspected();
+  }
+
+  SampleKind getLastSampleKind() {
+    return lastSampleKind;
+  }
+
+  private void flushDeliveries(double nowSeconds) {
+    if (pendingByteCount == 0) {
+      return;
+    }
+    double noiseSeconds = Math.max(MIN_TIMING_NOISE_SECONDS, 1.5 * jitters.computeQuantile(0.5, 0));
+    double linkSeconds = pendingSeconds - pendingRampUpSeconds;
+    if (linkSeconds < 3 * noiseSeconds || linkSeconds < pendingRampUpSeconds) {
+      lastSampleKind = SampleKind.LOWER_BOUND;
+      double logLowerBound = Math.log(pendingByteCount / (pendingSeconds + 2 * noiseSeconds));
+      if (logLowerBound > logBandwidth.getMean()) {
+        changeCount += logLowerBound > logBandwidth.getMean() + Math.log(2) ? 1 : 0;
+        logBandwidth.reset(nowSeconds, logLowerBound, 0.25);
+      }
+    } else {
+      lastSampleKind = SampleKind.MEASURED;
+      double deviation =
+          SAMPLE_LOG_DEVIATION + (noiseSeconds + pendingRampUpSeconds / 2) / linkSeconds;
+      boolean isStep =
+          logBandwidth.addSample(
+              nowSeconds,
+              Math.log(pendingByteCount / linkSeconds),
+              deviation,
+              linkSeconds > getLossRepairSeconds());
+      changeCount += isStep ? 1 : 0;
+    }
+    pendingByteCount = 0;
+    pendingSeconds = 0;
+    pendingRampUpSeconds = 0;
+  }
+
+  private double getLossRepairSeconds() {
+    return 2 * getRoundTripSeconds() + RETRANSMISSION_TIMEOUT_SECONDS;
+  }
+
+  private double getRoundTripSeconds() {
+    return roundTrips.computeQuantile(0.5, LinkState.UNMEASURED.roundTripSeconds());
+  }
+
+  private double getBytesPerSecond() {
+    return Math.max(MIN_BYTES_PER_SECOND, Math.exp(logBandwidth.getMean()));
+  }
+}

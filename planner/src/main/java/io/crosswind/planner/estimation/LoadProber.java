@@ -1,0 +1,82 @@
+package io.crosswind.planner.estimation;
+
+
+
+/**
+ * Decides when to probe a server, within a budget of its CPU time.
+ *
+ * <p>A gap probe measures contention but needs several scheduler time slices, so the budget allows
+ * one only every few seconds. A census, which counts other sessions' running statements, is cheap
+ * but inexact. Censuses run often, and a change in their count triggers a gap probe.
+ */
+public final class LoadProber {
+  /** What to run at the server. */
+  public enum ProbeKind {
+    NONE,
+    CENSUS,
+    GAP
+  }
+
+  /** The CPU time of one gap probe. */
+  public static final double GAP_PROBE_SECONDS = 0.012;
+
+  private static final double CPU_BUDGET_FRACTION = 0.006;
+  private static final double CENSUS_INTERVAL_SECONDS = 0.5;
+  private static final double GAP_INTERVAL_SECONDS = 4;
+
+  private final LoadEstimator load;
+  private final TokenBucket budget = new TokenBucket(5 * GAP_PROBE_SECONDS);
+  private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
+  private double explainedBusyCount;
+  private int previousBusyCount;
+  private boolean isGapProbeRequested;
+
+  public LoadProber(LoadEstimator load) {
+    this.load = load;
+  }
+
+  /** {@code minIntervalSeconds} is the interval that keeps probes within the link's budget. */
+  public ProbeKind chooseProbe(double nowSeconds, double minIntervalSeconds) {
+    double balance = budget.refillTokens(nowSeconds, CPU_BUDGET_FRACTION);
+    double idleSeconds = nowSeconds - lastProbeSeconds;
+    ProbeKind kind = ProbeKind.NONE;
+    if (idleSeconds >= minIntervalSeconds) {
+      boolean isUrgent = isGapProbeRequested || load.isStepSuspected();
+      boolean isDue = load.getProbeAgeSeconds(nowSeconds) >= GAP_INTERVAL_SECONDS;
+      if ((isUrgent || isDue) && balance >= GAP_PROBE_SECONDS) {
+        kind = ProbeKind.GAP;
+        isGapProbeRequested = false;
+        budget.spendTokens(GAP_PROBE_SECONDS);
+      } else if (idleSeconds >= CENSUS_INTERVAL_SECONDS) {
+        kind = ProbeKind.CENSUS;
+      }
+    }
+    lastProbeSeconds = kind == ProbeKind.NONE ? lastProbeSeconds : nowSeconds;
+    return kind;
+  }
+
+  /** Records the number of other sessions that a probe of either kind found busy. */
+  public void recordBusyCount(ProbeKind kind, int busyCount) {
+    if (kind == ProbeKind.GAP) {
+      explainedBusyCount = busyCount;
+    } else {
+      // Short transactions make single counts noisy: a small change must be seen twice.
+      double change = computeLogChange(busyCount);
+      double previousChange = computeLogChange(previousBusyCount);
+      isGapProbeRequested |=
+          Math.abs(change) > Math.log(2.9)
+              || (change * previousChange > 0
+                  && Math.min(Math.abs(change), Math.abs(previousChange)) > Math.log(1.3));
+    }
+    previousBusyCount = busyCount;
+  }
+
+  /** Asks for a gap probe as soon as the budget allows, because a stage was unexpectedly slow. */
+  public void requestGapProbe() {
+    isGapProbeRequested = true;
+  }
+
+  private double computeLogChange(int busyCount) {
+    return Math.log((busyCount + 1) / (explainedBusyCount + 1));
+  }
+}

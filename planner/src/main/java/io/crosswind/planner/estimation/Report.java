@@ -1,0 +1,88 @@
+package io.crosswind.planner.estimation;
+
+import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.LoadState;
+
+/** One measured value that its owner sends to the other nodes. */
+public sealed interface Report {
+  /** Returns the name that, with the report's class and its sender, identifies the value. */
+  String getSubject();
+
+  /** Returns whether plans could differ if the receiver still had {@code sent}, of this class. */
+  boolean differsFrom(Report sent);
+
+  /** The link from the sender to {@code toNode}. */
+  record LinkReport(String toNode, LinkState link, float ageSeconds) implements Report {
+    @Override
+    public String getSubject() {
+      return toNode;
+    }
+
+    @Override
+    public boolean differsFrom(Report sent) {
+      return isLinkChanged(link, ((LinkReport) sent).link);
+    }
+  }
+
+  /** The sender's own operators and private PostgreSQL. */
+  record NodeReport(LoadState load) implements Report {
+    @Override
+    public String getSubject() {
+      return "";
+    }
+
+    @Override
+    public boolean differsFrom(Report sent) {
+      return isLoadChanged(load, ((NodeReport) sent).load);
+    }
+  }
+
+  /**
+   * A server whose gateway is the sender.
+   *
+   * @param path from the server to the sender; down if the server is unreachable
+   * @param slowdown the slowdown to display
+   */
+  record ServerReport(
+      String server,
+      LoadState load,
+      LinkState path,
+      boolean isLagging,
+      float slowdown,
+      int runningCount,
+      int queuedCount,
+      float ageSeconds)
+      implements Report {
+    @Override
+    public String getSubject() {
+      return server;
+    }
+
+    @Override
+    public boolean differsFrom(Report sent) {
+      var other = (ServerReport) sent;
+      return isLagging != other.isLagging
+          || isLoadChanged(load, other.load)
+          || isLinkChanged(path, other.path);
+    }
+  }
+
+  private static boolean isLinkChanged(LinkState first, LinkState second) {
+    return first.isUp() != second.isUp()
+        || isTimeChanged(first.roundTripSeconds(), second.roundTripSeconds(), 0.003, 0.08)
+        || isTimeChanged(first.predictSeconds(1e5), second.predictSeconds(1e5), 0.02, 0.2)
+        || isTimeChanged(first.predictSeconds(1e7), second.predictSeconds(1e7), 0.1, 0.25);
+  }
+
+  private static boolean isLoadChanged(LoadState first, LoadState second) {
+    return isTimeChanged(first.computeSlowdown(1), second.computeSlowdown(1), 0, 0.12)
+        || first.coreCount() != second.coreCount()
+        || isTimeChanged(first.predictDrainSeconds(), second.predictDrainSeconds(), 0.04, 0.2);
+  }
+
+  private static boolean isTimeChanged(
+      double firstSeconds, double secondSeconds, double minSeconds, double minRatio) {
+    return Math.abs(firstSeconds - secondSeconds)
+        > Math.max(minSeconds, minRatio * Math.min(firstSeconds, secondSeconds));
+  }
+}

@@ -1,0 +1,236 @@
+package io.crosswind.planner.estimation;
+
+import io.crosswind.planner.cost.Backlog;
+import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.RemainingWork;
+import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.WorkEstimate;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Follows the stages of one server or node. It knows the site's backlog, and it divides each
+ * finished stage's time into work, which the work model learns, and slowdown, which the load model
+ * learns.
+ */
+public final class SiteMonitor {
+  /** Scheduling and timer noise, which dominates the time of shorter stages. */
+  private static final double TIMING_NOISE_SECONDS = 0.003;
+
+  private static final double SURPRISE_DEVIATION_COUNT = 2.5;
+  private static final double MAX_DEFERRAL_SECONDS = 2.5;
+
+  /** A stage from its dispatch to its final state. */
+  public static final class TrackedStage {
+    private final WorkEstimate work;
+    private boolean isRunning;
+    private boolean hasRun;
+    private double weight;
+    private double resumeService;
+    private double resumeSeconds;
+    private double attainedService;
+    private double runningSeconds;
+    private boolean isReportedOverdue;
+
+    private TrackedStage(WorkEstimate work) {
+      this.work = work;
+    }
+  }
+
+  /** {@code slowdown} is what the load model assumed while the stage ran. */
+  private record Sample(
+      WorkEstimate work, StageProgress progress, double slowdown, double finishSeconds) {}
+
+  private final LoadEstimator load;
+  private final LoadProber prober;
+  private final WorkModel workModel;
+  private final Consumer<WorkModel.ShapeEstimate> onWorkLearned;
+  private final Set<TrackedStage> stages = new LinkedHashSet<>();
+  private final List<Sample> deferredSamples = new ArrayList<>();
+  private double roundTripSeconds;
+  private int runningCount;
+
+  /** The running stages, each weighted by the fraction of its time that it is at the server. */
+  private double runningWeight;
+
+  private double updateSeconds;
+
+  /** The idle seconds of work that a stage running since the start would have received. */
+  private double service;
+
+  private double runningStageSeconds;
+
+  public SiteMonitor(
+      double minCoreCount, WorkModel workModel, Consumer<WorkModel.ShapeEstimate> onWorkLearned) {
+    load = new LoadEstimator(minCoreCount);
+    prober = new LoadProber(load);
+    this.workModel = workModel;
+    this.onWorkLearned = onWorkLearned;
+  }
+
+  public LoadEstimator getLoad() {
+    return load;
+  }
+
+  public LoadProber getProber() {
+    return prober;
+  }
+
+  /** Sets the round trip between the server and its gateway. */
+  public void setRoundTripSeconds(double seconds) {
+    roundTripSeconds = seconds;
+  }
+
+  public TrackedStage addStage(WorkEstimate work) {
+    var stage = new TrackedStage(work);
+    stages.add(stage);
+    return stage;
+  }
+
+  public void recordProgress(double nowSeconds, TrackedStage stage, StageProgress progress) {
+    boolean isRunning = progress.state() == StageProgress.State.RUNNING;
+    if (!stages.contains(stage)) {
+      return;
+    }
+    advanceClock(nowSeconds);
+    if (isRunning && !stage.isRunning) {
+      double idleSeconds = stage.work.expected().idleSeconds() + 1e-6;
+      stage.weight = idleSeconds / (idleSeconds + roundTripSeconds);
+      runningCount++;
+      runningWeight += stage.weight;
+      stage.hasRun = true;
+      stage.resumeService = service;
+      stage.resumeSeconds = nowSeconds;
+    } else if (!isRunning && stage.isRunning) {
+      runningCount--;
+      runningWeight = runningCount == 0 ? 0 : runningWeight - stage.weight;
+      stage.attainedService += service - stage.resumeService;
+      stage.runningSeconds += nowSeconds - stage.resumeSeconds;
+    }
+    stage.isRunning = isRunning;
+    switch (progress.state()) {
+      case WAITING, QUEUED, RUNNING -> {}
+      case FAILED, CANCELLED -> stages.remove(stage);
+      case FINISHED -> {
+        stages.remove(stage);
+        if (stage.hasRun) {
+          double slowdown =
+              stage.attainedService > 0 ? stage.runningSeconds / stage.attainedService : 1;
+          addSample(nowSeconds, new Sample(stage.work, progress, slowdown, nowSeconds));
+        }
+      }
+    }
+  }
+
+  /** Returns the integral over time of the number of running stages. */
+  public double getRunningStageSeconds(double nowSeconds) {
+    advanceClock(nowSeconds);
+    return runningStageSeconds;
+  }
+
+  /** Records a gap probe; see {@link LoadEstimator#recordProbe}. */
+  public void recordProbe(double nowSeconds, double slowdown, double ownStageCount) {
+    advanceClock(nowSeconds);
+    boolean isStep = load.recordProbe(nowSeconds, slowdown, ownStageCount);
+    for (Sample sample : deferredSamples) {
+      // It is unknown how much of the stage ran before a step, so its time teaches nothing.
+      learnSample(nowSeconds, sample, !isStep);
+    }
+    deferredSamples.clear();
+  }
+
+  /** Treats overdue running stages as evidence of load; to be called several times a second. */
+  public void checkStages(double nowSeconds) {
+    advanceClock(nowSeconds);
+    for (TrackedStage stage : stages) {
+      if (stage.isRunning
+          && !stage.isReportedOverdue
+          && getAttainedService(stage) > 0.05 + roundTripSeconds + 2 * stage.work.expected().idleSeconds()) {
+        stage.isReportedOverdue = true;
+        prober.requestGapProbe();
+      }
+    }
+    while (!deferredSamples.isEmpty()
+        && nowSeconds - deferredSamples.getFirst().finishSeconds() > MAX_DEFERRAL_SECONDS) {
+      learnSample(nowSeconds, deferredSamples.removeFirst(), true);
+    }
+  }
+
+  public LoadState getState(double nowSeconds, int slotCount) {
+    advanceClock(nowSeconds);
+    List<Backlog.Group> groups = new ArrayList<>(stages.size());
+    for (TrackedStage stage : stages) {
+      groups.add(
+          new Backlog.Group(
+              1,
+              RemainingWork.estimateIdleSeconds(
+                  stage.work.expected().idleSeconds(), getAttainedService(stage))));
+    }
+    return load.getState(nowSeconds, slotCount, Backlog.mergeGroups(groups));
+  }
+
+  private double getAttainedService(TrackedStage stage) {
+    return stage.attainedService + (stage.isRunning ? service - stage.resumeService : 0);
+  }
+
+  private void advanceClock(double nowSeconds) {
+    if (runningCount > 0) {
+      double seconds = nowSeconds - updateSeconds;
+      runningStageSeconds += runningWeight * seconds;
+      service +=
+          seconds
+              / load.getState(nowSeconds, runningCount, Backlog.EMPTY).computeSlowdown(runningWeight);
+    }
+    updateSeconds = nowSeconds;
+  }
+
+  /** A surprising time is either new load or a wrong estimate of work. A probe tells which. */
+  private void addSample(double nowSeconds, Sample sample) {
+    double deviation = computeDeviation(sample);
+    if (Math.abs(computeLogRatio(sample)) > SURPRISE_DEVIATION_COUNT * deviation) {
+      prober.requestGapProbe();
+      deferredSamples.add(sample);
+    } else {
+      learnSample(nowSeconds, sample, true);
+    }
+  }
+
+  private void learnSample(double nowSeconds, Sample sample, boolean isTimeReliable) {
+    if (isTimeReliable && sample.work().expected().idleSeconds() > 3 * TIMING_NOISE_SECONDS) {
+      load.recordResidual(nowSeconds, computeLogRatio(sample), computeDeviation(sample));
+    }
+    var actual =
+        new WorkEstimate.Work(
+            (double) sample.progress().rowCount(),
+            (double) sample.progress().byteCount(),
+            isTimeReliable ? computeIdleSeconds(sample) : sample.work().expected().idleSeconds());
+    double timeWeight = isTimeReliable ? 1 / Math.max(1, sample.slowdown()) : 0.01;
+    onWorkLearned.accept(
+        workModel.recordWork(sample.work().shape(), sample.work().prior(), actual, timeWeight));
+  }
+
+  private static double computeIdleSeconds(Sample sample) {
+    StageProgress progress = sample.progress();
+    return Math.max(0, progress.executionSeconds() - progress.networkSeconds()) / sample.slowdown();
+  }
+
+  private static double computeLogRatio(Sample sample) {
+    return Math.log(
+        (computeIdleSeconds(sample) + TIMING_NOISE_SECONDS)
+            / (sample.work().expected().idleSeconds() + TIMING_NOISE_SECONDS));
+  }
+
+  /** A stage whose row count was unexpected says little about load. */
+  private double computeDeviation(Sample sample) {
+    WorkEstimate.Work expected = sample.work().expected();
+    double rowLogRatio =
+        Math.log(((double) sample.progress().rowCount() + 10) / (expected.rowCount() + 10));
+    return 0.1
+        + Math.hypot(workModel.getLogDeviation(sample.work().shape()), rowLogRatio)
+        + TIMING_NOISE_SECONDS / (expected.idleSeconds() + TIMING_NOISE_SECONDS);
+  }
+}

@@ -1,0 +1,262 @@
+package io.crosswind.server.telemetry;
+
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.QueryEstimate;
+import io.crosswind.planner.cost.Route;
+import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.estimation.ClusterView;
+import io.crosswind.planner.estimation.EstimateCalibrator;
+import io.crosswind.planner.estimation.Report;
+import io.crosswind.planner.estimation.ReportScheduler;
+import io.crosswind.planner.estimation.ReservationLedger;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.exchange.Exchange;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this node's monitors and keeps its view of the cluster. */
+public final class ClusterTelemetry implements Telemetry, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
+  private static final long TICK_MILLIS = 50;
+  private static final long SAVE_INTERVAL_MILLIS = 30_000;
+
+  /** Beyond the round trip, the time until a gateway's report includes a dispatched stage. */
+  private static final double REPORT_DELAY_SECONDS = 0.06;
+
+  /** The bytes of text over which the compression ratio is averaged. */
+  private static final double COMPRESSION_WINDOW_BYTE_COUNT = 20e6;
+
+  private final Supplier<ClusterConfig> config;
+  private final Membership membership;
+  private final WorkModel workModel = new WorkModel();
+  private final WorkModelFile workModelFile;
+  private final Gossip gossip;
+  private final LinkMonitor links;
+  private final LocalSites sites;
+  private final ScheduledExecutorService timer =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("telemetry-", 0).daemon().factory());
+  private final EstimateCalibrator calibrator = new EstimateCalibrator();
+  private final ClusterView view = new ClusterView();
+  private final Map<String, Long> changeCountsByNode = new HashMap<>();
+  private final AtomicLong changeCount = new AtomicLong();
+  private volatile double compressionRatio = ClusterState.DEFAULT_COMPRESSION_RATIO;
+
+  /** At most one tick old, and read without a lock by the router. */
+  private volatile ClusterState recentState = ClusterState.builder().build();
+
+  /** Registers with {@code exchange}, which must not have been started. */
+  public ClusterTelemetry(
+      Supplier<ClusterConfig> config,
+      Path dataDirectory,
+      Exchange exchange,
+      Membership membership,
+      SourceGateway gateway) {
+    this.config = config;
+    this.membership = membership;
+    workModelFile = new WorkModelFile(dataDirectory.resolve("work-model.gz"), workModel);
+    workModelFile.loadModel();
+    gossip = new Gossip(exchange, membership, workModel);
+    links = new LinkMonitor(exchange);
+    sites = new LocalSites(config, gateway, workModel, gossip::shareEstimate);
+    exchange.registerHandler(ReportScheduler.Update.class, this::applyUpdate);
+    exchange.setRouter(
+        (node, byteCount) ->
+            Route.chooseRoute(recentState, membership.getLocalNode(), node, (double) byteCount)
+                .relayNode());
+  }
+
+  public void start() {
+    scheduleTask(this::runTick, TICK_MILLIS);
+    scheduleTask(sites::pollNode, 5 * TICK_MILLIS);
+    scheduleTask(workModelFile::saveModel, SAVE_INTERVAL_MILLIS);
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+    workModelFile.saveModel();
+  }
+
+  @Override
+  public ClusterCostModel getCostModel() {
+    return new ClusterCostModel(
+        membership.getLocalNode(), buildState(sites.listReports()), workModel);
+  }
+
+  @Override
+  public long getChangeCount() {
+    return changeCount.get();
+  }
+
+  @Override
+  public StageTracker trackStage(Stage stage) {
+    StageTracker tracker = sites.trackStage(stage);
+    synchronized (view) {
+      view.getReservations().removeStage(stage);
+    }
+    return tracker;
+  }
+
+  @Override
+  public StageReservation reserveStage(Stage stage) {
+    double expirySeconds =
+        MonotonicClock.readSeconds()
+            + recentState.getLink(membership.getLocalNode(), stage.site().node()).roundTripSeconds()
+            + REPORT_DELAY_SECONDS;
+    synchronized (view) {
+      ReservationLedger.Entry entry = view.getReservations().addStage(stage, expirySeconds);
+      return () -> {
+        synchronized (view) {
+          view.getReservations().removeEntry(entry);
+        }
+      };
+    }
+  }
+
+  @Override
+  public int chooseCompressionLevel(String toNode) {
+    double bytesPerSecond =
+        Route.chooseRoute(recentState, membership.getLocalNode(), toNode, 1e6).link().bytesPerSecond();
+    // A level pays while zstd produces bytes several times faster than the link carries them.
+    if (bytesPerSecond > 5e6) {
+      return 1;
+    }
+    return bytesPerSecond > 1e6 ? 3 : 7;
+  }
+
+  @Override
+  public synchronized void recordCompression(long textByteCount, long wireByteCount) {
+    if (textByteCount > 0) {
+      double gain = Math.min(0.5, (double) textByteCount / COMPRESSION_WINDOW_BYTE_COUNT);
+      compressionRatio +=
+          gain * (Math.min(2, (double) wireByteCount / (double) textByteCount) - compressionRatio);
+    }
+  }
+
+  @Override
+  public synchronized QueryEstimate estimateQuery(
+      Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored) {
+    return calibrator.estimateQuery(plan, prediction, elapsedSeconds, isStored);
+  }
+
+  @Override
+  public synchronized void recordCommit(double seconds) {
+    calibrator.recordCommit(seconds);
+  }
+
+  @Override
+  public synchronized void recordQuery(QueryEstimate estimate, double actualSeconds) {
+    calibrator.recordQuery(estimate, actualSeconds);
+  }
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    synchronized (view) {
+      return new StatusReader(view, config.get(), membership).readStatus();
+    }
+  }
+
+  private void scheduleTask(Runnable task, long intervalMillis) {
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> {
+              try {
+                task.run();
+              } catch (RuntimeException failure) {
+                LOG.error("a telemetry task failed", failure);
+              }
+            },
+            intervalMillis,
+            intervalMillis,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private void runTick() {
+    String localNode = membership.getLocalNode();
+    List<String> peers =
+        membership.listNodes().stream().map(NodeConfig::id).filter(node -> !node.equals(localNode)).toList();
+    links.pollLinks(peers);
+    sites.pollServers();
+    boolean isLive = config.get().planner().liveCosts();
+    long localChangeCount = isLive ? links.getChangeCount() + sites.getChangeCount() : 0;
+    List<Report> reports = new ArrayList<>(links.listReports(isLive));
+    reports.addAll(sites.listReports());
+    recentState = buildState(reports);
+    recordChangeCount(localNode, localChangeCount);
+    for (String peer : peers) {
+      if (membership.isAlive(peer)) {
+        gossip.sendUpdate(peer, recentState.getLink(localNode, peer), localChangeCount, reports);
+      }
+    }
+  }
+
+  private void applyUpdate(String fromNode, ReportScheduler.Update update) {
+    update.shapes().forEach(workModel::mergeEstimate);
+    applyReports(fromNode, update.reports());
+    recordChangeCount(fromNode, update.changeCount());
+  }
+
+  private void applyReports(String fromNode, List<Report> reports) {
+    double nowSeconds = MonotonicClock.readSeconds();
+    synchronized (view) {
+      reports.forEach(report -> view.applyReport(nowSeconds, fromNode, report));
+    }
+  }
+
+  private synchronized void recordChangeCount(String node, long nodeChangeCount) {
+    if (!Objects.equals(changeCountsByNode.put(node, nodeChangeCount), nodeChangeCount)) {
+      changeCount.incrementAndGet();
+    }
+  }
+
+  private ClusterState buildState(List<Report> localReports) {
+    String localNode = membership.getLocalNode();
+    ClusterConfig currentConfig = config.get();
+    Map<String, String> regionsByNode = new LinkedHashMap<>();
+    for (NodeConfig node : membership.listNodes()) {
+      if (node.id().equals(localNode)
+          || (membership.isAlive(node.id()) && !membership.isDraining(node.id()))) {
+        regionsByNode.put(node.id(), node.region());
+      }
+    }
+    List<ClusterView.ServerPlacement> placements = new ArrayList<>();
+    for (ServerConfig server : currentConfig.listServers()) {
+      membership
+          .findGateway(server.name())
+          .map(node -> new Site.Server(server.source(), server.name(), node, 0))
+          .ifPresent(site -> placements.add(new ClusterView.ServerPlacement(site, server.region())));
+    }
+    applyReports(localNode, localReports);
+    ClusterState.Builder state;
+    synchronized (view) {
+      state =
+          view.buildState(
+              MonotonicClock.readSeconds(),
+              regionsByNode,
+              placements,
+              !currentConfig.planner().liveCosts());
+    }
+    return state.setCompressionRatio(compressionRatio).build();
+  }
+}

@@ -1,0 +1,136 @@
+package io.crosswind.server.telemetry;
+
+import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.estimation.BandwidthProber;
+import io.crosswind.planner.estimation.LinkEstimator;
+import io.crosswind.planner.estimation.Report;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.exchange.LinkCounters;
+import io.crosswind.server.exchange.LinkObserver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the direct link to each other node, passively where real transfers allow it. */
+final class LinkMonitor implements LinkObserver {
+  private static final double MAX_SILENT_SECONDS = 1.2;
+
+  /** Padding that only its acknowledgement makes useful. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record BandwidthProbe(byte[] padding) {}
+
+  private static final class Peer {
+    final LinkEstimator estimator = new LinkEstimator();
+    final BandwidthProber prober = new BandwidthProber(estimator);
+    @Nullable LinkCounters counters;
+    @Nullable LinkState firstState;
+  }
+
+  private final Exchange exchange;
+  private final Map<String, Peer> peers = new HashMap<>();
+
+  LinkMonitor(Exchange exchange) {
+    this.exchange = exchange;
+    exchange.registerHandler(BandwidthProbe.class, (_, _) -> {});
+    exchange.setLinkObserver(this);
+  }
+
+  @Override
+  public synchronized void recordRoundTrip(String node, long rttNanos) {
+    getPeer(node)
+        .estimator
+        .recordRoundTrip(MonotonicClock.readSeconds(), MonotonicClock.toSeconds(rttNanos));
+  }
+
+  @Override
+  public synchronized void recordDelivery(
+      String node, long wireByteCount, long aheadByteCount, long elapsedNanos) {
+    // Smaller messages take another connection, which overtakes the queue and has its own pacing.
+    if (wireByteCount >= BandwidthProber.MIN_PROBE_BYTE_COUNT) {
+      getPeer(node)
+          .estimator
+          .recordDelivery(
+              MonotonicClock.readSeconds(),
+              (double) wireByteCount,
+              MonotonicClock.toSeconds(elapsedNanos));
+    }
+  }
+
+  /** Reads the connections' counters and sends the probes that are due. */
+  void pollLinks(List<String> nodes) {
+    for (String node : nodes) {
+      int probeByteCount = pollLink(node, exchange.getLinkCounters(node));
+      if (probeByteCount > 0) {
+        exchange.sendDirect(
+            node, new BandwidthProbe(new byte[probeByteCount]), Exchange.Priority.BULK);
+      }
+    }
+  }
+
+  /** If {@code isLive} is false, a link that is up keeps the state that was first measured. */
+  synchronized List<Report> listReports(boolean isLive) {
+    double nowSeconds = MonotonicClock.readSeconds();
+    List<Report> reports = new ArrayList<>();
+    peers.forEach(
+        (node, peer) -> {
+          LinkState state = peer.estimator.getState(nowSeconds);
+          if (peer.estimator.hasRoundTrip()) {
+            reports.add(
+                new Report.LinkReport(
+                    node,
+                    isLive || peer.firstState == null || !state.isUp() ? state : peer.firstState,
+                    (float) peer.estimator.getAgeSeconds(nowSeconds)));
+          }
+        });
+    return reports;
+  }
+
+  synchronized long getChangeCount() {
+    return peers.values().stream().mapToLong(peer -> peer.estimator.getChangeCount()).sum();
+  }
+
+  private synchronized int pollLink(String node, LinkCounters counters) {
+    double nowSeconds = MonotonicClock.readSeconds();
+    Peer peer = getPeer(node);
+    LinkCounters previous = peer.counters;
+    if (!counters.equals(previous)) {
+      peer.counters = counters;
+      recordCounters(nowSeconds, peer.estimator, previous == null ? counters : previous, counters);
+    }
+    int probeByteCount = peer.prober.chooseProbeByteCount(nowSeconds);
+    if (peer.firstState == null && peer.prober.isCalibrated()) {
+      peer.firstState = peer.estimator.getState(nowSeconds);
+    }
+    return probeByteCount;
+  }
+
+  private static void recordCounters(
+      double nowSeconds, LinkEstimator estimator, LinkCounters previous, LinkCounters counters) {
+    estimator.setUp(
+        counters.isConnected()
+            && MonotonicClock.toSeconds(counters.silentNanos()) < MAX_SILENT_SECONDS);
+    if (!counters.isConnected()) {
+      return;
+    }
+    if (previous.isConnected()) {
+      estimator.recordSegments(
+          nowSeconds,
+          (double) (counters.segmentCount() - previous.segmentCount()),
+          (double) (counters.retransmittedSegmentCount() - previous.retransmittedSegmentCount()));
+    }
+    double windowBytesPerSecond =
+        (double) counters.congestionWindowByteCount()
+            / estimator.getState(nowSeconds).roundTripSeconds();
+    estimator.recordSenderState(
+        nowSeconds,
+        (double) counters.unackedByteCount(),
+        MonotonicClock.toSeconds(counters.stalledNanos()),
+        Math.min(windowBytesPerSecond, (double) counters.pacingBytesPerSecond()));
+  }
+
+  private Peer getPeer(String node) {
+    return peers.computeIfAbsent(node, _ -> new Peer());
+  }
+}

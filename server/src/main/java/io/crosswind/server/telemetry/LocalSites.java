@@ -1,0 +1,99 @@
+package io.crosswind.server.telemetry;
+
+import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.estimation.Report;
+import io.crosswind.planner.estimation.SiteMonitor;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.server.config.ClusterConfig;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** The sites that this node measures: itself and the servers whose gateway it is. */
+final class LocalSites {
+  private final Supplier<ClusterConfig> config;
+  private final SourceGateway gateway;
+  private final WorkModel workModel;
+  private final Consumer<WorkModel.ShapeEstimate> onWorkLearned;
+  private final NodeMonitor node;
+  private final Map<String, ServerMonitor> servers = new ConcurrentHashMap<>();
+  private volatile Map<String, String> regionsByServer = Map.of();
+
+  LocalSites(
+      Supplier<ClusterConfig> config,
+      SourceGateway gateway,
+      WorkModel workModel,
+      Consumer<WorkModel.ShapeEstimate> onWorkLearned) {
+    this.config = config;
+    this.gateway = gateway;
+    this.workModel = workModel;
+    this.onWorkLearned = onWorkLearned;
+    node = new NodeMonitor(workModel, onWorkLearned);
+  }
+
+  StageTracker trackStage(Stage stage) {
+    return switch (stage.site()) {
+      case Site.Node _ -> node.trackStage(stage);
+      case Site.Server site ->
+          getServer(site.server())
+              .trackStage(
+                  stage, (byteCount, seconds) -> recordTransfer(site.server(), byteCount, seconds));
+    };
+  }
+
+  void pollServers() {
+    Map<String, String> regions = new HashMap<>();
+    config.get().listServers().forEach(server -> regions.put(server.name(), server.region()));
+    List<ServerActivity> activities = gateway.listOwnedServers();
+    regions.keySet().retainAll(activities.stream().map(ServerActivity::server).collect(Collectors.toSet()));
+    regionsByServer = regions;
+    Map<String, Long> countsByRegion =
+        regions.values().stream().collect(Collectors.groupingBy(region -> region, Collectors.counting()));
+    for (ServerActivity activity : activities) {
+      getServer(activity.server())
+          .pollServer(activity, countsByRegion.getOrDefault(regions.get(activity.server()), 1L));
+    }
+  }
+
+  void pollNode() {
+    node.pollNode();
+  }
+
+  List<Report> listReports() {
+    ClusterConfig currentConfig = config.get();
+    double maxLagSeconds = (double) currentConfig.limits().maxReplicaLagMs() / 1000;
+    List<Report> reports = new ArrayList<>();
+    reports.add(node.createReport());
+    for (ServerActivity activity : gateway.listOwnedServers()) {
+      reports.add(
+          getServer(activity.server())
+              .createReport(activity, maxLagSeconds, currentConfig.planner().liveCosts()));
+    }
+    return reports;
+  }
+
+  long getChangeCount() {
+    return servers.values().stream().mapToLong(ServerMonitor::getChangeCount).sum();
+  }
+
+  private void recordTransfer(String fromServer, double byteCount, double seconds) {
+    Map<String, String> regions = regionsByServer;
+    regions.forEach(
+        (server, region) -> {
+          if (region.equals(regions.get(fromServer))) {
+            getServer(server).recordTransfer(byteCount, seconds);
+          }
+        });
+  }
+
+  private ServerMonitor getServer(String server) {
+    return servers.computeIfAbsent(
+        server, _ -> new ServerMonitor(server, gateway, new SiteMonitor(1, workModel, onWorkLearned)));
+  }
+}

@@ -1,0 +1,69 @@
+package io.crosswind.server.telemetry;
+
+import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.estimation.LoadProber;
+import io.crosswind.planner.estimation.Report;
+import io.crosswind.planner.estimation.SiteMonitor;
+import io.crosswind.planner.plan.Stage;
+import java.util.function.Consumer;
+
+/** Measures the load of this node, with the same gap probe as at a server. */
+final class NodeMonitor {
+  /** A longer interval between two clock reads means that the thread was not on a core. */
+  private static final long MAX_RUNNING_GAP_NANOS = 200_000;
+
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private final SiteMonitor site;
+
+  NodeMonitor(WorkModel workModel, Consumer<WorkModel.ShapeEstimate> onWorkLearned) {
+    site = new SiteMonitor(coreCount, workModel, onWorkLearned);
+  }
+
+  synchronized StageTracker trackStage(Stage stage) {
+    SiteMonitor.TrackedStage tracked = site.addStage(stage.work());
+    return progress -> {
+      synchronized (this) {
+        site.recordProgress(MonotonicClock.readSeconds(), tracked, progress);
+      }
+    };
+  }
+
+  /** Runs a probe on the calling thread if one is due. */
+  void pollNode() {
+    double startSeconds;
+    double startStageSeconds;
+    synchronized (this) {
+      startSeconds = MonotonicClock.readSeconds();
+      site.checkStages(startSeconds);
+      if (site.getProber().chooseProbe(startSeconds, 0) != LoadProber.ProbeKind.GAP) {
+        return;
+      }
+      startStageSeconds = site.getRunningStageSeconds(startSeconds);
+    }
+    double slowdown = measureSlowdown();
+    synchronized (this) {
+      double nowSeconds = MonotonicClock.readSeconds();
+      site.recordProbe(
+          nowSeconds,
+          slowdown,
+          (site.getRunningStageSeconds(nowSeconds) - startStageSeconds)
+              / (nowSeconds - startSeconds));
+    }
+  }
+
+  synchronized Report createReport() {
+    return new Report.NodeReport(site.getState(MonotonicClock.readSeconds(), coreCount));
+  }
+
+  private static double measureSlowdown() {
+    long startNanos = System.nanoTime();
+    long previousNanos = startNanos;
+    long runningNanos = 0;
+    while (MonotonicClock.toSeconds(runningNanos) < LoadProber.GAP_PROBE_SECONDS) {
+      long nowNanos = System.nanoTime();
+      runningNanos += Math.min(nowNanos - previousNanos, MAX_RUNNING_GAP_NANOS);
+      previousNanos = nowNanos;
+    }
+    return (double) (previousNanos - startNanos) / (double) runningNanos;
+  }
+}
