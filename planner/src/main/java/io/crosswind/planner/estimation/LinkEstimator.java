@@ -2,6 +2,8 @@ package io.crosswind.planner.estimation;
 
 
 
+
+
 import io.crosswind.planner.cost.LinkState;
 
 /**
@@ -204,6 +206,9 @@ public final class LinkEstimator {
     if (linkSeconds < 3 * noiseSeconds || linkSeconds < pendingRampUpSeconds) {
       lastSampleKind = SampleKind.LOWER_BOUND;
       double logLowerBound = Math.log(pendingByteCount / (pendingSeconds + 2 * noiseSeconds));
+      if (pendingRampUpSeconds < noiseSeconds) {
+        logBandwidth.refuteDrop(logLowerBound);
+      }
       if (logLowerBound > logBandwidth.getMean()) {
         changeCount += logLowerBound > logBandwidth.getMean() + Math.log(2) ? 1 : 0;
         logBandwidth.reset(nowSeconds, logLowerBound, 0.25);

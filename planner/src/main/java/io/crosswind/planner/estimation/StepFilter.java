@@ -2,6 +2,8 @@ package io.crosswind.planner.estimation;
 
 
 
+
+
 /**
  * Tracks the logarithm of a value that drifts slowly and sometimes steps: a Kalman filter for a
  * random walk, which restarts when a two-sided CUSUM of its standardized innovations crosses a
@@ -71,6 +73,13 @@ final class StepFilter {
       updateSeconds = nowSeconds;
     }
     return false;
+  }
+
+  /** Dismisses a suspected step to a value below {@code lowerBound}. */
+  void refuteDrop(double lowerBound) {
+    if (cusum < 0 && suspectSum / suspectPrecision < lowerBound) {
+      clearSuspicion();
+    }
   }
 
   void reset(double nowSeconds, double newMean, double newVariance) {

@@ -1,0 +1,125 @@
+package io.crosswind.planner.estimation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.DoubleRange;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LinkEstimatorTest {
+  private static final double ROUND_TRIP_SECONDS = 0.1;
+
+  private final LinkEstimator link = new LinkEstimator();
+  private double nowSeconds;
+
+  @BeforeEach
+  void measureTenMegabytesPerSecond() {
+    recordRoundTrips(ROUND_TRIP_SECONDS, 5);
+    transfer(1e6, 0.1);
+  }
+
+  @Test
+  void measuresBandwidthApartFromRoundTrip() {
+    assertThat(getBytesPerSecond()).isCloseTo(1e7, withinPercentage(1));
+  }
+
+  @Test
+  void keepsBandwidthAfterApplicationLimitedTransfers() {
+    for (int index = 0; index < 20; index++) {
+      transfer(15_000, 0.004);
+    }
+    assertThat(getBytesPerSecond()).isCloseTo(1e7, withinPercentage(1));
+  }
+
+  @Test
+  void keepsBandwidthWhenRampUpExplainsSlowTransfer() {
+    link.recordSenderState(nowSeconds, 0, 0, 1.4e5);
+    transfer(100_000, 0.3);
+    assertThat(getBytesPerSecond()).isCloseTo(1e7, withinPercentage(1));
+    assertThat(link.getState(nowSeconds).predictSeconds(100_000)).isGreaterThan(0.3);
+  }
+
+  @Test
+  void ignoresOneRetransmissionButFollowsTwoSlowTransfers() {
+    transfer(15_000, 0.15);
+    transfer(15_000, 0.002);
+    assertThat(getBytesPerSecond()).isGreaterThan(9e6);
+    long changeCount = link.getChangeCount();
+    transfer(50_000, 0.05);
+    transfer(50_000, 0.05);
+    assertThat(getBytesPerSecond()).isCloseTo(1e6, withinPercentage(10));
+    assertThat(link.getChangeCount()).isGreaterThan(changeCount);
+  }
+
+  @Test
+  void forgetsRetransmissionsThatCleanTransfersSeparate() {
+    for (int index = 0; index < 5; index++) {
+      transfer(15_000, 0.15);
+      transfer(15_000, 0.002);
+    }
+    assertThat(getBytesPerSecond()).isGreaterThan(9e6);
+  }
+
+  @Test
+  void lowersBandwidthBeforeStalledTransferEnds() {
+    link.recordSenderState(nowSeconds + 1, 200_000, 1, 1e7);
+    assertThat(getBytesPerSecond()).isCloseTo(200_000, withinPercentage(1));
+  }
+
+  @Test
+  void measuresPipelinedMessagesAtTheLinkRate() {
+    for (int index = 0; index < 100; index++) {
+      nowSeconds += 0.05;
+      link.recordDelivery(nowSeconds, 100_000, 0.5);
+    }
+    assertThat(getBytesPerSecond()).isCloseTo(2e6, withinPercentage(5));
+    assertThat(link.getState(nowSeconds).roundTripSeconds()).isEqualTo(ROUND_TRIP_SECONDS);
+  }
+
+  @Test
+  void followsRoundTripStepWithoutMovingBandwidth() {
+    recordRoundTrips(0.3, 3);
+    assertThat(link.getState(nowSeconds).roundTripSeconds()).isEqualTo(0.3);
+    assertThat(getBytesPerSecond()).isCloseTo(1e7, withinPercentage(1));
+  }
+
+  @Property(seed = "1", tries = 30)
+  void keepsProbesWithinBudget(@ForAll @DoubleRange(min = 1e5, max = 1e8) double bytesPerSecond) {
+    var probedLink = new LinkEstimator();
+    var prober = new BandwidthProber(probedLink);
+    double steadyByteCount = 0;
+    for (double seconds = 0; seconds < 660; seconds += 0.05) {
+      probedLink.recordRoundTrip(seconds, ROUND_TRIP_SECONDS);
+      probedLink.recordSenderState(seconds, 0, 0, bytesPerSecond);
+      int byteCount = prober.chooseProbeByteCount(seconds);
+      if (byteCount > 0) {
+        double elapsedSeconds = ROUND_TRIP_SECONDS + byteCount / bytesPerSecond;
+        seconds += elapsedSeconds;
+        probedLink.recordDelivery(seconds, byteCount, elapsedSeconds);
+        steadyByteCount += seconds > 60 ? byteCount : 0;
+      }
+    }
+    assertThat(steadyByteCount / 600).isBetween(1.0, 0.004 * bytesPerSecond);
+    assertThat(probedLink.getState(660).bytesPerSecond())
+        .isCloseTo(bytesPerSecond, withinPercentage(30));
+  }
+
+  private void recordRoundTrips(double seconds, int count) {
+    for (int index = 0; index < count; index++) {
+      nowSeconds += 0.4;
+      link.recordRoundTrip(nowSeconds, seconds);
+    }
+  }
+
+  private void transfer(double byteCount, double excessSeconds) {
+    nowSeconds += 1;
+    link.recordDelivery(nowSeconds, byteCount, ROUND_TRIP_SECONDS + excessSeconds);
+    link.recordSenderState(nowSeconds, 0, 0, link.getState(nowSeconds).initialBytesPerSecond() < 1e6 ? 1.4e5 : 1e9);
+  }
+
+  private double getBytesPerSecond() {
+    return link.getState(nowSeconds).bytesPerSecond();
+  }
+}

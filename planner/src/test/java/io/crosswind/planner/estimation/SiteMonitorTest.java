@@ -1,0 +1,132 @@
+package io.crosswind.planner.estimation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.WorkEstimate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SiteMonitorTest {
+  private static final long SHAPE = 7;
+  private static final WorkEstimate.Work PRIOR = new WorkEstimate.Work(100, 1000, 0.1);
+
+  private final WorkModel workModel = new WorkModel();
+  private final SiteMonitor site = new SiteMonitor(1, workModel, _ -> {});
+  private double nowSeconds;
+
+  @BeforeEach
+  void probeIdleServer() {
+    recordProbes(1, 0, 3);
+  }
+
+  @Test
+  void followsLoadStepAfterOneProbe() {
+    recordProbes(4, 0, 1);
+    assertThat(getLoad().computeSlowdown(1)).isCloseTo(4, withinPercentage(5));
+    assertThat(site.getLoad().getChangeCount()).isEqualTo(1);
+  }
+
+  @Test
+  void doesNotCountOwnStagesAsBackground() {
+    recordProbes(4, 3, 5);
+    assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(5));
+    assertThat(getLoad().computeSlowdown(4)).isCloseTo(4, withinPercentage(5));
+  }
+
+  @Test
+  void learnsCoreCountFromUnslowedProbes() {
+    recordProbes(1, 3, 3);
+    assertThat(getLoad().coreCount()).isEqualTo(4);
+    assertThat(getLoad().computeSlowdown(4)).isCloseTo(1, withinPercentage(5));
+  }
+
+  @Test
+  void learnsIdleWorkFromStagesUnderLoad() {
+    recordProbes(4, 0, 2);
+    for (int index = 0; index < 10; index++) {
+      runStage(1.2, 0);
+    }
+    assertThat(getExpectedSeconds()).isCloseTo(0.3, withinPercentage(10));
+    assertThat(site.getLoad().getSlowdown(nowSeconds)).isCloseTo(4, withinPercentage(10));
+  }
+
+  @Test
+  void attributesNetworkTimeToNeitherWorkNorLoad() {
+    for (int index = 0; index < 10; index++) {
+      runStage(2.1, 2);
+    }
+    assertThat(getExpectedSeconds()).isCloseTo(0.1, withinPercentage(5));
+    assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(5));
+  }
+
+  @Test
+  void attributesSlowdownThatProbesMissToLoadAndForgetsIt() {
+    for (int index = 0; index < 20; index++) {
+      runStage(0.1, 0);
+    }
+    for (int index = 0; index < 4; index++) {
+      runStage(0.5, 0);
+      recordProbes(1, 0, 1);
+    }
+    assertThat(getLoad().computeSlowdown(1)).isCloseTo(5, withinPercentage(25));
+    assertThat(getExpectedSeconds()).isCloseTo(0.1, withinPercentage(15));
+    nowSeconds += 60;
+    assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(10));
+  }
+
+  @Test
+  void countsStageAsBacklogUntilFinalState() {
+    SiteMonitor.TrackedStage stage = site.addStage(new WorkEstimate(SHAPE, 0, PRIOR, PRIOR));
+    assertThat(getLoad().backlog().sumIdleSeconds()).isEqualTo(0.1);
+    site.recordProgress(nowSeconds, stage, createProgress(StageProgress.State.RUNNING, 0, 0));
+    nowSeconds += 5;
+    assertThat(getLoad().backlog().sumIdleSeconds()).isGreaterThan(4);
+    site.recordProgress(nowSeconds, stage, createProgress(StageProgress.State.CANCELLED, 5, 0));
+    assertThat(getLoad().backlog().countStages()).isZero();
+    assertThat(workModel.listEstimates()).isEmpty();
+  }
+
+  @Test
+  void keepsGapProbesWithinCpuBudget() {
+    int gapProbeCount = 0;
+    for (; nowSeconds < 600; nowSeconds += 0.05) {
+      site.getProber().requestGapProbe();
+      gapProbeCount += site.getProber().chooseProbe(nowSeconds, 0) == LoadProber.ProbeKind.GAP ? 1 : 0;
+    }
+    assertThat(gapProbeCount * LoadProber.GAP_PROBE_SECONDS / 600).isBetween(0.003, 0.007);
+  }
+
+  private void recordProbes(double slowdown, int ownStageCount, int count) {
+    for (int index = 0; index < count; index++) {
+      nowSeconds += 1;
+      site.recordProbe(nowSeconds, slowdown, ownStageCount);
+    }
+  }
+
+  private void runStage(double executionSeconds, double networkSeconds) {
+    SiteMonitor.TrackedStage stage =
+        site.addStage(new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR)));
+    site.recordProgress(nowSeconds, stage, createProgress(StageProgress.State.RUNNING, 0, 0));
+    nowSeconds += executionSeconds;
+    site.recordProgress(
+        nowSeconds,
+        stage,
+        createProgress(StageProgress.State.FINISHED, executionSeconds, networkSeconds));
+  }
+
+  private static StageProgress createProgress(
+      StageProgress.State state, double executionSeconds, double networkSeconds) {
+    return new StageProgress(state, 100, 1000, 0, 0, executionSeconds, networkSeconds);
+  }
+
+  private double getExpectedSeconds() {
+    return workModel.correctWork(SHAPE, PRIOR).idleSeconds();
+  }
+
+  private LoadState getLoad() {
+    return site.getState(nowSeconds, 8);
+  }
+}
