@@ -1,8 +1,5 @@
 package io.crosswind.planner.cost;
 
-
-
-import java.time.DayOfWeek;
 import com.google.common.base.Splitter;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.ArrayConstructor;
@@ -10,6 +7,7 @@ import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.Cast;
 import io.crosswind.planner.sql.Expression.Constant;
 import io.crosswind.planner.sql.Expression.Operator;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;

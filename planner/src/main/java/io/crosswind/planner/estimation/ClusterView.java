@@ -4,6 +4,9 @@ import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.estimation.Report.LinkReport;
+import io.crosswind.planner.estimation.Report.NodeReport;
+import io.crosswind.planner.estimation.Report.ServerReport;
 import io.crosswind.planner.plan.Site;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,16 +15,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-import io.crosswind.planner.estimation.Report.LinkReport;
-import io.crosswind.planner.estimation.Report.NodeReport;
-import io.crosswind.planner.estimation.Report.ServerReport;
-
-/** The latest report on each node, link and server, from which one node builds its cluster state. */
+/**
+ * The latest report on each node, link and server, from which one node builds its cluster state.
+ */
 public final class ClusterView {
   /** The growth of a value's log variance while no newer report arrives. */
   private static final double VARIANCE_PER_SECOND = 0.003;
 
-  /** A backlog is reported whenever it changes, so only a silent gateway's backlog gets this old. */
+  /**
+   * A backlog is reported whenever it changes, so only a silent gateway's backlog gets this old.
+   */
   private static final double MAX_BACKLOG_AGE_SECONDS = 30;
 
   private static final LoadState UNMEASURED_LOAD = LoadState.of(1, 4, 1);
@@ -77,20 +80,18 @@ public final class ClusterView {
       List<ServerPlacement> placements,
       boolean isLoadIgnored) {
     ClusterState.Builder state = ClusterState.builder();
-    regionsByNode.forEach(
-        (node, region) -> {
-          Received<NodeReport> received = nodes.get(node);
-          LoadState load =
-              received == null
-                  ? UNMEASURED_LOAD
-                  : ageLoad(received.report().load(), nowSeconds - received.receiveSeconds());
-          state.addNode(
-              node, region, adjustLoad(nowSeconds, new Site.Node(node, 0), load, isLoadIgnored));
-        });
-    links.forEach(
-        (fromNode, outgoingLinks) ->
-            outgoingLinks.forEach(
-                (toNode, received) -> state.addLink(fromNode, toNode, received.report().link())));
+    regionsByNode.forEach((node, region) -> {
+      Received<NodeReport> received = nodes.get(node);
+      LoadState load =
+          received == null
+              ? UNMEASURED_LOAD
+              : ageLoad(received.report().load(), nowSeconds - received.receiveSeconds());
+      state.addNode(
+          node, region, adjustLoad(nowSeconds, new Site.Node(node, 0), load, isLoadIgnored));
+    });
+    links.forEach((fromNode, outgoingLinks) ->
+        outgoingLinks.forEach(
+            (toNode, received) -> state.addLink(fromNode, toNode, received.report().link())));
     Set<String> usableSources = new HashSet<>();
     for (ServerPlacement placement : placements) {
       if (isUsable(placement.site())) {
@@ -139,6 +140,7 @@ public final class ClusterView {
         ageSeconds > MAX_BACKLOG_AGE_SECONDS ? Backlog.EMPTY : load.backlog(),
         Math.min(
             1,
-            Math.sqrt(load.logDeviation() * load.logDeviation() + VARIANCE_PER_SECOND * ageSeconds)));
+            Math.sqrt(
+                load.logDeviation() * load.logDeviation() + VARIANCE_PER_SECOND * ageSeconds)));
   }
 }

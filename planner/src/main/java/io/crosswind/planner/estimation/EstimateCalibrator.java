@@ -8,9 +8,9 @@ import io.crosswind.planner.plan.Plan;
 
 /**
  * Turns a plan's prediction into the estimate of the whole query, and corrects what the three
- * models leave out: the commit that rows wait for, the coordinator's overhead, and each plan shape's
- * remaining bias. The p90 bound is conformal: it scales the models' spread by the 90th percentile
- * of recent errors.
+ * models leave out: the commit that rows wait for, the coordinator's overhead, and each plan
+ * shape's remaining bias. The p90 bound is conformal: it scales the models' spread by the 90th
+ * percentile of recent errors.
  */
 public final class EstimateCalibrator {
   private static final int MAX_PLAN_SHAPE_COUNT = 10_000;

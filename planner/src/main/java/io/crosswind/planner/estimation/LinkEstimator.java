@@ -1,9 +1,5 @@
 package io.crosswind.planner.estimation;
 
-
-
-
-
 import io.crosswind.planner.cost.LinkState;
 
 /**
@@ -64,7 +60,8 @@ public final class LinkEstimator {
     boolean isBehindOwnBytes = nowSeconds - lastAckSeconds < seconds || unackedByteCount > 0;
     if (isBehindOwnBytes && seconds > current * 1.1 && roundTrips.getSampleCount() > 0) {
       // The queue of our own bytes is counted as bandwidth, so it must not count as delay too.
-      if (Math.max(unackedByteCount, burstByteCount) / getBytesPerSecond() > (seconds - current) / 4) {
+      if (Math.max(unackedByteCount, burstByteCount) / getBytesPerSecond()
+          > (seconds - current) / 4) {
         return;
       }
     }
@@ -140,7 +137,8 @@ public final class LinkEstimator {
 
   /** Records the segments sent and retransmitted since the last call. */
   public void recordSegments(double nowSeconds, double sentCount, double retransmittedCount) {
-    double decay = Math.pow(0.5, Math.max(0, nowSeconds - lossUpdateSeconds) / LOSS_HALF_LIFE_SECONDS);
+    double decay =
+        Math.pow(0.5, Math.max(0, nowSeconds - lossUpdateSeconds) / LOSS_HALF_LIFE_SECONDS);
     segmentCount = segmentCount * decay + sentCount;
     lostSegmentCount = lostSegmentCount * decay + retransmittedCount;
     lossUpdateSeconds = nowSeconds;

@@ -1,7 +1,5 @@
 package io.crosswind.planner.estimation;
 
-
-
 import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.LoadState;
 
@@ -18,7 +16,9 @@ public final class LoadEstimator {
   private static final double PROBE_LOG_DEVIATION = 0.14;
   private static final double MAX_LOG_DEVIATION = 0.7;
 
-  /** Slowdown that probes do not confirm fades, so that a server which plans avoid is tried again. */
+  /**
+   * Slowdown that probes do not confirm fades, so that a server which plans avoid is tried again.
+   */
   private static final double RESIDUAL_HALF_LIFE_SECONDS = 15;
 
   /** Smaller residuals are more likely errors of the work model than I/O contention. */

@@ -1,7 +1,5 @@
 package io.crosswind.planner.estimation;
 
-
-
 /**
  * Decides when to probe a server, within a budget of its CPU time.
  *

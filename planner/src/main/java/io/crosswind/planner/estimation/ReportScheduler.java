@@ -54,7 +54,8 @@ public final class ReportScheduler {
       return Optional.empty();
     }
     // Refreshes leave half of the budget untouched, so that a change is never held up by them.
-    boolean isRefreshDue = nowSeconds - lastRefreshSeconds >= REFRESH_INTERVAL_SECONDS / 3 && balance > 2000;
+    boolean isRefreshDue =
+        nowSeconds - lastRefreshSeconds >= REFRESH_INTERVAL_SECONDS / 3 && balance > 2000;
     List<Report> chosenReports = new ArrayList<>();
     for (Report report : reports) {
       var key = new Key(report.getClass(), report.getSubject());
@@ -81,7 +82,9 @@ public final class ReportScheduler {
       return Optional.empty();
     }
     budget.spendTokens(
-        MESSAGE_BYTE_COUNT + chosenReports.size() * REPORT_BYTE_COUNT + shapes.size() * SHAPE_BYTE_COUNT);
+        MESSAGE_BYTE_COUNT
+            + chosenReports.size() * REPORT_BYTE_COUNT
+            + shapes.size() * SHAPE_BYTE_COUNT);
     return Optional.of(new Update(changeCount, chosenReports, shapes));
   }
 }

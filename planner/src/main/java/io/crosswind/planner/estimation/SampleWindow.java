@@ -33,6 +33,7 @@ final class SampleWindow {
     }
     double position = fraction * (sortedSamples.length - 1);
     double lower = sortedSamples[(int) position];
-    return lower + (position - Math.floor(position)) * (sortedSamples[(int) Math.ceil(position)] - lower);
+    return lower
+        + (position - Math.floor(position)) * (sortedSamples[(int) Math.ceil(position)] - lower);
   }
 }

@@ -149,7 +149,8 @@ public final class SiteMonitor {
     for (TrackedStage stage : stages) {
       if (stage.isRunning
           && !stage.isReportedOverdue
-          && getAttainedService(stage) > 0.05 + roundTripSeconds + 2 * stage.work.expected().idleSeconds()) {
+          && getAttainedService(stage)
+              > 0.05 + roundTripSeconds + 2 * stage.work.expected().idleSeconds()) {
         stage.isReportedOverdue = true;
         prober.requestGapProbe();
       }
@@ -183,7 +184,8 @@ public final class SiteMonitor {
       runningStageSeconds += runningWeight * seconds;
       service +=
           seconds
-              / load.getState(nowSeconds, runningCount, Backlog.EMPTY).computeSlowdown(runningWeight);
+              / load.getState(nowSeconds, runningCount, Backlog.EMPTY)
+                  .computeSlowdown(runningWeight);
     }
     updateSeconds = nowSeconds;
   }

@@ -1,9 +1,5 @@
 package io.crosswind.planner.estimation;
 
-
-
-
-
 /**
  * Tracks the logarithm of a value that drifts slowly and sometimes steps: a Kalman filter for a
  * random walk, which restarts when a two-sided CUSUM of its standardized innovations crosses a

@@ -1,7 +1,5 @@
 package io.crosswind.planner.estimation;
 
-
-
 /** A budget that refills at a rate. Spending may overdraw it; the debt is repaid first. */
 final class TokenBucket {
   private final double capacity;

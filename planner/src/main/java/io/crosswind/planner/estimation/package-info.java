@@ -6,7 +6,8 @@
  * and acknowledgements, so that neither moves when only the other changes. Each value has a
  * variance that grows with its age.
  *
- * <p>Thread safety: no class here is thread-safe. Times are seconds on the caller's monotonic clock.
+ * <p>Thread safety: no class here is thread-safe. Times are seconds on the caller's monotonic
+ * clock.
  *
  * <p>Dependencies: {@code plan} and {@code cost}. This package performs no I/O.
  */

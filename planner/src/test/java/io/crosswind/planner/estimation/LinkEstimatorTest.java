@@ -2,6 +2,7 @@ package io.crosswind.planner.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
@@ -116,7 +117,8 @@ class LinkEstimatorTest {
   private void transfer(double byteCount, double excessSeconds) {
     nowSeconds += 1;
     link.recordDelivery(nowSeconds, byteCount, ROUND_TRIP_SECONDS + excessSeconds);
-    link.recordSenderState(nowSeconds, 0, 0, link.getState(nowSeconds).initialBytesPerSecond() < 1e6 ? 1.4e5 : 1e9);
+    link.recordSenderState(
+        nowSeconds, 0, 0, link.getState(nowSeconds).initialBytesPerSecond() < 1e6 ? 1.4e5 : 1e9);
   }
 
   private double getBytesPerSecond() {

@@ -2,6 +2,7 @@ package io.crosswind.planner.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.StageProgress;
@@ -94,7 +95,8 @@ class SiteMonitorTest {
     int gapProbeCount = 0;
     for (; nowSeconds < 600; nowSeconds += 0.05) {
       site.getProber().requestGapProbe();
-      gapProbeCount += site.getProber().chooseProbe(nowSeconds, 0) == LoadProber.ProbeKind.GAP ? 1 : 0;
+      gapProbeCount +=
+          site.getProber().chooseProbe(nowSeconds, 0) == LoadProber.ProbeKind.GAP ? 1 : 0;
     }
     assertThat(gapProbeCount * LoadProber.GAP_PROBE_SECONDS / 600).isBetween(0.003, 0.007);
   }

@@ -80,10 +80,9 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     links = new LinkMonitor(exchange);
     sites = new LocalSites(config, gateway, workModel, gossip::shareEstimate);
     exchange.registerHandler(ReportScheduler.Update.class, this::applyUpdate);
-    exchange.setRouter(
-        (node, byteCount) ->
-            Route.chooseRoute(recentState, membership.getLocalNode(), node, (double) byteCount)
-                .relayNode());
+    exchange.setRouter((node, byteCount) ->
+        Route.chooseRoute(recentState, membership.getLocalNode(), node, (double) byteCount)
+            .relayNode());
   }
 
   public void start() {
@@ -137,7 +136,9 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   @Override
   public int chooseCompressionLevel(String toNode) {
     double bytesPerSecond =
-        Route.chooseRoute(recentState, membership.getLocalNode(), toNode, 1e6).link().bytesPerSecond();
+        Route.chooseRoute(recentState, membership.getLocalNode(), toNode, 1e6)
+            .link()
+            .bytesPerSecond();
     // A level pays while zstd produces bytes several times faster than the link carries them.
     if (bytesPerSecond > 5e6) {
       return 1;
@@ -195,7 +196,10 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private void runTick() {
     String localNode = membership.getLocalNode();
     List<String> peers =
-        membership.listNodes().stream().map(NodeConfig::id).filter(node -> !node.equals(localNode)).toList();
+        membership.listNodes().stream()
+            .map(NodeConfig::id)
+            .filter(node -> !node.equals(localNode))
+            .toList();
     links.pollLinks(peers);
     sites.pollServers();
     boolean isLive = config.get().planner().liveCosts();
@@ -245,7 +249,8 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
       membership
           .findGateway(server.name())
           .map(node -> new Site.Server(server.source(), server.name(), node, 0))
-          .ifPresent(site -> placements.add(new ClusterView.ServerPlacement(site, server.region())));
+          .ifPresent(
+              site -> placements.add(new ClusterView.ServerPlacement(site, server.region())));
     }
     applyReports(localNode, localReports);
     ClusterState.Builder state;

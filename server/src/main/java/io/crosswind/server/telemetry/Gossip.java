@@ -33,7 +33,8 @@ final class Gossip {
   }
 
   /** Sends {@code node} what is due. A node that has restarted gets the whole work model. */
-  synchronized void sendUpdate(String node, LinkState link, long changeCount, List<Report> reports) {
+  synchronized void sendUpdate(
+      String node, LinkState link, long changeCount, List<Report> reports) {
     Peer peer = peers.computeIfAbsent(node, _ -> new Peer());
     long incarnation = membership.getIncarnation(node);
     if (incarnation != peer.incarnation) {

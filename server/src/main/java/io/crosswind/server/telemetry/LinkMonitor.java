@@ -73,17 +73,16 @@ final class LinkMonitor implements LinkObserver {
   synchronized List<Report> listReports(boolean isLive) {
     double nowSeconds = MonotonicClock.readSeconds();
     List<Report> reports = new ArrayList<>();
-    peers.forEach(
-        (node, peer) -> {
-          LinkState state = peer.estimator.getState(nowSeconds);
-          if (peer.estimator.hasRoundTrip()) {
-            reports.add(
-                new Report.LinkReport(
-                    node,
-                    isLive || peer.firstState == null || !state.isUp() ? state : peer.firstState,
-                    (float) peer.estimator.getAgeSeconds(nowSeconds)));
-          }
-        });
+    peers.forEach((node, peer) -> {
+      LinkState state = peer.estimator.getState(nowSeconds);
+      if (peer.estimator.hasRoundTrip()) {
+        reports.add(
+            new Report.LinkReport(
+                node,
+                isLive || peer.firstState == null || !state.isUp() ? state : peer.firstState,
+                (float) peer.estimator.getAgeSeconds(nowSeconds)));
+      }
+    });
     return reports;
   }
 

@@ -51,10 +51,13 @@ final class LocalSites {
     Map<String, String> regions = new HashMap<>();
     config.get().listServers().forEach(server -> regions.put(server.name(), server.region()));
     List<ServerActivity> activities = gateway.listOwnedServers();
-    regions.keySet().retainAll(activities.stream().map(ServerActivity::server).collect(Collectors.toSet()));
+    regions
+        .keySet()
+        .retainAll(activities.stream().map(ServerActivity::server).collect(Collectors.toSet()));
     regionsByServer = regions;
     Map<String, Long> countsByRegion =
-        regions.values().stream().collect(Collectors.groupingBy(region -> region, Collectors.counting()));
+        regions.values().stream()
+            .collect(Collectors.groupingBy(region -> region, Collectors.counting()));
     for (ServerActivity activity : activities) {
       getServer(activity.server())
           .pollServer(activity, countsByRegion.getOrDefault(regions.get(activity.server()), 1L));
@@ -84,16 +87,16 @@ final class LocalSites {
 
   private void recordTransfer(String fromServer, double byteCount, double seconds) {
     Map<String, String> regions = regionsByServer;
-    regions.forEach(
-        (server, region) -> {
-          if (region.equals(regions.get(fromServer))) {
-            getServer(server).recordTransfer(byteCount, seconds);
-          }
-        });
+    regions.forEach((server, region) -> {
+      if (region.equals(regions.get(fromServer))) {
+        getServer(server).recordTransfer(byteCount, seconds);
+      }
+    });
   }
 
   private ServerMonitor getServer(String server) {
     return servers.computeIfAbsent(
-        server, _ -> new ServerMonitor(server, gateway, new SiteMonitor(1, workModel, onWorkLearned)));
+        server,
+        _ -> new ServerMonitor(server, gateway, new SiteMonitor(1, workModel, onWorkLearned)));
   }
 }

@@ -1,7 +1,5 @@
 package io.crosswind.server.telemetry;
 
-
-
 /** The time base of all estimators in this process. */
 final class MonotonicClock {
   private static final long START_NANOS = System.nanoTime();

@@ -78,7 +78,8 @@ final class ServerMonitor {
         LoadProber.ProbeKind kind =
             site.getProber()
                 .chooseProbe(
-                    nowSeconds, (double) regionServerCount * PROBE_BYTE_COUNT / budgetBytesPerSecond);
+                    nowSeconds,
+                    (double) regionServerCount * PROBE_BYTE_COUNT / budgetBytesPerSecond);
         if (kind != LoadProber.ProbeKind.NONE) {
           isProbing = true;
           Thread.ofVirtual().name("probe-" + server).start(() -> probeServer(kind));
@@ -128,7 +129,10 @@ final class ServerMonitor {
   }
 
   private synchronized void recordProbe(
-      LoadProber.ProbeKind kind, ProbeSample sample, double startSeconds, double startStageSeconds) {
+      LoadProber.ProbeKind kind,
+      ProbeSample sample,
+      double startSeconds,
+      double startStageSeconds) {
     double nowSeconds = MonotonicClock.readSeconds();
     path.recordRoundTrip(nowSeconds, Math.max(1e-5, sample.roundTripSeconds()));
     LinkState pathState = path.getState(nowSeconds);

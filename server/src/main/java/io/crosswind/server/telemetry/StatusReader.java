@@ -1,10 +1,9 @@
 package io.crosswind.server.telemetry;
 
-
-
-import java.util.function.BinaryOperator;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.estimation.ClusterView;
+import io.crosswind.planner.estimation.Report.LinkReport;
+import io.crosswind.planner.estimation.Report.ServerReport;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
@@ -16,10 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
-
-import io.crosswind.planner.estimation.Report.LinkReport;
-import io.crosswind.planner.estimation.Report.ServerReport;
 
 /** Summarizes a {@link ClusterView} by region. The caller holds the view's lock. */
 record StatusReader(ClusterView view, ClusterConfig config, Membership membership) {
@@ -39,7 +36,8 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
       ClusterView.Received<ServerReport> received =
           gateway.flatMap(node -> view.findServer(node, server.name())).orElse(null);
       servers.add(createServerStatus(server, gateway.orElse(null), received, nowSeconds));
-      String gatewayRegion = gateway.flatMap(config::findNode).map(NodeConfig::region).orElse(server.region());
+      String gatewayRegion =
+          gateway.flatMap(config::findNode).map(NodeConfig::region).orElse(server.region());
       // Where a region has no node, the paths from its servers are the only measure of its link.
       if (received != null
           && received.report().path().isUp()
@@ -72,7 +70,15 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
       double nowSeconds) {
     if (received == null) {
       return new ClusterStatus.ServerStatus(
-          server.name(), server.source(), server.region(), gateway, false, 1, 0, 0, toMillis(nowSeconds));
+          server.name(),
+          server.source(),
+          server.region(),
+          gateway,
+          false,
+          1,
+          0,
+          0,
+          toMillis(nowSeconds));
     }
     ServerReport report = received.report();
     return new ClusterStatus.ServerStatus(

@@ -1,9 +1,5 @@
 package io.crosswind.server.telemetry;
 
-
-
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.server.exchange.RecordCodec;
 import java.io.IOException;
@@ -11,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
