@@ -1,5 +1,7 @@
 package io.crosswind.planner.estimation;
 
+
+
 import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.plan.Site;
@@ -16,6 +18,9 @@ import java.util.Set;
  * Without them, every query of a burst would see the same idle server and choose it.
  */
 public final class ReservationLedger {
+  /** How long a gateway may take to report a stage that it has received. */
+  private static final double REPORT_DELAY_SECONDS = 0.06;
+
   /** One planned stage. */
   public static final class Entry {
     private final Stage stage;
@@ -29,9 +34,9 @@ public final class ReservationLedger {
 
   private final Map<Site, Set<Entry>> entriesBySite = new HashMap<>();
 
-  /** {@code expirySeconds} is when a report that includes the stage will have arrived. */
-  public Entry addStage(Stage stage, double expirySeconds) {
-    var entry = new Entry(stage, expirySeconds);
+  /** The entry lasts until a report from {@code roundTripSeconds} away can include the stage. */
+  public Entry addStage(double nowSeconds, Stage stage, double roundTripSeconds) {
+    var entry = new Entry(stage, nowSeconds + roundTripSeconds + REPORT_DELAY_SECONDS);
     entriesBySite
         .computeIfAbsent(stage.site().withGeneration(0), _ -> new LinkedHashSet<>())
         .add(entry);

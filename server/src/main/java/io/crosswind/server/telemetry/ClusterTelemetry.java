@@ -1,5 +1,7 @@
 package io.crosswind.server.telemetry;
 
+
+
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.Prediction;
@@ -40,8 +42,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private static final long TICK_MILLIS = 50;
   private static final long SAVE_INTERVAL_MILLIS = 30_000;
 
-  /** Beyond the round trip, the time until a gateway's report includes a dispatched stage. */
-  private static final double REPORT_DELAY_SECONDS = 0.06;
+  
 
   /** The bytes of text over which the compression ratio is averaged. */
   private static final double COMPRESSION_WINDOW_BYTE_COUNT = 20e6;
@@ -119,12 +120,9 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   @Override
   public StageReservation reserveStage(Stage stage) {
-    double expirySeconds =
-        MonotonicClock.readSeconds()
-            + recentState.getLink(membership.getLocalNode(), stage.site().node()).roundTripSeconds()
-            + REPORT_DELAY_SECONDS;
+    double roundTripSeconds = recentState.getLink(membership.getLocalNode(), stage.site().node()).roundTripSeconds();
     synchronized (view) {
-      ReservationLedger.Entry entry = view.getReservations().addStage(stage, expirySeconds);
+      ReservationLedger.Entry entry = view.getReservations().addStage(MonotonicClock.readSeconds(), stage, roundTripSeconds);
       return () -> {
         synchronized (view) {
           view.getReservations().removeEntry(entry);
