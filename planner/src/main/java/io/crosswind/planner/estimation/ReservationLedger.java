@@ -1,7 +1,5 @@
 package io.crosswind.planner.estimation;
 
-
-
 import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.plan.Site;

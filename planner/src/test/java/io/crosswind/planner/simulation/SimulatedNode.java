@@ -19,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One node's real estimators, fed by the simulated sites and links as a running node feeds them. */
+/**
+ * One node's real estimators, fed by the simulated sites and links as a running node feeds them.
+ */
 final class SimulatedNode {
   static final double TICK_SECONDS = 0.05;
 
@@ -176,9 +178,8 @@ final class SimulatedNode {
     SimulatedNode receiver = cluster.getNode(toNode);
     peer.scheduler
         .chooseUpdate(nowSeconds, peer.estimator.getState(nowSeconds).bytesPerSecond(), 0, reports)
-        .ifPresent(
-            update ->
-                cluster.getLink(name, toNode).sendControl(() -> receiver.applyUpdate(name, update)));
+        .ifPresent(update ->
+            cluster.getLink(name, toNode).sendControl(() -> receiver.applyUpdate(name, update)));
   }
 
   private void applyUpdate(String fromNode, ReportScheduler.Update update) {
@@ -190,19 +191,17 @@ final class SimulatedNode {
     double nowSeconds = events.getNowSeconds();
     List<Report> reports = new ArrayList<>();
     if (cluster.getPolicy().hasLiveCosts() || nowSeconds < SimulatedCluster.STARTUP_SECONDS) {
-      peers.forEach(
-          (toNode, peer) ->
-              reports.add(new Report.LinkReport(toNode, peer.estimator.getState(nowSeconds), 0)));
+      peers.forEach((toNode, peer) ->
+          reports.add(new Report.LinkReport(toNode, peer.estimator.getState(nowSeconds), 0)));
     }
-    sites.forEach(
-        (site, owned) -> {
-          LoadState load = owned.monitor().getState(nowSeconds, owned.truth().getSlotCount());
-          reports.add(
-              site instanceof Site.Server server
-                  ? new Report.ServerReport(
-                      server.server(), load, SimulatedCluster.SERVER_PATH, false, 1, 0, 0, 0)
-                  : new Report.NodeReport(load));
-        });
+    sites.forEach((site, owned) -> {
+      LoadState load = owned.monitor().getState(nowSeconds, owned.truth().getSlotCount());
+      reports.add(
+          site instanceof Site.Server server
+              ? new Report.ServerReport(
+                  server.server(), load, SimulatedCluster.SERVER_PATH, false, 1, 0, 0, 0)
+              : new Report.NodeReport(load));
+    });
     return reports;
   }
 }

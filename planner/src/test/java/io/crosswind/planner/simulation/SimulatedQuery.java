@@ -61,7 +61,8 @@ final class SimulatedQuery {
     pendingResultCount = plan.result().producerIds().size();
     for (Stage stage : plan.stages()) {
       pendingCounts.put(
-          stage.id(), 1 + stage.inputs().stream().mapToInt(input -> input.producerIds().size()).sum());
+          stage.id(),
+          1 + stage.inputs().stream().mapToInt(input -> input.producerIds().size()).sum());
       if (cluster.getPolicy().hasReservations()) {
         LinkState link = model.getState().getLink(coordinator, stage.site().node());
         node.getView().getReservations().addStage(startSeconds, stage, link.roundTripSeconds());
@@ -140,7 +141,8 @@ final class SimulatedQuery {
                 * input.projection().columns().size()
                 / producer.columnCount();
     String relay =
-        Route.chooseRoute(sender.getCostModel().getState(), producer.site().node(), toNode, byteCount)
+        Route.chooseRoute(
+                sender.getCostModel().getState(), producer.site().node(), toNode, byteCount)
             .relayNode();
     if (relay == null) {
       sender.sendBulk(toNode, byteCount, onArrival);

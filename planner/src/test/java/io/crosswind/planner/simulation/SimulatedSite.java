@@ -20,17 +20,16 @@ final class SimulatedSite {
   }
 
   void runStage(double idleSeconds, Runnable onStart, Runnable onFinish) {
-    waitingStages.add(
-        () -> {
-          onStart.run();
-          processor.addTask(
-              idleSeconds,
-              1,
-              () -> {
-                onFinish.run();
-                startWaitingStages();
-              });
-        });
+    waitingStages.add(() -> {
+      onStart.run();
+      processor.addTask(
+          idleSeconds,
+          1,
+          () -> {
+            onFinish.run();
+            startWaitingStages();
+          });
+    });
     startWaitingStages();
   }
 

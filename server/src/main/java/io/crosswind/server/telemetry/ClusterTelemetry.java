@@ -1,7 +1,5 @@
 package io.crosswind.server.telemetry;
 
-
-
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.Prediction;
@@ -21,6 +19,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.source.SourceGateway;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,8 +40,6 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
   private static final long TICK_MILLIS = 50;
   private static final long SAVE_INTERVAL_MILLIS = 30_000;
-
-  
 
   /** The bytes of text over which the compression ratio is averaged. */
   private static final double COMPRESSION_WINDOW_BYTE_COUNT = 20e6;
@@ -120,9 +117,11 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   @Override
   public StageReservation reserveStage(Stage stage) {
-    double roundTripSeconds = recentState.getLink(membership.getLocalNode(), stage.site().node()).roundTripSeconds();
+    double roundTripSeconds =
+        recentState.getLink(membership.getLocalNode(), stage.site().node()).roundTripSeconds();
     synchronized (view) {
-      ReservationLedger.Entry entry = view.getReservations().addStage(MonotonicClock.readSeconds(), stage, roundTripSeconds);
+      ReservationLedger.Entry entry =
+          view.getReservations().addStage(MonotonicClock.readSeconds(), stage, roundTripSeconds);
       return () -> {
         synchronized (view) {
           view.getReservations().removeEntry(entry);

@@ -6,6 +6,8 @@ import io.crosswind.planner.estimation.SiteMonitor;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.source.ServerActivity;
+import io.crosswind.server.source.SourceGateway;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
