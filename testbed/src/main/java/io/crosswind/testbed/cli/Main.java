@@ -2,6 +2,7 @@ package io.crosswind.testbed.cli;
 
 import io.crosswind.testbed.benchmark.BenchmarkCommand;
 import io.crosswind.testbed.benchmark.ExportCommand;
+import io.crosswind.testbed.faults.FaultsCommand;
 import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.verification.VerifyCommand;
 import picocli.CommandLine;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       UpCommand.class,
       ControlCommand.class,
+      FaultsCommand.class,
       VerifyCommand.class,
       ExportCommand.class,
       BenchmarkCommand.class,

@@ -1,0 +1,58 @@
+package io.crosswind.testbed.faults;
+
+import io.crosswind.testbed.fleet.ClusterSpec;
+import io.crosswind.testbed.fleet.FleetSpec;
+import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.SourceSpec;
+import io.crosswind.testbed.fleet.TablePlacement;
+import io.crosswind.testbed.wan.LinkConditions;
+import io.crosswind.testbed.wan.Topology;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** The regions, sources and tables of a fault run. */
+final class FaultFleet {
+  private static final int ACCOUNT_COUNT = 40_000;
+  private static final List<String> REGIONS = List.of("east", "west", "south");
+  static final QueryGenerator GENERATOR =
+      new QueryGenerator(
+          REGIONS.stream()
+              .map(region -> new VersionedTable("bank_" + region, "accounts", ACCOUNT_COUNT))
+              .toList(),
+          new VersionedTable("registry", "owners", VersionedTable.OWNER_COUNT));
+
+  private FaultFleet() {}
+
+  /** Two sources have a replica in the home region, where reading it is the faster choice. */
+  static FleetSpec createFleetSpec(Path logDirectory) {
+    return FleetSpec.builder(
+            List.of(
+                new SourceSpec("bank_east", "east"),
+                new SourceSpec("bank_west", "west"),
+                new SourceSpec("bank_south", "south").withReplica("bank_south_r1", "east"),
+                new SourceSpec("registry", "west").withReplica("registry_r1", "east")))
+        .setTopology(Topology.createUniform(REGIONS, new LinkConditions(80, 4, 0, 100)))
+        .setSimulatesWan(true)
+        .setPostgresSettings(
+            // Frequent vacuuming and a short delay provoke recovery conflicts on the replicas.
+            Map.of(
+                "autovacuum_naptime", "5s",
+                "max_standby_streaming_delay", "1s",
+                "lock_timeout", "20s"))
+        .setLogDirectory(logDirectory)
+        .build();
+  }
+
+  static ClusterSpec createClusterSpec(Layout layout) {
+    List<TablePlacement.Partition> partitions =
+        GENERATOR.accounts().stream()
+            .map(table -> new TablePlacement.Partition(table.source(), List.of(table.source())))
+            .toList();
+    return new ClusterSpec(
+        layout,
+        List.of(
+            new TablePlacement.Partitioned("accounts", "branch", partitions),
+            new TablePlacement.Single("owners", GENERATOR.owners().source())));
+  }
+}

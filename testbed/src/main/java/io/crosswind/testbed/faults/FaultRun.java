@@ -1,0 +1,164 @@
+package io.crosswind.testbed.faults;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.crosswind.testbed.faults.QueryHistory.Protocol;
+import io.crosswind.testbed.fleet.BackgroundClient;
+import io.crosswind.testbed.fleet.ClusterSpec;
+import io.crosswind.testbed.fleet.CrosswindNode;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.process.Parallel;
+import io.crosswind.testbed.process.TestbedException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+
+/** One run: writers and open-loop clients, a series of faults, and a final audit of every query. */
+final class FaultRun implements AutoCloseable {
+  private static final double WRITES_PER_SECOND = 40;
+  private static final double HTTP_SHARE = 0.7;
+  private static final int AUDIT_CONCURRENCY = 128;
+  private static final int RECENT_QUERY_COUNT = 400;
+  private static final Duration WARMUP = Duration.ofSeconds(5);
+
+  private final Fleet fleet;
+  private final EventLog log;
+  private final QueryGenerator generator = FaultFleet.GENERATOR;
+  private final Map<VersionedTable, TableWriter> writers =
+      Maps.toMap(generator.listAllTables(), TableWriter::new);
+  private final FaultTimeline timeline = new FaultTimeline();
+  private final HttpObserver http = new HttpObserver(timeline);
+  private final List<QueryHistory> histories = new ArrayList<>();
+  private final QueryDriver driver;
+
+  /** Loads the tables and starts the cluster. */
+  FaultRun(Fleet fleet, ClusterSpec cluster, EventLog log) {
+    this.fleet = fleet;
+    this.log = log;
+    Parallel.runForEach(
+        writers.keySet(), t -> fleet.getServer(t.source()).executeSql(t.buildCreateSql()));
+    fleet.startCluster(cluster);
+    driver = new QueryDriver(fleet.getNodes(), http, timeline);
+  }
+
+  FaultSummary runFaults(List<Fault> kinds, int faultCount, double queriesPerSecond, long seed) {
+    List<BackgroundClient> writerClients =
+        writers.entrySet().stream()
+            .map(e ->
+                fleet.getServer(e.getKey().source()).startWriter(WRITES_PER_SECOND, e.getValue()))
+            .toList();
+    var random = new SplittableRandom(seed);
+    var injector =
+        new FaultInjector(fleet, generator.listAllTables(), timeline, log, random.split());
+    CompletableFuture<Boolean> isRecovered =
+        CompletableFuture.supplyAsync(
+            () -> injectFaults(injector, kinds, faultCount), Thread.ofPlatform()::start);
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      while (!isRecovered.isDone()) {
+        startQuery(clients, random);
+        startAudit(clients, random);
+        sleepUninterruptibly(
+            Duration.ofNanos((long) (random.nextExponential() * 1e9 / queriesPerSecond)));
+      }
+    }
+    if (isRecovered.join()) {
+      checkEveryNodeAnswers();
+      auditAllQueries();
+    }
+    writerClients.forEach(BackgroundClient::close);
+    histories.forEach(new SnapshotChecker(writers)::checkSnapshots);
+    return new FaultSummary(histories, timeline.getEntries(), log.getViolations());
+  }
+
+  /** Injects the kinds in random order, each once before any repeats. */
+  private boolean injectFaults(FaultInjector injector, List<Fault> kinds, int faultCount) {
+    var available = new ArrayList<Fault>();
+    for (Fault kind : kinds) {
+      injector
+          .findUnavailabilityReason(kind)
+          .ifPresentOrElse(
+              reason -> log.printEvent(kind.name(), "is SKIPPED:", reason),
+              () -> available.add(kind));
+    }
+    sleepUninterruptibly(WARMUP);
+    for (int index = 0; index < faultCount && !available.isEmpty(); index++) {
+      if (index % available.size() == 0) {
+        Collections.shuffle(available, injector.random());
+      }
+      Fault fault = available.get(index % available.size());
+      try {
+        injector.injectFault(fault);
+      } catch (TestbedException e) {
+        log.reportViolation(Promise.RECOVERY, fault.name(), String.valueOf(e.getMessage()));
+        return false;
+      }
+      sleepUninterruptibly(Duration.ofMillis(injector.random().nextInt(500, 3_000)));
+    }
+    return true;
+  }
+
+  private void startQuery(ExecutorService clients, RandomGenerator random) {
+    Protocol protocol = random.nextDouble() < HTTP_SHARE ? Protocol.HTTP : Protocol.WIRE;
+    QueryHistory history = createHistory(protocol, generator.drawQuery(random));
+    CrosswindNode node = drawNode(random);
+    clients.execute(() -> driver.runQuery(history, node));
+  }
+
+  /** Asks a random node, which may be failing or just back, about an earlier query. */
+  private void startAudit(ExecutorService clients, RandomGenerator random) {
+    int firstIndex = random.nextBoolean() ? 0 : Math.max(0, histories.size() - RECENT_QUERY_COUNT);
+    QueryHistory history = histories.get(random.nextInt(firstIndex, histories.size()));
+    CrosswindNode node = drawNode(random);
+    if (history.getAcknowledgement() != null) {
+      clients.execute(() -> driver.auditQuery(history, node, 0));
+    }
+  }
+
+  private void checkEveryNodeAnswers() {
+    for (CrosswindNode node : fleet.getNodes()) {
+      Parallel.runForEach(
+          generator.createOneQueryPerKind().stream()
+              .map(query -> createHistory(Protocol.HTTP, query))
+              .toList(),
+          history -> {
+            driver.runQuery(history, node);
+            if (history.getAnswerVersions().isEmpty()) {
+              history.reportViolation(
+                  Promise.RECOVERY, "no answer after the last fault: " + history.getFinalReport());
+            }
+          });
+    }
+  }
+
+  private void auditAllQueries() {
+    log.printEvent("audit", "of all queries on all nodes:", histories.size());
+    Parallel.runForEach(
+        Lists.partition(histories, Math.ceilDiv(histories.size(), AUDIT_CONCURRENCY)),
+        batch -> batch.forEach(driver::auditQueryOnAllNodes));
+  }
+
+  private QueryHistory createHistory(Protocol protocol, CheckedQuery query) {
+    var versions = Map.copyOf(Maps.transformValues(writers, TableWriter::getCommittedVersion));
+    var history = new QueryHistory("query-" + histories.size(), protocol, query, versions, log);
+    histories.add(history);
+    return history;
+  }
+
+  private CrosswindNode drawNode(RandomGenerator random) {
+    return fleet.getNodes().get(random.nextInt(fleet.getNodes().size()));
+  }
+
+  @Override
+  public void close() {
+    http.close();
+  }
+}

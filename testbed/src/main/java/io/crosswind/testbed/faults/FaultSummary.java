@@ -1,0 +1,105 @@
+package io.crosswind.testbed.faults;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.math.Quantiles;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The figures of a finished run. */
+record FaultSummary(
+    List<QueryHistory> histories, List<FaultTimeline.Entry> faults, Multiset<Promise> violations) {
+  private static final int MAX_ERROR_KINDS = 12;
+
+  /** What became of the HTTP queries that were acknowledged and unfinished when a fault began. */
+  private static final class Impact {
+    int faultCount;
+    int hitCount;
+    int succeededCount;
+    final List<Double> takeoverSeconds = new ArrayList<>();
+  }
+
+  private long countAnswers() {
+    return histories.stream().filter(history -> !history.getAnswerVersions().isEmpty()).count();
+  }
+
+  void printSummary(PrintStream output) {
+    Map<Fault, Impact> impactByFault = new TreeMap<>();
+    var oneNodeImpact = new Impact();
+    for (FaultTimeline.Entry entry : faults) {
+      addImpact(entry, impactByFault.computeIfAbsent(entry.fault(), _ -> new Impact()));
+      if (entry.fault().scope == Fault.Scope.ONE_NODE) {
+        addImpact(entry, oneNodeImpact);
+      }
+    }
+    output.printf(
+        "%n%-22s %6s %8s %9s %9s %12s %12s%n",
+        "fault", "count", "http_hit", "succeeded", "takeovers", "takeover_p50", "takeover_p99");
+    impactByFault.forEach((fault, impact) -> printImpact(output, fault.name(), impact));
+    printImpact(output, "all on one node", oneNodeImpact);
+    printErrors(output);
+    output.printf(
+        "%n%d faults, %d queries submitted, %d acknowledged, %d answers checked%n",
+        faults.size(),
+        histories.size(),
+        histories.stream().filter(history -> history.getAcknowledgement() != null).count(),
+        countAnswers());
+    output.printf("%d violations %s%n", violations.size(), violations);
+  }
+
+  private void addImpact(FaultTimeline.Entry fault, Impact impact) {
+    impact.faultCount++;
+    for (QueryHistory history : histories) {
+      QueryHistory.Acknowledgement acknowledgement = history.getAcknowledgement();
+      QueryHistory.FinalReport report = history.getFinalReport();
+      if (history.protocol != QueryHistory.Protocol.HTTP
+          || acknowledgement == null
+          || acknowledgement.timeNanos() > fault.startNanos()
+          || (report != null && report.timeNanos() < fault.startNanos())) {
+        continue;
+      }
+      impact.hitCount++;
+      impact.succeededCount += report != null && report.isSucceeded() ? 1 : 0;
+      Long takeoverNanos = history.getTakeoverNanos();
+      if (acknowledgement.nodeId().equals(fault.target())
+          && report != null
+          && report.body().path("attempt").asInt() > 1
+          && takeoverNanos != null
+          && takeoverNanos > fault.startNanos()) {
+        impact.takeoverSeconds.add((takeoverNanos - fault.startNanos()) / 1e9);
+      }
+    }
+  }
+
+  private static void printImpact(PrintStream output, String label, Impact impact) {
+    List<Double> seconds = impact.takeoverSeconds;
+    output.printf(
+        "%-22s %6d %8d %9d %9d",
+        label, impact.faultCount, impact.hitCount, impact.succeededCount, seconds.size());
+    if (!seconds.isEmpty()) {
+      output.printf(
+          " %10.1f s %10.1f s",
+          Quantiles.median().compute(seconds), Quantiles.percentiles().index(99).compute(seconds));
+    }
+    output.println();
+  }
+
+  private void printErrors(PrintStream output) {
+    Multiset<String> errors = HashMultiset.create();
+    for (QueryHistory history : histories) {
+      QueryHistory.FinalReport report = history.getFinalReport();
+      if (report != null && !report.isSucceeded()) {
+        String message = report.body().path("error").path("message").asText("");
+        errors.add(history.protocol + " " + message.replaceAll("\\b[0-9A-Z]*\\d[0-9A-Z]*\\b", "N"));
+      }
+    }
+    output.printf("%n%d acknowledged queries ended with an explicit error%n", errors.size());
+    Multisets.copyHighestCountFirst(errors).entrySet().stream()
+        .limit(MAX_ERROR_KINDS)
+        .forEach(entry -> output.printf("%6d %.170s%n", entry.getCount(), entry.getElement()));
+  }
+}

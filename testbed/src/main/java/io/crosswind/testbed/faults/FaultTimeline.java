@@ -1,0 +1,36 @@
+package io.crosswind.testbed.faults;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/** When each fault began. Some promises have limits that depend on it. */
+final class FaultTimeline {
+  /** The start of one fault. */
+  record Entry(Fault fault, String target, long startNanos) {}
+
+  private final List<Entry> entries = new CopyOnWriteArrayList<>();
+  private volatile String activeTarget = "";
+
+  void beginFault(Fault fault, String target) {
+    activeTarget = target;
+    entries.add(new Entry(fault, target, System.nanoTime()));
+  }
+
+  void endFault() {
+    activeTarget = "";
+  }
+
+  boolean isActiveTarget(String nodeId) {
+    return activeTarget.equals(nodeId);
+  }
+
+  Stream<Entry> streamDiskLossesSince(long timeNanos) {
+    return entries.stream()
+        .filter(entry -> entry.fault.losesDisk() && entry.startNanos > timeNanos);
+  }
+
+  List<Entry> getEntries() {
+    return List.copyOf(entries);
+  }
+}

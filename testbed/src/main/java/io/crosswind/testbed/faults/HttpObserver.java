@@ -1,0 +1,151 @@
+package io.crosswind.testbed.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Streams;
+import io.crosswind.testbed.fleet.CrosswindNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sends single HTTP requests, without retries, and adds the responses to a query's history. */
+final class HttpObserver implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** Longer than any fault, so that the response of a paused node is seen when it resumes. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+
+  private final FaultTimeline timeline;
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+
+  HttpObserver(FaultTimeline timeline) {
+    this.timeline = timeline;
+  }
+
+  /** Submits the query with its name as the Idempotency-Key. */
+  void submitQuery(QueryHistory history, CrosswindNode node) {
+    String body = JSON.createObjectNode().put("sql", history.query.sql()).toString();
+    try {
+      HttpResponse<String> response =
+          sendRequest(
+              createRequest(node, "")
+                  .header("Content-Type", "application/json")
+                  .header("Idempotency-Key", history.name)
+                  .POST(HttpRequest.BodyPublishers.ofString(body)));
+      int status = response.statusCode();
+      if (status == 202) {
+        JsonNode reply = JSON.readTree(response.body());
+        history.observeAcknowledgement(
+            node.getId(), reply.path("id").asText(), reply.path("estimated_ms").asDouble());
+        return;
+      }
+      history.recordEvent("refused by " + node.getId(), status + " " + response.body());
+      if ((status == 429 || status == 503)
+          && response.headers().firstValue("Retry-After").isEmpty()) {
+        history.reportViolation(Promise.RETRY_HINT, status + " " + response.body());
+      }
+    } catch (IOException e) {
+      history.recordEvent("no reply to the submission from " + node.getId(), e);
+    }
+  }
+
+  /** Reads the report of an acknowledged query, and returns whether it showed a final state. */
+  boolean readReport(QueryHistory history, CrosswindNode node, int waitMillis) {
+    QueryHistory.FinalReport earlierReport = history.getFinalReport();
+    long startNanos = System.nanoTime();
+    try {
+      String body = readBody(history, node, "?wait_ms=" + waitMillis);
+      if (history.observeReport(node.getId(), JSON.readValue(body, ObjectNode.class))) {
+        return true;
+      }
+      if (earlierReport != null
+          && timeline
+              .streamDiskLossesSince(earlierReport.timeNanos())
+              .anyMatch(
+                  loss -> loss.target().equals(node.getId()) && loss.startNanos() < startNanos)) {
+        history.reportViolation(Promise.CATCH_UP, node.getId() + " reports " + body);
+      }
+    } catch (IOException e) {
+      history.recordEvent("no report from " + node.getId(), e);
+    }
+    return false;
+  }
+
+  /** Reads all pages of a succeeded query, alternating among {@code nodes}. */
+  boolean readResult(QueryHistory history, List<CrosswindNode> nodes) {
+    var rows = new ArrayList<String>();
+    String parameters = "";
+    for (int pageIndex = 0; ; pageIndex++) {
+      CrosswindNode node = nodes.get(pageIndex % nodes.size());
+      try {
+        JsonNode page = JSON.readTree(readBody(history, node, "/results" + parameters));
+        for (JsonNode row : page.path("rows")) {
+          rows.add(CheckedQuery.formatRow(Streams.stream(row).map(JsonNode::textValue).toList()));
+        }
+        if (!page.hasNonNull("next_cursor")) {
+          history.observeRows(node.getId(), rows);
+          return true;
+        }
+        parameters = "?cursor=" + URLEncoder.encode(page.path("next_cursor").asText(), UTF_8);
+      } catch (IOException e) {
+        history.recordEvent("no result from " + node.getId(), e);
+        return false;
+      }
+    }
+  }
+
+  /** Returns whether more disks were lost than a result is promised to survive. */
+  boolean mayResultBeLost(QueryHistory history) {
+    return timeline.streamDiskLossesSince(history.submitNanos).count() > 1;
+  }
+
+  private String readBody(QueryHistory history, CrosswindNode node, String suffix)
+      throws IOException {
+    String id = requireNonNull(history.getAcknowledgement()).id();
+    HttpResponse<String> response = sendRequest(createRequest(node, "/" + id + suffix));
+    if (response.statusCode() == 200) {
+      return response.body();
+    }
+    String description =
+        "%d from %s: %s".formatted(response.statusCode(), node.getId(), response.body());
+    if (response.statusCode() == 404) {
+      history.reportViolation(Promise.NEVER_LOST, description);
+    } else if (response.statusCode() == 410 && !mayResultBeLost(history)) {
+      history.reportViolation(Promise.DURABLE_RESULT, description);
+    }
+    throw new IOException(description);
+  }
+
+  private static HttpRequest.Builder createRequest(CrosswindNode node, String suffix) {
+    return HttpRequest.newBuilder(node.getHttpUri().resolve("/v1/queries" + suffix))
+        .timeout(REQUEST_TIMEOUT);
+  }
+
+  private HttpResponse<String> sendRequest(HttpRequest.Builder request) throws IOException {
+    try {
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(e.toString());
+    }
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+}

@@ -1,0 +1,31 @@
+package io.crosswind.testbed.faults;
+
+/** What the checker holds the cluster to. */
+enum Promise {
+  /** An answer equals a single-site run over one state of each source. */
+  EXACT_ROWS,
+  /** A primary's snapshot includes every transaction committed before the query was submitted. */
+  FRESH_SNAPSHOT,
+  /** The report lists one snapshot per source, and it sees the state that the answer shows. */
+  REPORTED_SNAPSHOT,
+  /** No node answers 404 for an acknowledged ID. */
+  NEVER_LOST,
+  /** An acknowledged query reaches a final state, and a failed one has an explicit error. */
+  NEVER_STALLED,
+  /** All nodes report the same final state, attempt, row count and snapshots, forever. */
+  SINGLE_OUTCOME,
+  /** A succeeded HTTP result survives the loss of one disk, and reads the same every time. */
+  DURABLE_RESULT,
+  /** Submissions with one Idempotency-Key get one ID. */
+  IDEMPOTENT_SUBMISSION,
+  /** A node that returns with an old or empty disk reports nothing older than its start. */
+  CATCH_UP,
+  /** A refusal carries a retry hint. */
+  RETRY_HINT,
+  /** The estimate never changes after acknowledgement, and an answer reports its actual time. */
+  REPORTED_TIMES,
+  /** Queries do not block a source's DDL indefinitely. */
+  SOURCES_FIRST,
+  /** After a fault ends, every node becomes healthy and answers queries. */
+  RECOVERY
+}

@@ -1,0 +1,137 @@
+package io.crosswind.testbed.faults;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.crosswind.testbed.fleet.CrosswindNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Acts as a client that retries on other nodes until its query has a final state and a result. */
+record QueryDriver(List<CrosswindNode> nodes, HttpObserver http, FaultTimeline timeline) {
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int HEDGE_DELAY_MILLIS = 2_000;
+  private static final int POLL_WAIT_MILLIS = 250;
+  private static final int MAX_SUBMISSION_COUNT = 5;
+  private static final double RESUBMISSION_PROBABILITY = 0.1;
+
+  void runQuery(QueryHistory history, CrosswindNode firstNode) {
+    if (history.protocol == QueryHistory.Protocol.WIRE) {
+      WireObserver.executeQuery(history, firstNode, ThreadLocalRandom.current().nextBoolean());
+    } else {
+      submitQuery(history, firstNode);
+    }
+    QueryHistory.Acknowledgement acknowledgement = history.getAcknowledgement();
+    if (acknowledgement == null) {
+      return;
+    }
+    // A second client stays with the first coordinator, which may be paused or cut off and
+    // replaced, and must then not publish an outcome of its own.
+    CrosswindNode coordinator =
+        nodes.stream()
+            .filter(n -> n.getId().equals(acknowledgement.nodeId()))
+            .findAny()
+            .orElseThrow();
+    Thread.ofVirtual().start(() -> auditQuery(history, coordinator, 15_000));
+
+    if (!retryUntilTrue(() -> runHedged(() -> pollReport(history)))) {
+      history.reportViolation(Promise.NEVER_STALLED, "no final state after " + STALL_TIMEOUT);
+    } else if (hasResult(history)) {
+      readResultWithRetries(history);
+    }
+  }
+
+  /** Reads the report, and the result if there is one, from one node. Any error is acceptable. */
+  void auditQuery(QueryHistory history, CrosswindNode node, int waitMillis) {
+    if (http.readReport(history, node, waitMillis) && hasResult(history)) {
+      http.readResult(history, List.of(node));
+    }
+  }
+
+  /** Requires the final state from every node, and the result. It runs after the last fault. */
+  void auditQueryOnAllNodes(QueryHistory history) {
+    if (history.getFinalReport() == null) {
+      return; // It is reported as stalled already.
+    }
+    for (CrosswindNode node : nodes) {
+      if (!retryUntilTrue(() -> http.readReport(history, node, POLL_WAIT_MILLIS))) {
+        history.reportViolation(Promise.SINGLE_OUTCOME, "no final state from " + node.getId());
+      }
+    }
+    if (hasResult(history)) {
+      readResultWithRetries(history);
+    }
+  }
+
+  private void submitQuery(QueryHistory history, CrosswindNode firstNode) {
+    for (int count = 0; count < MAX_SUBMISSION_COUNT; count++) {
+      CrosswindNode node = count == 0 ? firstNode : shuffleNodes().getFirst();
+      boolean isAcknowledged =
+          runHedged(() -> {
+            http.submitQuery(history, node);
+            return history.getAcknowledgement() != null;
+          });
+      if (isAcknowledged || history.getAcknowledgement() != null) {
+        if (ThreadLocalRandom.current().nextDouble() < RESUBMISSION_PROBABILITY) {
+          Thread.ofVirtual().start(() -> http.submitQuery(history, shuffleNodes().getFirst()));
+        }
+        return;
+      }
+      sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  /** Avoids the failed node, so that the measured takeover time excludes the client's timeouts. */
+  private boolean pollReport(QueryHistory history) {
+    CrosswindNode node =
+        shuffleNodes().stream()
+            .filter(candidate -> !timeline.isActiveTarget(candidate.getId()))
+            .findFirst()
+            .orElseThrow();
+    return history.getFinalReport() != null || http.readReport(history, node, POLL_WAIT_MILLIS);
+  }
+
+  private void readResultWithRetries(QueryHistory history) {
+    if (!retryUntilTrue(
+        () -> http.readResult(history, shuffleNodes()) || http.mayResultBeLost(history))) {
+      history.reportViolation(Promise.DURABLE_RESULT, "unreadable for " + STALL_TIMEOUT);
+    }
+  }
+
+  private static boolean hasResult(QueryHistory history) {
+    QueryHistory.FinalReport report = history.getFinalReport();
+    return history.protocol == QueryHistory.Protocol.HTTP && report != null && report.isSucceeded();
+  }
+
+  /**
+   * Returns false if {@code request} is slow. It keeps running, so its response is still checked.
+   */
+  private static boolean runHedged(BooleanSupplier request) {
+    return CompletableFuture.supplyAsync(request::getAsBoolean, Thread::startVirtualThread)
+        .completeOnTimeout(false, HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static boolean retryUntilTrue(BooleanSupplier attempt) {
+    long startNanos = System.nanoTime();
+    while (!attempt.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos()) {
+        return false;
+      }
+      sleepUninterruptibly(RETRY_DELAY);
+    }
+    return true;
+  }
+
+  private List<CrosswindNode> shuffleNodes() {
+    var shuffled = new ArrayList<>(nodes);
+    Collections.shuffle(shuffled, ThreadLocalRandom.current());
+    return shuffled;
+  }
+}

@@ -1,0 +1,179 @@
+package io.crosswind.testbed.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that clients saw of one query. Each observation is checked against the earlier ones.
+ */
+final class QueryHistory {
+  enum Protocol {
+    HTTP,
+    WIRE
+  }
+
+  /** The first acknowledgement. */
+  record Acknowledgement(String id, double estimatedMillis, String nodeId, long timeNanos) {}
+
+  /** The first report of a final state. */
+  record FinalReport(JsonNode body, long timeNanos) {
+    boolean isSucceeded() {
+      return body.path("state").asText().equals("succeeded");
+    }
+  }
+
+  private static final Set<String> FINAL_STATES = Set.of("succeeded", "failed", "cancelled");
+  private static final List<String> OUTCOME_FIELDS =
+      List.of("state", "attempt", "row_count", "snapshots");
+
+  final String name;
+  final Protocol protocol;
+  final CheckedQuery query;
+  final long submitNanos = System.nanoTime();
+
+  /** The versions that were committed before the first submission. */
+  final Map<VersionedTable, Long> minimumVersions;
+
+  private final EventLog log;
+  private final Set<Promise> violatedPromises = EnumSet.noneOf(Promise.class);
+  private @Nullable Acknowledgement acknowledgement;
+  private @Nullable FinalReport finalReport;
+  private @Nullable Long takeoverNanos;
+  private @Nullable Long resultHash;
+  private Map<VersionedTable, Long> answerVersions = Map.of();
+
+  QueryHistory(
+      String name,
+      Protocol protocol,
+      CheckedQuery query,
+      Map<VersionedTable, Long> minimumVersions,
+      EventLog log) {
+    this.name = name;
+    this.protocol = protocol;
+    this.query = query;
+    this.minimumVersions = minimumVersions;
+    this.log = log;
+    recordEvent("submit " + protocol, query.sql());
+  }
+
+  void recordEvent(String event, Object detail) {
+    log.recordEvent(name, event, detail);
+  }
+
+  /** Reports a violation, once per promise for this query. */
+  synchronized void reportViolation(Promise promise, String detail) {
+    if (violatedPromises.add(promise)) {
+      String id = acknowledgement == null ? "no ID" : acknowledgement.id();
+      log.reportViolation(
+          promise, name, "%s %s %s: %s".formatted(protocol, query.kind(), id, detail));
+    }
+  }
+
+  synchronized void observeAcknowledgement(String nodeId, String id, double estimatedMillis) {
+    recordEvent("acknowledged by " + nodeId, id);
+    if (acknowledgement == null) {
+      acknowledgement = new Acknowledgement(id, estimatedMillis, nodeId, System.nanoTime());
+    } else if (!acknowledgement.id().equals(id)) {
+      reportViolation(Promise.IDEMPOTENT_SUBMISSION, nodeId + " returned the second ID " + id);
+    } else {
+      checkEstimate(nodeId, estimatedMillis);
+    }
+  }
+
+  /** Checks a report of {@code GET /v1/queries/ID}, and returns whether its state is final. */
+  synchronized boolean observeReport(String nodeId, ObjectNode report) {
+    report.remove("stages");
+    checkEstimate(nodeId, report.path("estimated_ms").asDouble(Double.NaN));
+    boolean isFinal = FINAL_STATES.contains(report.path("state").asText());
+    if (takeoverNanos == null
+        && acknowledgement != null
+        && (isFinal || !report.path("node").asText().equals(acknowledgement.nodeId()))) {
+      takeoverNanos = System.nanoTime();
+    }
+    if (!isFinal) {
+      return false;
+    }
+    if (finalReport == null) {
+      finalReport = new FinalReport(report, System.nanoTime());
+      recordEvent("final report from " + nodeId, report);
+      if (report.path("state").asText().equals("failed")
+          && report.path("error").path("message").asText("").isEmpty()) {
+        reportViolation(Promise.NEVER_STALLED, "failed without an error: " + report);
+      }
+      if (finalReport.isSucceeded() && !report.path("actual_ms").isNumber()) {
+        reportViolation(Promise.REPORTED_TIMES, "no actual_ms in " + report);
+      }
+    }
+    JsonNode first = finalReport.body();
+    if (OUTCOME_FIELDS.stream().anyMatch(field -> !first.path(field).equals(report.path(field)))) {
+      reportViolation(
+          Promise.SINGLE_OUTCOME, "first %s, then from %s %s".formatted(first, nodeId, report));
+    }
+    return true;
+  }
+
+  private void checkEstimate(String nodeId, double estimatedMillis) {
+    // A NOTICE may round the estimate to whole milliseconds.
+    if (acknowledgement != null
+        && !(Math.abs(estimatedMillis - acknowledgement.estimatedMillis()) < 1)) {
+      reportViolation(
+          Promise.REPORTED_TIMES,
+          "estimated_ms was %s, %s reports %s"
+              .formatted(acknowledgement.estimatedMillis(), nodeId, estimatedMillis));
+    }
+  }
+
+  /** Checks a complete answer against the model, and against earlier reads of the same result. */
+  synchronized void observeRows(String nodeId, List<String> rows) {
+    long hash = rows.stream().mapToLong(String::hashCode).reduce(1, (sum, row) -> sum * 1009 + row);
+    if (resultHash != null) {
+      if (resultHash == hash) {
+        return;
+      }
+      reportViolation(Promise.DURABLE_RESULT, "the result reads differently from " + nodeId);
+    }
+    resultHash = hash;
+    if (rows.isEmpty()) {
+      reportViolation(Promise.EXACT_ROWS, "no rows from " + nodeId);
+      return;
+    }
+    try {
+      answerVersions = query.versionReader().apply(rows);
+    } catch (NumberFormatException | IndexOutOfBoundsException e) {
+      reportViolation(Promise.EXACT_ROWS, "no table version in " + rows.getFirst() + ": " + e);
+      return;
+    }
+    recordEvent("rows from " + nodeId, rows.size() + " at versions " + answerVersions.values());
+    query
+        .findDifference(rows, answerVersions)
+        .ifPresent(difference -> reportViolation(Promise.EXACT_ROWS, difference));
+    if (protocol == Protocol.HTTP
+        && finalReport != null
+        && finalReport.body().path("row_count").asLong() != rows.size()) {
+      reportViolation(Promise.SINGLE_OUTCOME, rows.size() + " rows for " + finalReport.body());
+    }
+  }
+
+  synchronized @Nullable Acknowledgement getAcknowledgement() {
+    return acknowledgement;
+  }
+
+  synchronized @Nullable FinalReport getFinalReport() {
+    return finalReport;
+  }
+
+  /** Returns when a report first showed another coordinator or a final state. */
+  synchronized @Nullable Long getTakeoverNanos() {
+    return takeoverNanos;
+  }
+
+  /** Returns the versions that the answer shows, or an empty map if no client got an answer. */
+  synchronized Map<VersionedTable, Long> getAnswerVersions() {
+    return answerVersions;
+  }
+}

@@ -1,0 +1,52 @@
+package io.crosswind.testbed.faults;
+
+import io.crosswind.testbed.fleet.BackgroundClient;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The only writer of a {@link VersionedTable}. It remembers each version's transaction ID. */
+final class TableWriter implements BackgroundClient.Action {
+  private final VersionedTable table;
+  private final Map<Long, Long> transactionIdByVersion = new ConcurrentHashMap<>();
+  private volatile long committedVersion;
+
+  TableWriter(VersionedTable table) {
+    this.table = table;
+  }
+
+  /** Returns a version whose commit has been confirmed. */
+  long getCommittedVersion() {
+    return committedVersion;
+  }
+
+  @Nullable Long findTransactionId(long version) {
+    return transactionIdByVersion.get(version);
+  }
+
+  @Override
+  public void execute(Connection connection) throws SQLException {
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      // Reading the version resolves a commit whose outcome a crash of the source left unknown.
+      long version = readNumber(statement, table.buildVersionSql()) + 1;
+      statement.execute(table.buildUpdateSql(version));
+      transactionIdByVersion.put(version, readNumber(statement, "SELECT txid_current()"));
+      connection.commit();
+      committedVersion = version;
+    }
+  }
+
+  private static long readNumber(Statement statement, String sql) throws SQLException {
+    try (ResultSet rows = statement.executeQuery(sql)) {
+      if (!rows.next()) {
+        throw new SQLException("no row from " + sql);
+      }
+      return rows.getLong(1);
+    }
+  }
+}

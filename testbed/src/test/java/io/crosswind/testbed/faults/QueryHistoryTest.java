@@ -1,0 +1,153 @@
+package io.crosswind.testbed.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.FleetSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Shows on one real PostgreSQL that the checker accepts right answers and rejects wrong ones. */
+class QueryHistoryTest {
+  private static final VersionedTable ACCOUNTS = new VersionedTable("bank", "accounts", 10_000);
+  private static final VersionedTable OWNERS = new VersionedTable("registry", "owners", 10_000);
+  private static final QueryGenerator GENERATOR = new QueryGenerator(List.of(ACCOUNTS), OWNERS);
+  private static final CheckedQuery EXPORT = GENERATOR.createOneQueryPerKind().getFirst();
+  private static final TableWriter WRITER = new TableWriter(ACCOUNTS);
+
+  private static Fleet fleet;
+  private static Connection connection;
+  private EventLog log;
+
+  @BeforeAll
+  static void loadTables() throws SQLException {
+    fleet = Fleet.start(FleetSpec.builder(List.of()).build());
+    fleet.getReference().executeSql(ACCOUNTS.buildCreateSql() + ";" + OWNERS.buildCreateSql());
+    connection = fleet.getReference().openAdminConnection();
+    for (int count = 0; count < 50; count++) {
+      WRITER.execute(connection);
+      new TableWriter(OWNERS).execute(connection);
+    }
+  }
+
+  @AfterAll
+  static void stopFleet() throws SQLException {
+    connection.close();
+    fleet.close();
+  }
+
+  @BeforeEach
+  void openLog(@TempDir Path directory) throws IOException {
+    log = new EventLog(directory.resolve("events.jsonl"));
+  }
+
+  @AfterEach
+  void closeLog() {
+    log.close();
+  }
+
+  @Test
+  void acceptsPostgresAnswerToEveryKindOfQuery() throws SQLException {
+    for (CheckedQuery query : GENERATOR.createOneQueryPerKind()) {
+      QueryHistory history = createHistory(query);
+      history.observeRows("node", readRows(query.sql()));
+      assertThat(history.getAnswerVersions()).containsEntry(ACCOUNTS, WRITER.getCommittedVersion());
+    }
+    assertThat(log.getViolations()).isEmpty();
+  }
+
+  @Test
+  void rejectsRowsFromTwoSnapshots() throws SQLException {
+    List<String> rows = readRows(EXPORT.sql() + " AND id < 5000");
+    WRITER.execute(connection);
+    rows.addAll(readRows(EXPORT.sql() + " AND id >= 5000"));
+
+    createHistory(EXPORT).observeRows("node", rows);
+
+    assertThat(log.getViolations()).containsExactly(Promise.EXACT_ROWS);
+  }
+
+  @Test
+  void rejectsADuplicatedRowAndAMissingRow() throws SQLException {
+    createHistory(EXPORT).observeRows("node", readRows(EXPORT.sql() + " AND id <> 7"));
+    List<String> rows = readRows(EXPORT.sql());
+    rows.add(rows.getFirst());
+    createHistory(EXPORT).observeRows("node", rows);
+
+    assertThat(log.getViolations()).containsExactly(Promise.EXACT_ROWS, Promise.EXACT_ROWS);
+  }
+
+  @Test
+  void rejectsASecondOutcomeAndASecondId() {
+    QueryHistory history = createHistory(EXPORT);
+    history.observeReport("first", createReport(2, "1:1:"));
+    history.observeReport("second", createReport(2, "1:1:"));
+    assertThat(log.getViolations()).isEmpty();
+
+    history.observeReport("third", createReport(1, "1:1:"));
+    history.observeAcknowledgement("third", "other", 5);
+
+    assertThat(log.getViolations())
+        .containsExactly(Promise.SINGLE_OUTCOME, Promise.IDEMPOTENT_SUBMISSION);
+  }
+
+  @Test
+  void rejectsStaleRowsAndASnapshotThatSawAnotherState() throws SQLException {
+    var checker = new SnapshotChecker(Map.of(ACCOUNTS, WRITER));
+    String snapshot = readRows("SELECT pg_current_snapshot()").getFirst();
+    List<String> rows = readRows(EXPORT.sql());
+    checker.checkSnapshots(createAnsweredHistory(rows, snapshot));
+    assertThat(log.getViolations()).isEmpty();
+
+    WRITER.execute(connection);
+    checker.checkSnapshots(createAnsweredHistory(rows, snapshot));
+    checker.checkSnapshots(createAnsweredHistory(readRows(EXPORT.sql()), snapshot));
+
+    assertThat(log.getViolations())
+        .containsExactly(Promise.FRESH_SNAPSHOT, Promise.REPORTED_SNAPSHOT);
+  }
+
+  private QueryHistory createAnsweredHistory(List<String> rows, String snapshot) {
+    QueryHistory history = createHistory(EXPORT);
+    history.observeReport("node", createReport(1, snapshot));
+    history.observeRows("node", rows);
+    return history;
+  }
+
+  private QueryHistory createHistory(CheckedQuery query) {
+    var versions = Map.of(ACCOUNTS, WRITER.getCommittedVersion());
+    var history = new QueryHistory("query", QueryHistory.Protocol.HTTP, query, versions, log);
+    history.observeAcknowledgement("node", "id", 5);
+    return history;
+  }
+
+  private static ObjectNode createReport(int attempt, String snapshot) {
+    ObjectNode report = JsonNodeFactory.instance.objectNode();
+    report.put("state", "succeeded").put("attempt", attempt).put("row_count", ACCOUNTS.rowCount());
+    report.put("estimated_ms", 5).put("actual_ms", 6);
+    ObjectNode entry = report.putArray("snapshots").addObject();
+    entry.put("source", "bank").put("server", "bank").put("snapshot", snapshot);
+    return report;
+  }
+
+  private static List<String> readRows(String sql) throws SQLException {
+    try (var statement = connection.createStatement();
+        ResultSet resultSet = statement.executeQuery(sql)) {
+      return new ArrayList<>(WireObserver.readRows(resultSet));
+    }
+  }
+}
