@@ -17,6 +17,8 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     versionProvider = Main.VersionProvider.class,
     subcommands = {
+      CheckCommand.class,
+      InitCommand.class,
       CreateCertificatesCommand.class,
     })
 public final class Main {
