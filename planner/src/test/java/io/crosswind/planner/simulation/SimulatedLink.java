@@ -12,7 +12,6 @@ final class SimulatedLink {
   private final double delaySeconds;
   private double bytesPerSecond;
   private double freeSeconds;
-  private double telemetryByteCount;
 
   SimulatedLink(
       EventQueue events, RandomGenerator random, double delaySeconds, double bytesPerSecond) {
@@ -40,13 +39,5 @@ final class SimulatedLink {
     double queuedSeconds = Math.max(0, freeSeconds - events.getNowSeconds());
     freeSeconds = events.getNowSeconds() + queuedSeconds * bytesPerSecond / newBytesPerSecond;
     bytesPerSecond = newBytesPerSecond;
-  }
-
-  void countTelemetryBytes(double byteCount) {
-    telemetryByteCount += byteCount;
-  }
-
-  double getTelemetryByteCount() {
-    return telemetryByteCount;
   }
 }

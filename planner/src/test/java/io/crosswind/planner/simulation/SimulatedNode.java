@@ -169,7 +169,7 @@ final class SimulatedNode {
     }
     int byteCount = peer.prober.chooseProbeByteCount(nowSeconds);
     if (byteCount > 0) {
-      link.countTelemetryBytes(byteCount);
+
       sendBulk(toNode, byteCount, () -> {});
     }
   }

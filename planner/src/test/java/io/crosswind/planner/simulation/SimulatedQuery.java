@@ -65,10 +65,18 @@ final class SimulatedQuery {
           1 + stage.inputs().stream().mapToInt(input -> input.producerIds().size()).sum());
       if (cluster.getPolicy().hasReservations()) {
         LinkState link = model.getState().getLink(coordinator, stage.site().node());
-        node.getView().getReservations().addStage(startSeconds, stage, link.roundTripSeconds());
+        double waitSeconds =
+            cluster.getPolicy().reportIntervalSeconds() - SimulatedNode.TICK_SECONDS;
+        node.getView()
+            .getReservations()
+            .addStage(startSeconds, stage, link.roundTripSeconds() + waitSeconds / 2);
       }
       cluster.sendControl(coordinator, stage.site().node(), () -> receiveStage(stage));
     }
+  }
+
+  Plan getPlan() {
+    return plan;
   }
 
   private void receiveStage(Stage stage) {

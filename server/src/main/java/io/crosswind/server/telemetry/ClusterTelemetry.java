@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
   private static final long TICK_MILLIS = 50;
+  private static final double ENCODER_BYTES_PER_SECOND = 250e6;
   private static final long SAVE_INTERVAL_MILLIS = 30_000;
 
   /** The bytes of text over which the compression ratio is averaged. */
@@ -136,11 +137,8 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
         Route.chooseRoute(recentState, membership.getLocalNode(), toNode, 1e6)
             .link()
             .bytesPerSecond();
-    // A level pays while zstd produces bytes several times faster than the link carries them.
-    if (bytesPerSecond > 5e6) {
-      return 1;
-    }
-    return bytesPerSecond > 1e6 ? 3 : 7;
+    // Levels above 1 do not shrink typed columns further.
+    return bytesPerSecond > ENCODER_BYTES_PER_SECOND ? 0 : 1;
   }
 
   @Override
