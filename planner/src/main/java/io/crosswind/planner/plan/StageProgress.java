@@ -26,6 +26,10 @@ public record StageProgress(
     RUNNING,
     FINISHED,
     FAILED,
-    CANCELLED
+    CANCELLED;
+
+    public boolean isFinal() {
+      return this == FINISHED || this == FAILED || this == CANCELLED;
+    }
   }
 }

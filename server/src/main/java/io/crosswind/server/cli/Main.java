@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     versionProvider = Main.VersionProvider.class,
     subcommands = {
+      ServerCommand.class,
       CheckCommand.class,
       InitCommand.class,
       CreateCertificatesCommand.class,

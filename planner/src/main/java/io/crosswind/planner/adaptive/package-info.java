@@ -1,0 +1,11 @@
+/**
+ * Decides when a running query is planned again, and whether it switches.
+ *
+ * <p>Invariant: a candidate replaces the current plan only if its predicted gain, which already
+ * counts the work that it abandons, exceeds a margin that grows with each switch.
+ *
+ * <p>Thread safety: each query's state is confined to its coordinator thread.
+ *
+ * <p>Dependencies: {@code plan}, {@code cost} and {@code optimizer}. This package performs no I/O.
+ */
+package io.crosswind.planner.adaptive;

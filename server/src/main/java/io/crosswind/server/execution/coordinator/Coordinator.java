@@ -1,0 +1,232 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.cost.QueryEstimate;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.admission.Reservation;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.SavedQuery;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.QueryService;
+import io.crosswind.server.query.QueryState;
+import io.crosswind.server.query.ResultPage;
+import io.crosswind.server.query.RunningQuery;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts queries on this node, and takes over those of nodes that have failed. */
+public final class Coordinator implements QueryService {
+  private static final long UNAVAILABLE_RETRY_MILLIS = 1_000;
+
+  private final CoordinatorServices services;
+  private final ReportRouter reportRouter;
+  private final QueryDirectory directory;
+
+  /** An attempt that is executing while the log saves its query. */
+  private record Submission(QueryAttempt attempt, CompletableFuture<SavedQuery> save) {}
+
+  public Coordinator(CoordinatorServices services) {
+    this.services = services;
+    reportRouter = new ReportRouter(services.exchange());
+    directory = new QueryDirectory(services);
+    services.queryLog().onTakeover(new QueryTakeover(services, this::startAttempt)::takeOverQuery);
+  }
+
+  /** Returns whether every query of this node has published its final state. */
+  public boolean isIdle() {
+    return directory.isEmpty();
+  }
+
+  @Override
+  public RunningQuery startQuery(QueryRequest request, CancellationToken cancellation) {
+    Submission submission = submit(request, false, null);
+    StreamedQuery query = new StreamedQuery(submission.attempt(), cancellation);
+    awaitSave(submission);
+    return query;
+  }
+
+  @Override
+  public QueryReport submitQuery(QueryRequest request, @Nullable String idempotencyKey) {
+    Submission submission = submit(request, true, idempotencyKey);
+    Thread.startVirtualThread(() ->
+        StoredQuery.storeResult(submission.attempt(), submission.save(), services.resultStore()));
+    return awaitSave(submission).report();
+  }
+
+  @Override
+  public List<String> explainQuery(
+      QueryRequest request, boolean analyze, CancellationToken cancellation) {
+    if (analyze) {
+      Submission submission = submit(request, false, null);
+      try (StreamedQuery query = new StreamedQuery(submission.attempt(), cancellation)) {
+        awaitSave(submission);
+        query.forEachBatch(_ -> {});
+        cancellation.await(submission.attempt().finishExecution());
+        return ExplainFormatter.formatReport(query.getReport());
+      }
+    }
+    PlannedQuery query = PlannedQuery.planQuery(request, Instant.now(), services);
+    QueryEstimate estimate = estimateQuery(query, false);
+    String localNode = services.membership().getLocalNode();
+    StageGraph graph = new StageGraph(localNode);
+    graph.adoptPlan(query.plan(), query.prediction());
+    return ExplainFormatter.formatPlan(
+        localNode,
+        toMillis(estimate.seconds()),
+        toMillis(estimate.p90Seconds()),
+        ExecutionSummary.create(graph, List.of(), request.receivedNanos(), false).stages());
+  }
+
+  @Override
+  public Optional<QueryReport> findReport(String id, long waitMillis) {
+    return directory.findReport(id, waitMillis);
+  }
+
+  @Override
+  public List<QueryReport> listReports(int maxCount) {
+    return services.queryLog().listRecentQueries(maxCount).stream()
+        .map(SavedQuery::report)
+        .toList();
+  }
+
+  @Override
+  public Optional<ResultPage> readResultPage(String id, @Nullable String cursor) {
+    return services
+        .queryLog()
+        .findQuery(id)
+        .filter(saved -> !saved.resultNodes().isEmpty())
+        .flatMap(saved ->
+            services
+                .resultStore()
+                .readPage(id, saved.report().attempt(), saved.resultNodes(), cursor));
+  }
+
+  @Override
+  public void cancelQuery(String id) {
+    directory.cancelQuery(id);
+  }
+
+  @Override
+  public Optional<String> findUnavailabilityReason() {
+    Membership membership = services.membership();
+    if (membership.isDraining(membership.getLocalNode())) {
+      return Optional.of("the node is shutting down");
+    }
+    if (!services.catalogService().isLoaded()) {
+      return Optional.of("the node is importing the schemas of the sources");
+    }
+    return services.queryLog().hasQuorum()
+        ? Optional.empty()
+        : Optional.of("the cluster has no quorum, so queries cannot be saved");
+  }
+
+  private Submission submit(
+      QueryRequest request, boolean isStored, @Nullable String idempotencyKey) {
+    Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
+    PlannedQuery query;
+    Reservation reservation;
+    try {
+      findUnavailabilityReason()
+          .ifPresent(reason -> {
+            throw new QueryException(
+                QueryError.ofRefusal(
+                    SqlState.CANNOT_CONNECT_NOW, reason, UNAVAILABLE_RETRY_MILLIS));
+          });
+      services.admission().checkUser(request.user());
+      query = PlannedQuery.planQuery(request, now, services);
+      reservation =
+          services.admission().admitQuery(request.user(), query.plan(), query.prediction());
+    } catch (QueryException failure) {
+      if (failure.getError().retryAfterMillis() > 0) {
+        QueryMetrics.recordRefusal(failure.getError());
+      }
+      throw failure;
+    }
+    QueryEstimate estimate = estimateQuery(query, isStored);
+    QueryReport report =
+        new QueryReport(
+            QueryIds.createId(now),
+            request.user(),
+            request.query().sql(),
+            now.toEpochMilli(),
+            QueryState.RUNNING,
+            services.membership().getLocalNode(),
+            1,
+            toMillis(estimate.seconds()),
+            toMillis(estimate.p90Seconds()),
+            null,
+            0,
+            null,
+            List.of(),
+            List.of(),
+            List.of());
+    long saveStartNanos = System.nanoTime();
+    CompletableFuture<SavedQuery> save =
+        services
+            .queryLog()
+            .saveQuery(
+                new SavedQuery(report, request.settings(), isStored, idempotencyKey, List.of()));
+    var _ =
+        save.thenRun(
+            () -> services.telemetry().recordCommit((System.nanoTime() - saveStartNanos) / 1e9));
+    QueryAttempt attempt = startAttempt(report, query, reservation);
+    var _ =
+        attempt
+            .getPublication()
+            .thenAccept(finalReport -> {
+              if (finalReport.state() == QueryState.SUCCEEDED && finalReport.actualMs() != null) {
+                services.telemetry().recordQuery(estimate, finalReport.actualMs() / 1e3);
+              }
+            });
+    return new Submission(attempt, save);
+  }
+
+  private QueryAttempt startAttempt(
+      QueryReport savedReport, PlannedQuery query, Reservation reservation) {
+    QueryAttempt attempt =
+        new QueryAttempt(savedReport, query, reservation, services, reportRouter);
+    directory.addAttempt(attempt);
+    try {
+      attempt.start();
+    } catch (RuntimeException failure) {
+      attempt.fail(QueryError.fromThrowable(failure));
+    }
+    return attempt;
+  }
+
+  /** Stops the attempt if the log refuses it, or already holds its idempotency key. */
+  private SavedQuery awaitSave(Submission submission) {
+    QueryAttempt attempt = submission.attempt();
+    try {
+      SavedQuery saved = new CancellationToken().await(submission.save());
+      if (!saved.report().id().equals(attempt.getSavedReport().id())) {
+        attempt.discard();
+      }
+      return saved;
+    } catch (QueryException refusal) {
+      attempt.discard();
+      QueryMetrics.recordRefusal(refusal.getError());
+      throw refusal;
+    }
+  }
+
+  private QueryEstimate estimateQuery(PlannedQuery query, boolean isStored) {
+    return services
+        .telemetry()
+        .estimateQuery(
+            query.plan(),
+            query.prediction(),
+            (System.nanoTime() - query.request().receivedNanos()) / 1e9,
+            isStored);
+  }
+
+  private static long toMillis(double seconds) {
+    return Math.max(1, Math.round(seconds * 1e3));
+  }
+}

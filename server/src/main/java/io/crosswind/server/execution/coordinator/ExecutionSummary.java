@@ -1,0 +1,115 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.query.StageReport;
+import io.crosswind.server.query.SwitchReport;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+
+/** The reportable state of an execution. */
+record ExecutionSummary(
+    List<StageReport> stages, List<SnapshotReport> snapshots, List<SwitchReport> switches) {
+  static final ExecutionSummary EMPTY = new ExecutionSummary(List.of(), List.of(), List.of());
+
+  /** Stage start times count from {@code submittedNanos}. */
+  static ExecutionSummary create(
+      StageGraph graph, List<SwitchReport> switches, long submittedNanos, boolean isStopped) {
+    Set<StageEntry> planEntries = new HashSet<>(graph.listPlanStages());
+    long nowNanos = System.nanoTime();
+    List<StageReport> stages = new ArrayList<>();
+    for (StageEntry entry : graph.listAllStages()) {
+      boolean isActive = !isStopped && graph.isLive(entry);
+      stages.add(
+          createStageReport(
+              entry,
+              isActive ? entry.getProgress(nowNanos) : entry.getReportedProgress(),
+              isActive,
+              planEntries.contains(entry),
+              submittedNanos));
+    }
+    List<SnapshotReport> snapshots =
+        graph.listPlanStages().stream()
+            .map(StageEntry::getSnapshot)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    return new ExecutionSummary(stages, snapshots, List.copyOf(switches));
+  }
+
+  private static StageReport createStageReport(
+      StageEntry entry,
+      StageProgress progress,
+      boolean isActive,
+      boolean isInPlan,
+      long submittedNanos) {
+    double endNanos =
+        (double) (entry.getReadyNanos() - submittedNanos)
+            + (progress.queueSeconds() + progress.executionSeconds()) * 1e9;
+    double transferMillis = 0;
+    long wireByteCount = 0;
+    for (StreamEntry stream : entry.outputs) {
+      if (stream.isRemote()) {
+        wireByteCount += stream.getStatus().wireByteCount();
+        if (stream.isComplete()) {
+          transferMillis =
+              Math.max(
+                  transferMillis,
+                  ((double) (stream.getStatus().lastChunkNanos() - submittedNanos) - endNanos)
+                      / 1e6);
+        }
+      }
+    }
+    Prediction.StagePrediction prediction = entry.prediction;
+    double estimatedSeconds =
+        prediction == null
+            ? 0
+            : prediction.queueSeconds()
+                + prediction.executionSeconds()
+                + prediction.transferSeconds();
+    StageProgress.State state =
+        isActive || progress.state().isFinal() ? progress.state() : StageProgress.State.CANCELLED;
+    return new StageReport(
+        entry.number,
+        entry.stage.site().getName(),
+        entry.stage.site().node(),
+        describeOperation(entry),
+        entry.listProducers().stream().map(producer -> producer.number).distinct().toList(),
+        state.name().toLowerCase(Locale.ROOT),
+        Math.round(entry.stage.work().expected().rowCount()),
+        progress.rowCount(),
+        roundMillis(estimatedSeconds * 1e3),
+        roundMillis((progress.queueSeconds() + progress.executionSeconds()) * 1e3 + transferMillis),
+        roundMillis((entry.getReadyNanos() - submittedNanos) / 1e6),
+        roundMillis(progress.queueSeconds() * 1e3),
+        roundMillis((progress.executionSeconds() - progress.networkSeconds()) * 1e3),
+        roundMillis(progress.networkSeconds() * 1e3 + transferMillis),
+        wireByteCount,
+        isInPlan);
+  }
+
+  private static String describeOperation(StageEntry entry) {
+    Operation operation = entry.stage.operation();
+    if (operation instanceof Operation.SourceSql source) {
+      return source.sql();
+    }
+    if (operation instanceof Operation.LocalSql local) {
+      String sql = local.sql();
+      for (int index = 0; index < entry.inputs.size(); index++) {
+        sql = sql.replace(Operation.LocalSql.formatInputPlaceholder(index), "input_" + index);
+      }
+      return sql;
+    }
+    return operation.toString();
+  }
+
+  private static double roundMillis(double millis) {
+    return (double) Math.round(Math.max(0, millis) * 10) / 10;
+  }
+}

@@ -1,0 +1,84 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.StageReport;
+import io.crosswind.server.query.SwitchReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Formats the lines of EXPLAIN and EXPLAIN ANALYZE. */
+final class ExplainFormatter {
+  private ExplainFormatter() {}
+
+  static List<String> formatPlan(
+      String coordinator, long estimatedMillis, long p90Millis, List<StageReport> stages) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Federated plan on %s: estimated_ms=%d p90_ms=%d"
+            .formatted(coordinator, estimatedMillis, p90Millis));
+    for (StageReport stage : stages) {
+      lines.add(formatHeading(stage));
+      lines.add(formatEstimate(stage));
+      stage.sql().lines().forEach(line -> lines.add("    " + line));
+    }
+    return lines;
+  }
+
+  static List<String> formatReport(QueryReport report) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Federated plan on %s: query_id=%s estimated_ms=%d p90_ms=%d actual_ms=%d rows=%d plan_switches=%d"
+            .formatted(
+                report.node(),
+                report.id(),
+                report.estimatedMs(),
+                report.estimatedP90Ms(),
+                report.actualMs(),
+                report.rowCount(),
+                report.switches().size()));
+    for (StageReport stage : report.stages()) {
+      lines.add(formatHeading(stage) + (stage.isInFinalPlan() ? "" : " (abandoned)"));
+      lines.add(formatEstimate(stage));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "  actual:    rows=%d ms=%.1f (queue=%.1f source=%.1f network=%.1f) start_ms=%.1f bytes=%d state=%s",
+              stage.actualRows(),
+              stage.actualMs(),
+              stage.queueMs(),
+              stage.sourceMs(),
+              stage.networkMs(),
+              stage.startMs(),
+              stage.bytes(),
+              stage.state()));
+      stage.sql().lines().forEach(line -> lines.add("    " + line));
+    }
+    for (SwitchReport planSwitch : report.switches()) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Switch at %.0f ms: %s; kept stages %s, abandoned %s, predicted gain %.0f ms",
+              planSwitch.atMs(),
+              planSwitch.reason(),
+              planSwitch.keptStages(),
+              planSwitch.abandonedStages(),
+              planSwitch.predictedGainMs()));
+    }
+    return lines;
+  }
+
+  private static String formatHeading(StageReport stage) {
+    String site =
+        stage.site().equals(stage.node())
+            ? "node " + stage.node()
+            : "server %s via %s".formatted(stage.site(), stage.node());
+    return "Stage %d at %s%s"
+        .formatted(stage.id(), site, stage.inputs().isEmpty() ? "" : ", inputs " + stage.inputs());
+  }
+
+  private static String formatEstimate(StageReport stage) {
+    return String.format(
+        Locale.ROOT, "  estimated: rows=%d ms=%.1f", stage.estimatedRows(), stage.estimatedMs());
+  }
+}

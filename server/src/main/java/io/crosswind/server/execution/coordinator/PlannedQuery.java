@@ -1,0 +1,71 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.optimizer.PlanSpace;
+import io.crosswind.planner.optimizer.PlannerOptions;
+import io.crosswind.planner.optimizer.PlanningRequest;
+import io.crosswind.planner.optimizer.QueryPlanner;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.server.config.PlannerConfig;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.ResultColumn;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** A query with its plan space and the plan to start with. */
+record PlannedQuery(
+    QueryRequest request,
+    PlanSpace planSpace,
+    RandomGenerator random,
+    Plan plan,
+    Prediction prediction) {
+  /** Plans a query against the conditions now. {@code now} is the value of {@code now()}. */
+  static PlannedQuery planQuery(QueryRequest request, Instant now, CoordinatorServices services) {
+    AnalyzedQuery query = request.query();
+    List<PlanningRequest.Parameter> parameters = new ArrayList<>();
+    for (int index = 0; index < query.parameterTypes().size(); index++) {
+      parameters.add(
+          new PlanningRequest.Parameter(
+              query.parameterTypes().get(index), request.parameterValues().get(index)));
+    }
+    PlannerOptions options = request.options();
+    if (options.forceSwitches() && options.randomPlanSeed() == 0) {
+      options = new PlannerOptions(options.disabledRewrites(), 1, true);
+    }
+    PlanSpace planSpace =
+        QueryPlanner.createPlanSpace(
+            new PlanningRequest(
+                query.canonicalSql(),
+                parameters,
+                query.columns().stream().map(ResultColumn::type).toList(),
+                request.settings(),
+                now,
+                options,
+                query.catalog(),
+                services.localDatabase().getResolver()));
+    RandomGenerator random =
+        options.randomPlanSeed() == 0
+            ? new SplittableRandom()
+            : new SplittableRandom(options.randomPlanSeed());
+    CostModel costModel = services.telemetry().getCostModel();
+    Plan plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
+    return new PlannedQuery(
+        request,
+        planSpace,
+        random,
+        plan,
+        costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
+  }
+
+  /** Returns whether the coordinator may leave the first plan when nothing has failed. */
+  boolean allowsSwitches(PlannerConfig config) {
+    PlannerOptions options = request.options();
+    return options.forceSwitches() || (config.reoptimization() && options.randomPlanSeed() == 0);
+  }
+}

@@ -1,0 +1,271 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.admission.Reservation;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.QueryState;
+import io.crosswind.server.query.ResultColumn;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's attempt at one query. It starts a new execution when one is lost or its schema has
+ * changed, and publishes the final report in the query log.
+ */
+final class QueryAttempt {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryAttempt.class);
+  private static final QueryError TIMED_OUT =
+      QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+  static final QueryError CANCELLED =
+      QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+
+  private final QueryReport savedReport;
+  private final Reservation reservation;
+  private final CoordinatorServices services;
+  private final ReportRouter reportRouter;
+  private final RetryBudget retryBudget = new RetryBudget(System::nanoTime);
+  private final CancellationToken cancellation = new CancellationToken();
+  private final CompletableFuture<Boolean> timeout = new CompletableFuture<>();
+  private final CompletableFuture<QueryReport> publication = new CompletableFuture<>();
+  private final Assignment.QueryContext context;
+  private volatile PlannedQuery query;
+  private volatile Execution execution;
+  private volatile long rowCount;
+  private volatile @Nullable Outcome outcome;
+
+  private record Outcome(QueryState state, @Nullable QueryError error, long actualMillis) {}
+
+  QueryAttempt(
+      QueryReport savedReport,
+      PlannedQuery query,
+      Reservation reservation,
+      CoordinatorServices services,
+      ReportRouter reportRouter) {
+    this.savedReport = savedReport;
+    this.query = query;
+    this.reservation = reservation;
+    this.services = services;
+    this.reportRouter = reportRouter;
+    QueryRequest request = query.request();
+    long limitMillis = services.config().get().limits().queryTimeoutMs();
+    context =
+        new Assignment.QueryContext(
+            savedReport.id(),
+            request.user(),
+            request.settings(),
+            request.timeoutMillis() > 0
+                ? Math.min(request.timeoutMillis(), limitMillis)
+                : limitMillis);
+    execution = new Execution(context, query, reservation, retryBudget, services, reportRouter);
+  }
+
+  synchronized void start() {
+    cancellation.throwIfCancelled();
+    execution.start();
+    var _ =
+        timeout
+            .completeOnTimeout(
+                true,
+                Math.max(1, context.timeoutMillis() - getElapsedMillis()),
+                TimeUnit.MILLISECONDS)
+            .thenAccept(hasTimedOut -> {
+              if (hasTimedOut) {
+                Thread.startVirtualThread(() -> fail(TIMED_OUT));
+              }
+            });
+  }
+
+  QueryReport getSavedReport() {
+    return savedReport;
+  }
+
+  List<ResultColumn> getColumns() {
+    return query.request().query().columns();
+  }
+
+  CancellationToken getCancellation() {
+    return cancellation;
+  }
+
+  /** Completes with this attempt's final report once the log has accepted or rejected it. */
+  CompletableFuture<QueryReport> getPublication() {
+    return publication;
+  }
+
+  /** Returns the rows of the current execution, from the first. */
+  BatchSource openResult() {
+    rowCount = 0;
+    ResultReader reader = new ResultReader(execution, services.worker());
+    return new BatchSource() {
+      private long readRowCount;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        cancellation.throwIfCancelled();
+        Batch batch = reader.readBatch();
+        if (batch != null) {
+          readRowCount += batch.rowCount();
+          rowCount = readRowCount;
+        }
+        return batch;
+      }
+    };
+  }
+
+  /** See {@link Execution#finish}. */
+  CompletableFuture<Boolean> finishExecution() {
+    return execution.finish();
+  }
+
+  /**
+   * Replaces an execution of which no row has reached the client, and rethrows {@code failure} if a
+   * new one cannot help or the retry budget is spent.
+   */
+  void restartExecution(QueryException failure) {
+    execution.fail(failure.getError());
+    cancellation.throwIfCancelled();
+    QueryError cause = failure.getError();
+    if (cause.kind() == QueryError.Kind.PERMANENT || retryBudget.isExhausted()) {
+      throw failure;
+    }
+    LOGGER
+        .atInfo()
+        .addKeyValue("query_id", savedReport.id())
+        .log("restarting: {}", cause.message());
+    PlannedQuery newQuery =
+        retryBudget.retryPlanning(() -> {
+          cancellation.throwIfCancelled();
+          QueryRequest request =
+              cause.kind() == QueryError.Kind.SCHEMA_CHANGED
+                  ? reanalyzeQuery(query.request())
+                  : query.request();
+          return PlannedQuery.planQuery(
+              request, Instant.ofEpochMilli(savedReport.submittedEpochMs()), services);
+        });
+    synchronized (this) {
+      cancellation.throwIfCancelled();
+      query = newQuery;
+      reservation.updatePlan(newQuery.plan());
+      execution =
+          new Execution(context, newQuery, reservation, retryBudget, services, reportRouter);
+      execution.start();
+    }
+  }
+
+  void succeed(List<String> resultNodes) {
+    publishOutcome(QueryState.SUCCEEDED, null, resultNodes);
+  }
+
+  void fail(QueryError error) {
+    publishOutcome(getFailureState(error), error, List.of());
+  }
+
+  static QueryState getFailureState(QueryError error) {
+    boolean isCancelled =
+        error.sqlState().equals(SqlState.QUERY_CANCELED) && !error.message().contains("timeout");
+    return isCancelled ? QueryState.CANCELLED : QueryState.FAILED;
+  }
+
+  /** Stops an attempt whose query was not saved, and which therefore has nothing to publish. */
+  void discard() {
+    if (setOutcome(QueryState.CANCELLED, CANCELLED)) {
+      publication.complete(getReport());
+    }
+  }
+
+  QueryReport getReport() {
+    Outcome end = outcome;
+    ExecutionSummary summary = execution.summarize();
+    return new QueryReport(
+        savedReport.id(),
+        savedReport.user(),
+        savedReport.sql(),
+        savedReport.submittedEpochMs(),
+        end == null ? QueryState.RUNNING : end.state(),
+        savedReport.node(),
+        savedReport.attempt(),
+        savedReport.estimatedMs(),
+        savedReport.estimatedP90Ms(),
+        end == null ? null : end.actualMillis(),
+        rowCount,
+        end == null ? null : end.error(),
+        summary.snapshots(),
+        summary.stages(),
+        summary.switches());
+  }
+
+  private QueryRequest reanalyzeQuery(QueryRequest request) {
+    AnalyzedQuery previous = request.query();
+    execution.findChangedSource().ifPresent(services.catalogService()::refreshSource);
+    AnalyzedQuery current =
+        services
+            .localDatabase()
+            .analyzeQuery(
+                previous.sql(), previous.parameterTypeOids(), request.settings(), request.user());
+    if (!previous.tables().containsAll(current.tables())) {
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a schema change altered the tables that the query reads; run the query again");
+    }
+    return new QueryRequest(
+        request.user(),
+        current,
+        request.parameterValues(),
+        request.settings(),
+        request.options(),
+        request.timeoutMillis(),
+        request.receivedNanos());
+  }
+
+  private void publishOutcome(
+      QueryState state, @Nullable QueryError error, List<String> resultNodes) {
+    if (!setOutcome(state, error)) {
+      return;
+    }
+    var _ =
+        execution
+            .finish()
+            .thenRunAsync(
+                () -> {
+                  QueryReport report = getReport();
+                  QueryMetrics.recordOutcome(report);
+                  var _ =
+                      services
+                          .queryLog()
+                          .finishQuery(report, resultNodes)
+                          .whenComplete((_, _) -> publication.complete(report));
+                },
+                Thread::startVirtualThread);
+  }
+
+  private synchronized boolean setOutcome(QueryState state, @Nullable QueryError error) {
+    if (outcome != null) {
+      return false;
+    }
+    outcome = new Outcome(state, error, getElapsedMillis());
+    timeout.complete(false);
+    reservation.close();
+    if (error != null) {
+      cancellation.cancel(error.withKind(QueryError.Kind.PERMANENT));
+      execution.fail(error.withKind(QueryError.Kind.PERMANENT));
+    }
+    return true;
+  }
+
+  private long getElapsedMillis() {
+    return Math.round((System.nanoTime() - query.request().receivedNanos()) / 1e6);
+  }
+}

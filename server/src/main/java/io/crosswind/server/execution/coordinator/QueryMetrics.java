@@ -1,0 +1,55 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Timer;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records each query's outcome in the metrics and the log. */
+final class QueryMetrics {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryMetrics.class);
+  private static final Timer LATENCY =
+      Timer.builder("crosswind.query.latency")
+          .description("Time from submission to the last row of succeeded queries")
+          .publishPercentileHistogram()
+          .register(Metrics.globalRegistry);
+  private static final DistributionSummary ESTIMATE_ERROR =
+      DistributionSummary.builder("crosswind.query.estimate.error")
+          .description("abs(estimate - actual) / actual of succeeded queries")
+          .serviceLevelObjectives(0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.9, 2)
+          .register(Metrics.globalRegistry);
+
+  private QueryMetrics() {}
+
+  static void recordOutcome(QueryReport report) {
+    String state = report.state().name().toLowerCase(Locale.ROOT);
+    long actualMillis = Math.max(1, Objects.requireNonNullElse(report.actualMs(), 0L));
+    Metrics.counter("crosswind.queries", "state", state).increment();
+    Metrics.counter("crosswind.plan.switches").increment(report.switches().size());
+    if (report.state() == QueryState.SUCCEEDED) {
+      LATENCY.record(actualMillis, TimeUnit.MILLISECONDS);
+      ESTIMATE_ERROR.record(Math.abs(report.estimatedMs() - actualMillis) / (double) actualMillis);
+    }
+    LOGGER
+        .atInfo()
+        .addKeyValue("query_id", report.id())
+        .addKeyValue("estimated_ms", report.estimatedMs())
+        .addKeyValue("actual_ms", actualMillis)
+        .addKeyValue("rows", report.rowCount())
+        .log(
+            "query {}{}",
+            state,
+            report.error() == null ? "" : " with SQLSTATE " + report.error().sqlState());
+  }
+
+  static void recordRefusal(QueryError refusal) {
+    Metrics.counter("crosswind.query.refusals", "sqlstate", refusal.sqlState()).increment();
+  }
+}

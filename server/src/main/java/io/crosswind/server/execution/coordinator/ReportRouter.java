@@ -1,0 +1,42 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.execution.worker.Release;
+import io.crosswind.server.execution.worker.WorkerReport;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** Passes each worker report to its execution, and releases executions that no longer exist. */
+final class ReportRouter {
+  /** A report, with this node's {@code System.nanoTime()} on its arrival. */
+  record ReceivedReport(String node, WorkerReport report, long receivedNanos) {}
+
+  private final Map<Long, Queue<ReceivedReport>> mailboxes = new ConcurrentHashMap<>();
+
+  ReportRouter(Exchange exchange) {
+    exchange.registerHandler(
+        WorkerReport.class,
+        (node, report) -> {
+          Queue<ReceivedReport> mailbox = mailboxes.get(report.executionId());
+          if (mailbox != null) {
+            // A report that does not fit is repeated by the worker's next full report.
+            mailbox.offer(new ReceivedReport(node, report, System.nanoTime()));
+          } else {
+            exchange.send(node, new Release(report.executionId()), Exchange.Priority.CONTROL);
+          }
+        });
+  }
+
+  BlockingQueue<ReceivedReport> openMailbox(long executionId) {
+    BlockingQueue<ReceivedReport> mailbox = new LinkedBlockingQueue<>(10_000);
+    mailboxes.put(executionId, mailbox);
+    return mailbox;
+  }
+
+  void closeMailbox(long executionId) {
+    mailboxes.remove(executionId);
+  }
+}

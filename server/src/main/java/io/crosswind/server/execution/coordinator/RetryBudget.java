@@ -1,0 +1,68 @@
+package io.crosswind.server.execution.coordinator;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Limits how often and for how long one query is retried. Failures that are far apart count as
+ * separate incidents, so that a long query survives several.
+ */
+final class RetryBudget {
+  private static final long MAX_INCIDENT_NANOS = Duration.ofSeconds(12).toNanos();
+  private static final long FIRST_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MAX_RETRY_COUNT = 60;
+
+  private final LongSupplier nanoClock;
+  private int retryCount;
+  private long incidentStartNanos;
+  private long lastRetryNanos;
+  private long delayNanos;
+
+  RetryBudget(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  synchronized boolean isExhausted() {
+    return retryCount >= MAX_RETRY_COUNT
+        || lastRetryNanos - incidentStartNanos > MAX_INCIDENT_NANOS;
+  }
+
+  /** Plans after the backoff, and again while a source or gateway that it needs is unreachable. */
+  PlannedQuery retryPlanning(Supplier<PlannedQuery> planner) {
+    while (true) {
+      while (!tryStartRetry()) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(FIRST_DELAY_NANOS));
+      }
+      try {
+        return planner.get();
+      } catch (QueryException failure) {
+        QueryError error = failure.getError();
+        boolean isConnectionFailure =
+            error.sqlState().startsWith("08") || error.kind() == QueryError.Kind.TRANSIENT;
+        if (!isConnectionFailure || isExhausted()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Returns whether the backoff since the last retry has passed, and if so counts a retry. */
+  synchronized boolean tryStartRetry() {
+    long nowNanos = nanoClock.getAsLong();
+    if (retryCount == 0 || nowNanos - lastRetryNanos > 3 * MAX_INCIDENT_NANOS) {
+      incidentStartNanos = nowNanos;
+      delayNanos = 0;
+    } else if (nowNanos - lastRetryNanos < delayNanos) {
+      return false;
+    }
+    retryCount++;
+    lastRetryNanos = nowNanos;
+    delayNanos = Math.clamp(2 * delayNanos, FIRST_DELAY_NANOS, MAX_DELAY_NANOS);
+    return true;
+  }
+}

@@ -1,0 +1,206 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.StageProgress.State;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The stages that an execution has dispatched, under any of its plans, and the streams between
+ * them. Not thread-safe.
+ *
+ * <p>A stage is <em>live</em> while its rows are or will be available. Discarding a stage discards
+ * its descendants, so no plan combines rows derived from two runs of one stage.
+ */
+final class StageGraph {
+  private final String coordinatorNode;
+  private final List<StageEntry> entries = new ArrayList<>();
+  private final List<StreamEntry> streams = new ArrayList<>();
+
+  /** Producers precede their consumers. */
+  private final Map<Long, StageEntry> liveEntries = new LinkedHashMap<>();
+
+  private final Map<Site, Integer> generations = new HashMap<>();
+  private final Set<Site> openedSites = new HashSet<>();
+  private final Set<Site> closedSites = new HashSet<>();
+  private final Set<String> excludedServers = new HashSet<>();
+  private List<StageEntry> planEntries = List.of();
+  private List<StreamEntry> resultStreams = List.of();
+
+  StageGraph(String coordinatorNode) {
+    this.coordinatorNode = coordinatorNode;
+  }
+
+  /** Makes a bound plan current. Unfinished stages that it does not contain are discarded. */
+  void adoptPlan(Plan plan, Prediction prediction) {
+    Set<Long> planIds = plan.stages().stream().map(Stage::id).collect(Collectors.toSet());
+    discardStages(entry -> !entry.isFinished() && !planIds.contains(entry.stage.id()));
+    List<StageEntry> newPlanEntries = new ArrayList<>();
+    for (Stage stage : plan.stages()) {
+      StageEntry entry = liveEntries.get(stage.id());
+      if (entry == null) {
+        List<List<StreamEntry>> inputs =
+            stage.inputs().stream().map(input -> getStreams(input, stage.site().node())).toList();
+        entry =
+            new StageEntry(entries.size() + 1, stage, inputs, prediction.stages().get(stage.id()));
+        entries.add(entry);
+        liveEntries.put(stage.id(), entry);
+      }
+      newPlanEntries.add(entry);
+    }
+    planEntries = newPlanEntries;
+    resultStreams = getStreams(plan.result(), coordinatorNode);
+    // A worker exports no snapshot for a site that starts with a single stage.
+    plan.stages().stream()
+        .collect(Collectors.groupingBy(Stage::site, Collectors.counting()))
+        .forEach((site, stageCount) -> {
+          if (site instanceof Site.Server && openedSites.add(site) && stageCount == 1) {
+            closedSites.add(site);
+          }
+        });
+  }
+
+  /** Discards everything derived from a site, so that it runs again under a new generation. */
+  void discardSite(Site site) {
+    generations.merge(site.withGeneration(0), site.generation() + 1, Math::max);
+    discardStages(entry -> entry.stage.site().equals(site));
+  }
+
+  /** Discards everything that a node held or was to receive. */
+  void discardNode(String node) {
+    entries.stream()
+        .map(entry -> entry.stage.site())
+        .filter(site -> site.node().equals(node))
+        .distinct()
+        .forEach(this::discardSite);
+    entries.forEach(entry -> entry.outputs.removeIf(stream -> stream.targetNode.equals(node)));
+  }
+
+  void excludeServer(String server) {
+    excludedServers.add(server);
+  }
+
+  /** Returns whether the current plan cannot finish without {@code node}. */
+  boolean isNodeNeeded(String node) {
+    return listNeededStreams().stream()
+        .anyMatch(
+            stream -> !stream.isComplete() && stream.producer.stage.site().node().equals(node));
+  }
+
+  /** Returns whether every stage of the current plan is still live. */
+  boolean isPlanIntact() {
+    return planEntries.stream().allMatch(this::isLive);
+  }
+
+  /** Returns whether the last reports on the current plan and its result have arrived. */
+  boolean isPlanReported() {
+    return planEntries.stream().allMatch(entry -> entry.getReportedProgress().state().isFinal())
+        && resultStreams.stream().allMatch(StreamEntry::isComplete);
+  }
+
+  boolean isLive(StageEntry entry) {
+    return entry.equals(liveEntries.get(entry.stage.id()));
+  }
+
+  StageEntry getStage(int number) {
+    return entries.get(number - 1);
+  }
+
+  StreamEntry getStream(int streamId) {
+    return streams.get(streamId);
+  }
+
+  List<StageEntry> listAllStages() {
+    return entries;
+  }
+
+  List<StageEntry> listPlanStages() {
+    return planEntries;
+  }
+
+  List<Integer> listPlanStageNumbers() {
+    return planEntries.stream().map(entry -> entry.number).toList();
+  }
+
+  List<Integer> listResultStreamIds() {
+    return resultStreams.stream().map(stream -> stream.id).toList();
+  }
+
+  /** Returns the result streams and the inputs of each stage that they still wait for. */
+  Set<StreamEntry> listNeededStreams() {
+    Set<StreamEntry> neededStreams = new LinkedHashSet<>(resultStreams);
+    for (StageEntry entry : planEntries) {
+      if (!entry.isFinished()) {
+        entry.inputs.forEach(neededStreams::addAll);
+      }
+    }
+    return neededStreams;
+  }
+
+  ExecutionProgress getProgress(long nowNanos) {
+    Map<Long, ExecutionProgress.DispatchedStage> stages = new HashMap<>();
+    Set<Site> idleSites = new HashSet<>(openedSites);
+    for (StageEntry entry : liveEntries.values()) {
+      StageProgress progress = entry.getProgress(nowNanos);
+      stages.put(
+          entry.stage.id(),
+          new ExecutionProgress.DispatchedStage(
+              entry.stage, progress, entry.outputs.stream().map(StreamEntry::toTransfer).toList()));
+      if (progress.state() != State.FINISHED) {
+        idleSites.remove(entry.stage.site());
+      }
+    }
+    idleSites.addAll(closedSites);
+    return new ExecutionProgress(
+        stages, Map.copyOf(generations), idleSites, Set.copyOf(excludedServers));
+  }
+
+  private void discardStages(Predicate<StageEntry> isDiscarded) {
+    Set<StageEntry> discarded = new HashSet<>();
+    for (StageEntry entry : liveEntries.values()) {
+      if (isDiscarded.test(entry) || entry.listProducers().stream().anyMatch(discarded::contains)) {
+        discarded.add(entry);
+      }
+    }
+    discarded.forEach(entry -> liveEntries.remove(entry.stage.id()));
+  }
+
+  private List<StreamEntry> getStreams(Input input, String targetNode) {
+    return input.producerIds().stream()
+        .map(producerId ->
+            getStream(
+                Objects.requireNonNull(
+                    liveEntries.get(producerId), "a plan lists a consumer before its producer"),
+                input.projection(),
+                targetNode))
+        .toList();
+  }
+
+  private StreamEntry getStream(StageEntry producer, Projection projection, String targetNode) {
+    for (StreamEntry stream : producer.outputs) {
+      if (stream.projection.equals(projection) && stream.targetNode.equals(targetNode)) {
+        return stream;
+      }
+    }
+    StreamEntry stream = new StreamEntry(streams.size(), producer, projection, targetNode);
+    streams.add(stream);
+    producer.outputs.add(stream);
+    return stream;
+  }
+}

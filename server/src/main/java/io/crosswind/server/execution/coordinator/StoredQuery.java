@@ -1,0 +1,57 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.results.ResultStore;
+import io.crosswind.server.results.ResultWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Delivers an attempt's rows to the result store. Nothing is visible until all of them are there.
+ */
+final class StoredQuery {
+  private StoredQuery() {}
+
+  /** Blocks until the attempt has an outcome. {@code save} is the query's entry into the log. */
+  static void storeResult(
+      QueryAttempt attempt, CompletableFuture<?> save, ResultStore resultStore) {
+    try {
+      while (true) {
+        try {
+          List<String> resultNodes = writeResult(attempt, resultStore);
+          attempt.getCancellation().await(save);
+          attempt.succeed(resultNodes);
+          return;
+        } catch (QueryException failure) {
+          attempt.restartExecution(failure);
+        }
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      attempt.fail(QueryError.fromThrowable(failure));
+    }
+  }
+
+  private static List<String> writeResult(QueryAttempt attempt, ResultStore resultStore) {
+    QueryReport report = attempt.getSavedReport();
+    try (ResultWriter writer =
+        resultStore.createResult(report.id(), report.attempt(), attempt.getColumns())) {
+      BatchSource rows = attempt.openResult();
+      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+        writer.appendBatch(batch);
+      }
+      if (!attempt.getCancellation().await(attempt.finishExecution())) {
+        throw new QueryException(
+            QueryError.of(
+                    SqlState.CONNECTION_FAILURE,
+                    "a node failed before it reported the query's snapshots")
+                .withKind(QueryError.Kind.TRANSIENT));
+      }
+      return writer.commit();
+    }
+  }
+}

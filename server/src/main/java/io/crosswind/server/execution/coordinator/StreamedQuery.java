@@ -1,0 +1,97 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.query.RunningQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers an attempt's rows to a connected client. */
+final class StreamedQuery implements RunningQuery {
+  private final QueryAttempt attempt;
+  private final CancellationToken.Registration clientCancellation;
+  private BatchSource rows;
+  private boolean hasReturnedRows;
+  private boolean isExhausted;
+
+  StreamedQuery(QueryAttempt attempt, CancellationToken cancellation) {
+    this.attempt = attempt;
+    rows = attempt.openResult();
+    clientCancellation =
+        cancellation.onCancel(() ->
+            Thread.startVirtualThread(() -> {
+              try {
+                cancellation.throwIfCancelled();
+              } catch (QueryException reason) {
+                attempt.fail(reason.getError());
+              }
+            }));
+  }
+
+  @Override
+  public String getId() {
+    return attempt.getSavedReport().id();
+  }
+
+  @Override
+  public long getEstimatedMillis() {
+    return attempt.getSavedReport().estimatedMs();
+  }
+
+  @Override
+  public QueryReport getReport() {
+    return attempt.getReport();
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    if (isExhausted) {
+      return null;
+    }
+    try {
+      Batch batch = readOrRestart();
+      hasReturnedRows = true;
+      if (batch == null) {
+        attempt.succeed(List.of());
+        attempt.getCancellation().throwIfCancelled();
+        isExhausted = true;
+      }
+      return batch;
+    } catch (RuntimeException failure) {
+      attempt.fail(QueryError.fromThrowable(failure));
+      throw failure;
+    }
+  }
+
+  @Override
+  public void close() {
+    clientCancellation.close();
+    attempt.fail(QueryAttempt.CANCELLED);
+  }
+
+  private @Nullable Batch readOrRestart() {
+    while (true) {
+      try {
+        return rows.readBatch();
+      } catch (QueryException failure) {
+        if (hasReturnedRows) {
+          throw failure;
+        }
+        List<ResultColumn> describedColumns = attempt.getColumns();
+        attempt.restartExecution(failure);
+        if (!attempt.getColumns().equals(describedColumns)) {
+          throw new QueryException(
+              SqlState.SERIALIZATION_FAILURE,
+              "a schema change at a source changed the columns of the result; run the query again");
+        }
+        rows = attempt.openResult();
+      }
+    }
+  }
+}

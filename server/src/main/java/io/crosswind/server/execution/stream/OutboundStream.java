@@ -1,0 +1,87 @@
+package io.crosswind.server.execution.stream;
+
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchCodec;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.telemetry.Telemetry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The sending end of a stream. */
+public final class OutboundStream {
+  /** Smaller batches share a chunk, so that a short stream and its end are a single message. */
+  private static final long MIN_CHUNK_TEXT_BYTES = 128 * 1024;
+
+  /** A stream's first bytes go ahead of long streams in the send window. */
+  private static final long SHORT_STREAM_WIRE_BYTES = 256 * 1024;
+
+  private final long executionId;
+  private final int streamId;
+  private final String targetNode;
+  private final SendWindow window;
+  private final Telemetry telemetry;
+  private final CancellationToken cancellation;
+  private volatile CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
+  private volatile boolean hasStarted;
+
+  OutboundStream(
+      long executionId,
+      int streamId,
+      String targetNode,
+      SendWindow window,
+      Telemetry telemetry,
+      CancellationToken cancellation) {
+    this.executionId = executionId;
+    this.streamId = streamId;
+    this.targetNode = targetNode;
+    this.window = window;
+    this.telemetry = telemetry;
+    this.cancellation = cancellation;
+  }
+
+  public String getTargetNode() {
+    return targetNode;
+  }
+
+  /** Returns whether the stream is in use and its target has stopped acknowledging. */
+  public boolean isStalled() {
+    return hasStarted && resumption.isDone() && window.isStalled(executionId);
+  }
+
+  /** A paused stream keeps its position, because a second pass could split the rows differently. */
+  public synchronized void setPaused(boolean isPaused) {
+    if (!isPaused) {
+      resumption.complete(true);
+    } else if (resumption.isDone()) {
+      resumption = new CompletableFuture<>();
+    }
+  }
+
+  /** Returns once the last chunk is in the window, which resends it until it is acknowledged. */
+  public void sendAll(BatchSource source) {
+    long sentByteCount = 0;
+    boolean isLast = false;
+    for (int sequence = 0; !isLast; sequence++) {
+      List<byte[]> encodedBatches = new ArrayList<>();
+      long textByteCount = 0;
+      while (textByteCount < MIN_CHUNK_TEXT_BYTES && !isLast) {
+        Batch batch = source.readBatch();
+        isLast = batch == null;
+        if (batch != null) {
+          textByteCount += batch.getByteCount();
+          encodedBatches.add(
+              BatchCodec.encodeBatch(batch, telemetry.chooseCompressionLevel(targetNode)));
+        }
+      }
+      StreamChunk chunk = new StreamChunk(executionId, streamId, sequence, isLast, encodedBatches);
+      telemetry.recordCompression(textByteCount, chunk.getWireByteCount());
+      cancellation.await(resumption);
+      hasStarted = true;
+      cancellation.await(
+          window.sendChunk(chunk, sentByteCount < SHORT_STREAM_WIRE_BYTES, cancellation));
+      sentByteCount += chunk.getWireByteCount();
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.crosswind.server.execution.stream;
+
+import io.crosswind.server.concurrent.CancellationToken;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unacknowledged chunks of all streams to one node.
+ *
+ * <p>The window is a floor plus the bytes acknowledged in the last two round trips. That keeps the
+ * link full, and keeps little data queued behind a link that collapses. Short streams have a higher
+ * floor, so that they do not wait for long ones.
+ */
+final class SendWindow {
+  private static final long LONG_STREAM_FLOOR_BYTES = 2 << 20;
+  private static final long SHORT_STREAM_FLOOR_BYTES = 8 << 20;
+
+  /** The exchange sends chunks up to this size apart from the bulk queues. */
+  private static final int MAX_SMALL_CHUNK_BYTES = 11 * 1024;
+
+  private static final long REROUTE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long RESEND_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MAX_BACKOFF_EXPONENT = 2;
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** The path to the target node. */
+  interface Link {
+    void sendChunk(StreamChunk chunk);
+
+    /** Returns the node that a chunk of this size would pass through now, or null. */
+    @Nullable String findRelay(long byteCount);
+  }
+
+  private final Link link;
+  private final LongSupplier nanoClock;
+  private final Map<StreamChunk.Id, PendingChunk> unacknowledged = new LinkedHashMap<>();
+  private final Deque<PendingChunk> waitingShortChunks = new ArrayDeque<>();
+  private final Deque<PendingChunk> waitingLongChunks = new ArrayDeque<>();
+  private final Deque<Acknowledgement> recentAcknowledgements = new ArrayDeque<>();
+  private long unacknowledgedByteCount;
+  private long recentByteCount;
+  private long minRoundTripNanos = RESEND_DELAY_NANOS;
+  private long lastProgressNanos;
+  private long newestAcknowledgedSendNanos;
+
+  private record Acknowledgement(long nanos, int byteCount) {}
+
+  private static final class PendingChunk {
+    final StreamChunk chunk;
+    final int byteCount;
+    final CancellationToken cancellation;
+    final CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    long sentNanos;
+    int sendCount;
+    @Nullable String relay;
+
+    PendingChunk(StreamChunk chunk, CancellationToken cancellation) {
+      this.chunk = chunk;
+      byteCount = chunk.getWireByteCount();
+      this.cancellation = cancellation;
+    }
+  }
+
+  SendWindow(Link link, LongSupplier nanoClock) {
+    this.link = link;
+    this.nanoClock = nanoClock;
+    newestAcknowledgedSendNanos = nanoClock.getAsLong();
+  }
+
+  /** Returns a future that completes when the chunk has been sent for the first time. */
+  synchronized CompletableFuture<Boolean> sendChunk(
+      StreamChunk chunk, boolean isShortStream, CancellationToken cancellation) {
+    PendingChunk pending = new PendingChunk(chunk, cancellation);
+    (isShortStream ? waitingShortChunks : waitingLongChunks).add(pending);
+    admitChunks();
+    return pending.admission;
+  }
+
+  synchronized void acknowledgeChunk(StreamChunk.Id id) {
+    PendingChunk pending = unacknowledged.remove(id);
+    if (pending == null) {
+      return;
+    }
+    lastProgressNanos = nanoClock.getAsLong();
+    unacknowledgedByteCount -= pending.byteCount;
+    if (pending.sendCount == 1) {
+      minRoundTripNanos = Math.min(minRoundTripNanos, lastProgressNanos - pending.sentNanos);
+      if (pending.byteCount > MAX_SMALL_CHUNK_BYTES) {
+        newestAcknowledgedSendNanos = pending.sentNanos;
+      }
+    }
+    recentAcknowledgements.add(new Acknowledgement(lastProgressNanos, pending.byteCount));
+    recentByteCount += pending.byteCount;
+    admitChunks();
+  }
+
+  /** Returns whether an execution has unacknowledged chunks and the target has long been silent. */
+  synchronized boolean isStalled(long executionId) {
+    return nanoClock.getAsLong() - lastProgressNanos > STALL_TIMEOUT_NANOS
+        && unacknowledged.keySet().stream().anyMatch(id -> id.executionId() == executionId);
+  }
+
+  /** Also forgets the chunks of executions that have been released. */
+  synchronized void resendOverdueChunks() {
+    for (Iterator<PendingChunk> iterator = unacknowledged.values().iterator();
+        iterator.hasNext(); ) {
+      PendingChunk pending = iterator.next();
+      if (pending.cancellation.isCancelled()) {
+        iterator.remove();
+        unacknowledgedByteCount -= pending.byteCount;
+      } else if (isOverdue(pending)) {
+        transmitChunk(pending);
+      }
+    }
+    admitChunks();
+  }
+
+  /**
+   * TCP loses a chunk only with its connection, and a second copy would slow a link that is merely
+   * congested. So a chunk is overdue only if its route has changed, if the target is silent, or if
+   * it should have overtaken a chunk that has been acknowledged.
+   */
+  private boolean isOverdue(PendingChunk pending) {
+    long nowNanos = nanoClock.getAsLong();
+    long ageNanos = nowNanos - pending.sentNanos;
+    int backoffExponent = Math.min(pending.sendCount - 1, MAX_BACKOFF_EXPONENT);
+    if (ageNanos > (REROUTE_DELAY_NANOS + minRoundTripNanos) << backoffExponent
+        && !Objects.equals(pending.relay, link.findRelay(pending.byteCount))) {
+      return true;
+    }
+    long delayNanos = RESEND_DELAY_NANOS << backoffExponent;
+    return ageNanos > delayNanos
+        && (pending.byteCount <= MAX_SMALL_CHUNK_BYTES
+            || nowNanos - lastProgressNanos > 3 * delayNanos
+            || newestAcknowledgedSendNanos - pending.sentNanos > delayNanos
+            || ageNanos > STALL_TIMEOUT_NANOS);
+  }
+
+  private void admitChunks() {
+    long nowNanos = nanoClock.getAsLong();
+    while (!recentAcknowledgements.isEmpty()
+        && nowNanos - recentAcknowledgements.element().nanos() > 2 * minRoundTripNanos) {
+      recentByteCount -= recentAcknowledgements.remove().byteCount();
+    }
+    admitChunks(waitingShortChunks, SHORT_STREAM_FLOOR_BYTES + recentByteCount);
+    admitChunks(waitingLongChunks, LONG_STREAM_FLOOR_BYTES + recentByteCount);
+  }
+
+  private void admitChunks(Deque<PendingChunk> waitingChunks, long windowByteCount) {
+    while (!waitingChunks.isEmpty() && unacknowledgedByteCount < windowByteCount) {
+      PendingChunk pending = waitingChunks.remove();
+      if (pending.cancellation.isCancelled()) {
+        continue;
+      }
+      if (unacknowledged.isEmpty()) {
+        lastProgressNanos = nanoClock.getAsLong();
+      }
+      unacknowledged.put(pending.chunk.getId(), pending);
+      unacknowledgedByteCount += pending.byteCount;
+      transmitChunk(pending);
+      pending.admission.complete(true);
+    }
+  }
+
+  private void transmitChunk(PendingChunk pending) {
+    pending.sentNanos = nanoClock.getAsLong();
+    pending.sendCount++;
+    pending.relay = link.findRelay(pending.byteCount);
+    link.sendChunk(pending.chunk);
+  }
+}

@@ -1,0 +1,11 @@
+package io.crosswind.server.execution.stream;
+
+/**
+ * What has arrived of a stream. {@code lastChunkNanos} is the receiver's {@code System.nanoTime()}.
+ */
+public record StreamStatus(
+    int streamId,
+    long textByteCount,
+    long wireByteCount,
+    boolean isComplete,
+    long lastChunkNanos) {}

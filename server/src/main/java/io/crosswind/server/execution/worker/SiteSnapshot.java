@@ -1,0 +1,51 @@
+package io.crosswind.server.execution.worker;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.server.source.SnapshotLease;
+import io.crosswind.server.source.SourceGateway;
+
+/** The snapshot of one server site, open while any of the site's stages is unfinished. */
+final class SiteSnapshot {
+  private final String source;
+  private final SnapshotLease lease;
+  private final boolean isSingleStatement;
+  private int activeStageCount;
+  private boolean acceptsStages = true;
+
+  SiteSnapshot(SourceGateway gateway, Site.Server site, long firstStageCount) {
+    source = site.source();
+    isSingleStatement = firstStageCount == 1;
+    lease = gateway.openSnapshot(site.server(), isSingleStatement);
+  }
+
+  /**
+   * Returns whether the snapshot can serve one more stage, which must then be removed when it ends.
+   */
+  synchronized boolean addStage() {
+    if (!acceptsStages) {
+      return false;
+    }
+    acceptsStages = !isSingleStatement;
+    activeStageCount++;
+    return true;
+  }
+
+  synchronized void removeStage() {
+    if (--activeStageCount == 0) {
+      acceptsStages = false;
+      lease.close();
+    }
+  }
+
+  SnapshotLease getLease() {
+    return lease;
+  }
+
+  QueryError createReleasedError() {
+    return QueryError.of(
+            WorkerReport.SNAPSHOT_RELEASED,
+            "the snapshot of source \"%s\" has been released".formatted(source))
+        .withKind(QueryError.Kind.TRANSIENT);
+  }
+}

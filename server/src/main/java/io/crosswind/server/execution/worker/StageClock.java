@@ -1,0 +1,97 @@
+package io.crosswind.server.execution.worker;
+
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.StageProgress.State;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.source.SourceTiming;
+import io.crosswind.server.telemetry.StageTracker;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** Tracks a stage's state, and attributes its time to input wait, queue and execution. */
+final class StageClock {
+  private final long assignedNanos = System.nanoTime();
+  private final Map<State, Long> nanosByState = new EnumMap<>(State.class);
+  private State state = State.WAITING;
+  private long stateSinceNanos = assignedNanos;
+  private double networkSeconds;
+
+  private final Spool output;
+  private final StageTracker tracker;
+
+  StageClock(Spool output, StageTracker tracker) {
+    this.output = output;
+    this.tracker = tracker;
+  }
+
+  void markReady() {
+    enterState(State.QUEUED);
+  }
+
+  void markRunning() {
+    enterState(State.RUNNING);
+  }
+
+  void markFinished() {
+    enterState(State.FINISHED);
+  }
+
+  void markCancelled() {
+    enterState(State.CANCELLED);
+  }
+
+  synchronized void markFailed() {
+    enterState(State.FAILED);
+    state = State.FAILED;
+  }
+
+  /** The gateway knows which part of the running time was a wait for a connection or a snapshot. */
+  synchronized void applyTiming(SourceTiming timing) {
+    long waitNanos =
+        Math.max(0, getNanos(State.RUNNING) - (long) (timing.executionSeconds() * 1e9));
+    nanosByState.merge(State.RUNNING, -waitNanos, Long::sum);
+    nanosByState.merge(State.QUEUED, waitNanos, Long::sum);
+    networkSeconds = timing.networkSeconds();
+  }
+
+  /** Returns {@code input} with the time blocked in it counted as input wait. */
+  BatchSource excludeInputWait(BatchSource input) {
+    return () -> {
+      enterState(State.WAITING);
+      Batch batch = input.readBatch();
+      enterState(State.RUNNING);
+      return batch;
+    };
+  }
+
+  synchronized long getReadyNanos() {
+    return assignedNanos + getNanos(State.WAITING);
+  }
+
+  synchronized StageProgress getProgress() {
+    return new StageProgress(
+        state,
+        output.getRowCount(),
+        output.getByteCount(),
+        getNanos(State.WAITING) / 1e9,
+        getNanos(State.QUEUED) / 1e9,
+        getNanos(State.RUNNING) / 1e9,
+        networkSeconds);
+  }
+
+  private long getNanos(State measuredState) {
+    return nanosByState.getOrDefault(measuredState, 0L)
+        + (state == measuredState ? System.nanoTime() - stateSinceNanos : 0);
+  }
+
+  private synchronized void enterState(State newState) {
+    if (!state.isFinal()) {
+      nanosByState.put(state, getNanos(state));
+      stateSinceNanos = System.nanoTime();
+      state = newState;
+      tracker.recordProgress(getProgress());
+    }
+  }
+}

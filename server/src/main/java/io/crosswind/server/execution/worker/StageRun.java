@@ -1,0 +1,198 @@
+package io.crosswind.server.execution.worker;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.source.SnapshotLease;
+import io.crosswind.server.source.SourceStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of one stage: waits for its inputs, executes it and spools its output. */
+final class StageRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StageRun.class);
+  private static final QueryError NOT_NEEDED =
+      QueryError.of(SqlState.QUERY_CANCELED, "the stage is no longer needed");
+
+  private final int number;
+  private final Stage stage;
+  private final List<TableVersion> tableVersions;
+  private final Assignment.QueryContext context;
+  private final WorkerServices services;
+  private final Runnable onEnd;
+  private final Spool output;
+  private final StageClock clock;
+  private final CancellationToken cancellation = new CancellationToken();
+  private final @Nullable SiteSnapshot snapshot;
+  private volatile @Nullable QueryError error;
+  private volatile @Nullable SnapshotReport snapshotReport;
+
+  StageRun(
+      Assignment.StageTask task,
+      Assignment.QueryContext context,
+      @Nullable SiteSnapshot siteSnapshot,
+      WorkerServices services,
+      Runnable onEnd) {
+    number = task.number();
+    stage = task.stage();
+    tableVersions = task.tableVersions();
+    this.context = context;
+    this.services = services;
+    this.onEnd = onEnd;
+    output = services.spoolFactory().createSpool();
+    clock = new StageClock(output, services.telemetry().trackStage(stage));
+    if (siteSnapshot != null && !siteSnapshot.addStage()) {
+      error = siteSnapshot.createReleasedError();
+      snapshot = null;
+    } else {
+      snapshot = siteSnapshot;
+    }
+  }
+
+  /** {@code inputs} holds, for each input, the spool of each producer's stream. */
+  void start(List<List<Spool>> inputs) {
+    Thread.startVirtualThread(() -> runStage(inputs));
+  }
+
+  Spool getOutput() {
+    return output;
+  }
+
+  int getColumnCount() {
+    return stage.columnCount();
+  }
+
+  WorkerReport.StageStatus getStatus() {
+    return new WorkerReport.StageStatus(
+        number, clock.getProgress(), clock.getReadyNanos(), error, snapshotReport);
+  }
+
+  /** Stops the stage if it is unfinished. Its output never finishes, so no consumer uses a part. */
+  void cancel() {
+    cancellation.cancel(NOT_NEEDED);
+  }
+
+  /** Marks the stage as failed, also if it has finished and its output cannot be read. */
+  void fail(Throwable failure) {
+    QueryError cause = QueryError.fromThrowable(failure);
+
+    if (cause.sqlState().equals(SqlState.INTERNAL_ERROR)) {
+      LOGGER.error("stage {} of query {} failed", number, context.queryId(), failure);
+    }
+    error = cause;
+    clock.markFailed();
+    onEnd.run();
+  }
+
+  void close() {
+    cancel();
+    clock.markCancelled();
+    output.close();
+  }
+
+  private void runStage(List<List<Spool>> inputs) {
+    try {
+      QueryError assignmentError = error;
+      if (assignmentError != null) {
+        throw new QueryException(assignmentError);
+      }
+      executeOperation(inputs);
+      clock.markFinished();
+      onEnd.run();
+      output.finish();
+
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
+      if (cancellation.isCancelled()) {
+        clock.markCancelled();
+      } else {
+        fail(failure);
+      }
+    } finally {
+      if (snapshot != null) {
+        snapshot.removeStage();
+      }
+    }
+  }
+
+  private void executeOperation(List<List<Spool>> inputs) {
+    switch (stage.operation()) {
+      case Operation.SourceSql sql -> {
+        if (awaitInputs(inputs)) {
+          executeAtSource(sql, inputs);
+        }
+      }
+      case Operation.LocalSql sql -> {
+        if (awaitInputs(inputs)) {
+          executeLocally(sql, inputs);
+        }
+      }
+      default -> executeStreamingOperator(inputs);
+    }
+  }
+
+  /** Returns false if an empty required input makes it unnecessary to run the operation. */
+  private boolean awaitInputs(List<List<Spool>> inputs) {
+    boolean mayHaveRows = StageInputs.awaitInputs(stage.inputs(), inputs, cancellation);
+    if (mayHaveRows) {
+      clock.markReady();
+    }
+    return mayHaveRows;
+  }
+
+  private void executeAtSource(Operation.SourceSql sql, List<List<Spool>> inputs) {
+    SnapshotLease lease = Objects.requireNonNull(snapshot).getLease();
+    List<SourceStatement.Input> parameters = new ArrayList<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      parameters.add(
+          new SourceStatement.Input(
+              StageInputs.collectParameter(inputs.get(index), cancellation),
+              stage.inputs().get(index).types().size()));
+    }
+    SourceStatement statement =
+        new SourceStatement(
+            sql.sql(),
+            tableVersions,
+            parameters,
+            context.settings().toPortable(),
+            context.user(),
+            stage.work().expected().idleSeconds(),
+            context.timeoutMillis());
+    clock.applyTiming(lease.execute(statement, clock::markRunning, output::append, cancellation));
+    snapshotReport = lease.findReport().orElse(null);
+  }
+
+  private void executeLocally(Operation.LocalSql sql, List<List<Spool>> inputs) {
+    services
+        .localDatabase()
+        .executeStage(
+            sql,
+            stage.inputs(),
+            inputs,
+            context.settings(),
+            clock::markRunning,
+            output::append,
+            cancellation);
+  }
+
+  /** An operator starts before its inputs are complete; time spent waiting for them is not work. */
+  private void executeStreamingOperator(List<List<Spool>> inputs) {
+    List<BatchSource> sources =
+        inputs.stream()
+            .map(spools -> clock.excludeInputWait(SpoolUnion.openUnion(spools, cancellation)))
+            .toList();
+    services
+        .operators()
+        .runOperator(stage.operation(), sources, stage.inputs(), output::append, cancellation);
+  }
+}

@@ -1,0 +1,133 @@
+package io.crosswind.server.execution.worker;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.execution.stream.StreamChunk;
+import io.crosswind.server.execution.stream.StreamSender;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the messages of every execution that has work on this node. */
+public final class Worker implements AutoCloseable {
+  /** Chunks can overtake their assignment. They wait this long for it. */
+  private static final long UNASSIGNED_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
+
+  private static final int MAX_RELEASED_ID_COUNT = 200_000;
+
+  private final WorkerServices services;
+  private final StreamSender streamSender;
+  private final PeriodicTask maintenance;
+  private final Map<Long, WorkerExecution> executions = new ConcurrentHashMap<>();
+  private final Cache<Long, Boolean> releasedIds =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_RELEASED_ID_COUNT)
+          .expireAfterWrite(Duration.ofMinutes(10))
+          .build();
+
+  public Worker(WorkerServices services) {
+    this.services = services;
+    Exchange exchange = services.exchange();
+    streamSender = new StreamSender(exchange, services.telemetry());
+    exchange.registerHandler(
+        Assignment.class,
+        (coordinator, assignment) ->
+            Thread.startVirtualThread(() -> applyAssignment(coordinator, assignment)));
+    exchange.registerHandler(
+        Release.class,
+        (_, release) -> Thread.startVirtualThread(() -> releaseExecution(release.executionId())));
+    exchange.registerHandler(
+        StreamChunk.class,
+        (sender, chunk) -> Thread.startVirtualThread(() -> receiveChunk(sender, chunk)));
+    maintenance =
+        new PeriodicTask(
+            "worker-maintenance",
+            Duration.ofMillis(100),
+            () -> {
+              streamSender.resendOverdueChunks();
+              releaseOrphans();
+            });
+  }
+
+  /** Applies an assignment from {@code coordinator}, which may be this node. */
+  public void applyAssignment(String coordinator, Assignment assignment) {
+    long executionId = assignment.executionId();
+    Membership membership = services.membership();
+    boolean isForThisProcess =
+        assignment.workerIncarnation() == membership.getIncarnation(membership.getLocalNode());
+    WorkerExecution execution = null;
+    if (isForThisProcess) {
+      execution =
+          assignment.expectsState()
+              ? executions.get(executionId)
+              : findOrCreateExecution(executionId);
+    }
+    if (execution == null || !execution.applyAssignment(coordinator, assignment)) {
+      services
+          .exchange()
+          .send(coordinator, WorkerReport.createLost(executionId), Exchange.Priority.CONTROL);
+    }
+  }
+
+  /** Returns the union of streams that end at this node, in order of arrival. */
+  public BatchSource openStreams(
+      long executionId, List<Integer> streamIds, CancellationToken cancellation) {
+    WorkerExecution execution = executions.get(executionId);
+    if (execution == null) {
+      cancellation.throwIfCancelled();
+      throw new QueryException(WorkerExecution.RELEASED);
+    }
+    return SpoolUnion.openUnion(execution.getSpools(streamIds), cancellation);
+  }
+
+  public void releaseExecution(long executionId) {
+    releasedIds.put(executionId, true);
+    WorkerExecution execution = executions.remove(executionId);
+    if (execution != null) {
+      execution.release();
+    }
+  }
+
+  public boolean isIdle() {
+    return executions.values().stream().noneMatch(WorkerExecution::isAssigned);
+  }
+
+  @Override
+  public void close() {
+    maintenance.close();
+    executions.keySet().forEach(this::releaseExecution);
+  }
+
+  private void receiveChunk(String sender, StreamChunk chunk) {
+    WorkerExecution execution = findOrCreateExecution(chunk.executionId());
+    services.exchange().send(sender, chunk.getId(), Exchange.Priority.CONTROL);
+    if (execution != null) {
+      execution.receiveChunk(chunk);
+    }
+  }
+
+  private @Nullable WorkerExecution findOrCreateExecution(long executionId) {
+    return executions.computeIfAbsent(
+        executionId,
+        _ ->
+            releasedIds.getIfPresent(executionId) == null
+                ? new WorkerExecution(executionId, services, streamSender)
+                : null);
+  }
+
+  private void releaseOrphans() {
+    executions.forEach((executionId, execution) -> {
+      if (execution.isOrphaned(UNASSIGNED_TIMEOUT_NANOS)) {
+        Thread.startVirtualThread(() -> releaseExecution(executionId));
+      }
+    });
+  }
+}

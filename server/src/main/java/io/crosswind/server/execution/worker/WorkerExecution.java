@@ -1,0 +1,210 @@
+package io.crosswind.server.execution.worker;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.execution.stream.InboundStream;
+import io.crosswind.server.execution.stream.OutboundStream;
+import io.crosswind.server.execution.stream.StreamChunk;
+import io.crosswind.server.execution.stream.StreamSender;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One execution's stages, streams and snapshots on this node. */
+final class WorkerExecution {
+  static final QueryError RELEASED =
+      QueryError.of(SqlState.CONNECTION_FAILURE, "the node released the query's execution")
+          .withKind(QueryError.Kind.TRANSIENT);
+
+  private final long executionId;
+  private final WorkerServices services;
+  private final StreamSender streamSender;
+  private final long createdNanos = System.nanoTime();
+  private final CancellationToken cancellation = new CancellationToken();
+  private final Map<Integer, StageRun> runs = new HashMap<>();
+  private final Map<Site, SiteSnapshot> snapshots = new HashMap<>();
+  private final Map<Integer, InboundStream> inboundStreams = new HashMap<>();
+  private final Map<Integer, OutboundStream> outboundStreams = new HashMap<>();
+  private final Set<Integer> startedTransferIds = new HashSet<>();
+  private volatile @Nullable Reporter reporter;
+  private int version;
+
+  WorkerExecution(long executionId, WorkerServices services, StreamSender streamSender) {
+    this.executionId = executionId;
+    this.services = services;
+    this.streamSender = streamSender;
+  }
+
+  /** Returns false if the execution has been released. */
+  synchronized boolean applyAssignment(String coordinator, Assignment assignment) {
+    if (cancellation.isCancelled() || (assignment.expectsState() && reporter == null)) {
+      return false;
+    }
+    Reporter activeReporter = reporter;
+    if (activeReporter == null) {
+      activeReporter =
+          new Reporter(
+              executionId,
+              coordinator,
+              assignment.coordinatorIncarnation(),
+              services,
+              this::getState);
+      reporter = activeReporter;
+      activeReporter.start();
+    }
+    if (assignment.version() <= version) {
+      activeReporter.requestFullReport();
+      return true;
+    }
+    version = assignment.version();
+    List<Assignment.StageTask> newTasks =
+        assignment.stages().stream().filter(task -> !runs.containsKey(task.number())).toList();
+    openSnapshots(newTasks);
+    for (Assignment.StageTask task : newTasks) {
+      runs.put(
+          task.number(),
+          new StageRun(
+              task,
+              assignment.context(),
+              snapshots.get(task.stage().site()),
+              services,
+              activeReporter::requestReport));
+    }
+    applyTransfers(assignment.transfers());
+    for (Assignment.StageTask task : newTasks) {
+      getRun(task.number()).start(task.inputStreamIds().stream().map(this::getSpools).toList());
+    }
+    // After the new stages have joined their snapshots, so that a snapshot in use stays open.
+    Set<Integer> assignedNumbers =
+        assignment.stages().stream().map(Assignment.StageTask::number).collect(Collectors.toSet());
+    runs.forEach((number, run) -> {
+      if (!assignedNumbers.contains(number)) {
+        run.cancel();
+      }
+    });
+    return true;
+  }
+
+  void receiveChunk(StreamChunk chunk) {
+    InboundStream stream;
+    synchronized (this) {
+      if (cancellation.isCancelled()) {
+        return;
+      }
+      stream = getInboundStream(chunk.streamId());
+    }
+    stream.receiveChunk(chunk);
+  }
+
+  synchronized List<Spool> getSpools(List<Integer> streamIds) {
+    cancellation.throwIfCancelled();
+    return streamIds.stream().map(streamId -> getInboundStream(streamId).getSpool()).toList();
+  }
+
+  boolean isAssigned() {
+    return reporter != null;
+  }
+
+  boolean isOrphaned(long unassignedTimeoutNanos) {
+    Reporter activeReporter = reporter;
+    return activeReporter == null
+        ? System.nanoTime() - createdNanos > unassignedTimeoutNanos
+        : !activeReporter.isCoordinatorAlive();
+  }
+
+  synchronized void release() {
+    cancellation.cancel(RELEASED);
+    runs.values().forEach(StageRun::cancel);
+    inboundStreams.values().forEach(InboundStream::close);
+    runs.values().forEach(StageRun::close);
+    if (reporter != null) {
+      reporter.stop();
+    }
+  }
+
+  private void openSnapshots(List<Assignment.StageTask> newTasks) {
+    Map<Site, Long> stageCounts =
+        newTasks.stream()
+            .map(Assignment.StageTask::stage)
+            .collect(Collectors.groupingBy(Stage::site, Collectors.counting()));
+    stageCounts.forEach((site, stageCount) -> {
+      if (site instanceof Site.Server server) {
+        snapshots.computeIfAbsent(
+            site, _ -> new SiteSnapshot(services.gateway(), server, stageCount));
+      }
+    });
+  }
+
+  private void applyTransfers(List<Assignment.TransferTask> transfers) {
+    Set<Integer> assignedIds = new HashSet<>();
+    for (Assignment.TransferTask transfer : transfers) {
+      assignedIds.add(transfer.streamId());
+      if (startedTransferIds.add(transfer.streamId())) {
+        startTransfer(transfer, getRun(transfer.producerNumber()));
+      }
+    }
+    outboundStreams.forEach(
+        (streamId, stream) -> stream.setPaused(!assignedIds.contains(streamId)));
+  }
+
+  private void startTransfer(Assignment.TransferTask transfer, StageRun producer) {
+    boolean isLocal = transfer.targetNode().equals(services.membership().getLocalNode());
+    Projection projection = transfer.projection();
+    if (isLocal && projection.equals(Projection.ofAllColumns(producer.getColumnCount()))) {
+      inboundStreams.put(
+          transfer.streamId(), new InboundStream(transfer.streamId(), producer.getOutput()));
+      return;
+    }
+    Consumer<BatchSource> sink;
+    if (isLocal) {
+      sink = getInboundStream(transfer.streamId())::receiveAll;
+    } else {
+      OutboundStream stream =
+          streamSender.createStream(
+              executionId, transfer.streamId(), transfer.targetNode(), cancellation);
+      outboundStreams.put(transfer.streamId(), stream);
+      sink = stream::sendAll;
+    }
+    Thread.startVirtualThread(() -> {
+      try {
+        sink.accept(
+            services
+                .operators()
+                .applyProjection(producer.getOutput().openReader(cancellation), projection));
+      } catch (RuntimeException | OutOfMemoryError failure) {
+        if (!cancellation.isCancelled()) {
+          producer.fail(failure);
+        }
+      }
+    });
+  }
+
+  private StageRun getRun(int number) {
+    return Objects.requireNonNull(runs.get(number), () -> "stage " + number + " is not assigned");
+  }
+
+  private InboundStream getInboundStream(int streamId) {
+    return inboundStreams.computeIfAbsent(
+        streamId, _ -> new InboundStream(streamId, services.spoolFactory().createSpool()));
+  }
+
+  private synchronized Reporter.State getState() {
+    return new Reporter.State(
+        version,
+        List.copyOf(runs.values()),
+        List.copyOf(inboundStreams.values()),
+        List.copyOf(outboundStreams.values()));
+  }
+}

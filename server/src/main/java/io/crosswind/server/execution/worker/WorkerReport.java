@@ -1,0 +1,47 @@
+package io.crosswind.server.execution.worker;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.server.execution.stream.StreamStatus;
+import io.crosswind.server.query.SnapshotReport;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stages and inbound streams of one execution that changed on one node; periodically, all of
+ * them. Instants are the worker's {@code System.nanoTime()}.
+ *
+ * @param version the newest assignment applied, or {@link #LOST_VERSION}
+ * @param assignmentNanos when the first assignment arrived
+ * @param unreachableNodes targets that have stopped acknowledging this execution's transfers
+ */
+public record WorkerReport(
+    long executionId,
+    int version,
+    long assignmentNanos,
+    long sentNanos,
+    List<StageStatus> stages,
+    List<StreamStatus> streams,
+    Set<String> unreachableNodes) {
+  /** The worker no longer holds the execution. */
+  public static final int LOST_VERSION = -1;
+
+  /** The SQLSTATE of a stage that was assigned after its site's snapshot had been released. */
+  public static final String SNAPSHOT_RELEASED = "72000";
+
+  static WorkerReport createLost(long executionId) {
+    return new WorkerReport(executionId, LOST_VERSION, 0, 0, List.of(), List.of(), Set.of());
+  }
+
+  /**
+   * {@code readyNanos} is when the stage's inputs were complete, or when it was assigned until
+   * then.
+   */
+  public record StageStatus(
+      int number,
+      StageProgress progress,
+      long readyNanos,
+      @Nullable QueryError error,
+      @Nullable SnapshotReport snapshot) {}
+}

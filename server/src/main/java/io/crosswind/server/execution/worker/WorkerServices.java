@@ -1,0 +1,19 @@
+package io.crosswind.server.execution.worker;
+
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.operator.Operators;
+import io.crosswind.server.source.SourceGateway;
+import io.crosswind.server.telemetry.Telemetry;
+
+/** The parts of a node that stages use. */
+public record WorkerServices(
+    Exchange exchange,
+    Membership membership,
+    SourceGateway gateway,
+    LocalDatabase localDatabase,
+    Operators operators,
+    SpoolFactory spoolFactory,
+    Telemetry telemetry) {}

@@ -1,0 +1,13 @@
+/**
+ * Runs the stages that coordinators assign to this node, and streams their output to consumers.
+ *
+ * <p>Protocol: an {@code Assignment} is the whole desired state of one execution on one node, so it
+ * may be repeated or overtaken. Reports repeat until the coordinator releases the execution.
+ *
+ * <p>Invariants: a stage number runs at most once, a site's snapshot is opened at most once, and an
+ * execution that this node has released or forgotten never starts again.
+ *
+ * <p>Thread safety: each stage and each transfer has a virtual thread. The lock order is {@code
+ * WorkerExecution}, then a stage, stream or snapshot.
+ */
+package io.crosswind.server.execution.worker;

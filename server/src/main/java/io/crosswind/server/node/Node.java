@@ -1,0 +1,189 @@
+package io.crosswind.server.node;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.server.admission.AdmissionController;
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.catalog.CatalogService;
+import io.crosswind.server.cluster.Cluster;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.exchange.TcpExchange;
+import io.crosswind.server.execution.coordinator.Coordinator;
+import io.crosswind.server.execution.coordinator.CoordinatorServices;
+import io.crosswind.server.execution.worker.Worker;
+import io.crosswind.server.execution.worker.WorkerServices;
+import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.operator.Operators;
+import io.crosswind.server.results.ReplicatedResultStore;
+import io.crosswind.server.source.SourceGateway;
+import io.crosswind.server.source.postgresql.PostgresDriver;
+import io.crosswind.server.telemetry.ClusterTelemetry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running Crosswind process. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Long enough for the other nodes to learn of the drain and stop sending new stages. */
+  private static final Duration MIN_DRAIN_TIME = Duration.ofMillis(500);
+
+  private static final double DEFAULT_SPOOL_HEAP_FRACTION = 0.25;
+
+  /** The share of the free disk space for spools, and the same again for temporary tables. */
+  private static final double SCRATCH_DISK_FRACTION = 0.3;
+
+  private volatile ClusterConfig config;
+  private final Closer closer = Closer.create();
+  private final ReplicatedResultStore resultStore;
+  private final Cluster cluster;
+  private final SourceGateway gateway;
+  private final CatalogService catalogService;
+  private final LocalDatabase localDatabase;
+  private final Worker worker;
+  private final Coordinator coordinator;
+
+  private Node(ClusterConfig initialConfig, String nodeId, Path dataDirectory) throws IOException {
+    config = initialConfig;
+    NodeConfig nodeConfig = initialConfig.getNode(nodeId);
+    long scratchBytes =
+        (long)
+            (SCRATCH_DISK_FRACTION * (double) Files.getFileStore(dataDirectory).getUsableSpace());
+    long spoolBytes =
+        nodeConfig.memoryMb() == null
+            ? (long) (DEFAULT_SPOOL_HEAP_FRACTION * (double) Runtime.getRuntime().maxMemory())
+            : (long) nodeConfig.memoryMb() << 20;
+    int localSlotCount = Math.max(4, Runtime.getRuntime().availableProcessors());
+
+    localDatabase =
+        LocalDatabase.start(
+            new LocalDatabase.Options(
+                dataDirectory.resolve("postgres"),
+                initialConfig.postgres().binDirectory(),
+                localSlotCount,
+                scratchBytes,
+                initialConfig.postgres().timeZone()));
+    closer.register(localDatabase::close);
+    var exchange = new TcpExchange(initialConfig, nodeId);
+    closer.register(exchange::close);
+    cluster = new Cluster(initialConfig, nodeId, dataDirectory, exchange);
+    closer.register(cluster::close);
+    Membership membership = cluster.getMembership();
+    resultStore =
+        new ReplicatedResultStore(
+            initialConfig, dataDirectory.resolve("results"), exchange, membership);
+    closer.register(resultStore::close);
+    gateway =
+        new SourceGateway(initialConfig, membership, exchange, new PostgresDriver(System::getenv));
+    closer.register(gateway::close);
+    catalogService =
+        new CatalogService(
+            initialConfig, membership, exchange, gateway, dataDirectory.resolve("catalog"));
+    closer.register(catalogService::close);
+    var telemetry =
+        new ClusterTelemetry(() -> config, dataDirectory, exchange, membership, gateway);
+    closer.register(telemetry::close);
+
+    var spoolFactory = new SpoolFactory(dataDirectory.resolve("spill"), spoolBytes, scratchBytes);
+    worker =
+        new Worker(
+            new WorkerServices(
+                exchange,
+                membership,
+                gateway,
+                localDatabase,
+                new Operators(spoolFactory),
+                spoolFactory,
+                telemetry));
+    closer.register(worker::close);
+    var admission = new AdmissionController(telemetry, () -> config.limits());
+    coordinator =
+        new Coordinator(
+            new CoordinatorServices(
+                () -> config,
+                exchange,
+                membership,
+                cluster.getQueryLog(),
+                resultStore,
+                catalogService,
+                localDatabase,
+                telemetry,
+                admission,
+                worker));
+
+    var clients =
+        new ClientInterfaces(
+            () -> config,
+            dataDirectory,
+            coordinator,
+            localDatabase,
+            spoolFactory,
+            telemetry::getClusterStatus);
+    closer.register(clients::close);
+    catalogService.addListener(this::installCatalog);
+
+    exchange.start();
+    cluster.start();
+    catalogService.start();
+    telemetry.start();
+    clients.start(exchange, membership);
+    LOGGER.info(
+        "node {} listens on {}: SQL port {}, HTTP port {}",
+        nodeId,
+        nodeConfig.listenHost(),
+        nodeConfig.sqlPort(),
+        nodeConfig.httpPort());
+  }
+
+  /** Starts a node. After a failure the caller must exit, which ends the parts that started. */
+  public static Node start(ClusterConfig config, String nodeId, Path dataDirectory) {
+    try {
+      return new Node(config, nodeId, dataDirectory);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Applies a changed configuration file. */
+  public void updateConfig(ClusterConfig newConfig) {
+    config = newConfig;
+    cluster.updateConfig(newConfig);
+    resultStore.updateConfig(newConfig);
+    gateway.updateConfig(newConfig);
+    catalogService.updateConfig(newConfig);
+    installCatalog(catalogService.getCatalog());
+  }
+
+  /** Refuses new queries, lets running work finish for a bounded time, and stops every part. */
+  @Override
+  public void close() {
+    cluster.beginDrain();
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    Uninterruptibles.sleepUninterruptibly(MIN_DRAIN_TIME);
+    while (!(coordinator.isIdle() && worker.isIdle()) && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
+    try {
+      closer.close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void installCatalog(Catalog catalog) {
+    Map<String, String> views = new LinkedHashMap<>();
+    config.views().forEach(view -> views.put(view.name(), view.sql()));
+    localDatabase.installCatalog(catalog, views);
+  }
+}

@@ -1,0 +1,129 @@
+package io.crosswind.server.execution.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.execution.stream.StreamStatus;
+import io.crosswind.server.execution.worker.WorkerReport;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class StageGraphTest {
+  private static final Prediction PREDICTION = new Prediction(1, 1, 0, 1, Map.of());
+  private static final Site.Server CRM = new Site.Server("crm", "crm", "us", 0);
+  private static final Site.Server ORDERS = new Site.Server("orders", "orders", "eu", 0);
+
+  private final StageGraph graph = new StageGraph("us");
+  private final Stage keys = createStage(CRM, "keys");
+  private final Stage lookup = createStage(ORDERS, "lookup", keys);
+  private final Stage join = createStage(new Site.Node("us", 0), "join", keys, lookup);
+
+  @Test
+  void switchKeepsFinishedStageAndReplacesTheRest() {
+    adoptPlan(keys, lookup, join);
+    finishStage(1);
+    Stage scan = createStage(ORDERS, "scan");
+    adoptPlan(keys, scan, createStage(new Site.Node("us", 0), "join", keys, scan));
+    assertThat(graph.listPlanStageNumbers()).containsExactly(1, 4, 5);
+    assertThat(graph.isLive(graph.getStage(2))).isFalse();
+  }
+
+  @Test
+  void cancelledStageGetsNewNumberWhenItIsNeededAgain() {
+    adoptPlan(keys, lookup, join);
+    adoptPlan(keys);
+    adoptPlan(keys, lookup, join);
+    assertThat(graph.listPlanStageNumbers()).containsExactly(1, 4, 5);
+  }
+
+  @Test
+  void finishedConsumerIsDiscardedWithItsUnfinishedProducer() {
+    adoptPlan(keys, lookup, join);
+    finishStage(2);
+    adoptPlan(createStage(CRM, "other"));
+    assertThat(graph.getProgress(0).stages()).doesNotContainKey(lookup.id());
+  }
+
+  @Test
+  void discardedSiteRunsAgainUnderNewGenerationWithItsDescendants() {
+    adoptPlan(keys, lookup, join);
+    finishStage(1);
+    graph.discardSite(ORDERS);
+    assertThat(graph.isPlanIntact()).isFalse();
+    adoptPlan(keys, lookup, join);
+    assertThat(graph.listPlanStageNumbers()).containsExactly(1, 4, 5);
+    assertThat(graph.getStage(4).stage.site().generation()).isEqualTo(1);
+  }
+
+  @Test
+  void newStageOnReleasedSnapshotDiscardsWhatTheOldSnapshotProduced() {
+    adoptPlan(keys, lookup, join);
+    finishStage(1);
+    Stage names = createStage(CRM, "names");
+    adoptPlan(keys, names, createStage(new Site.Node("us", 0), "join", keys, names));
+    assertThat(graph.listPlanStageNumbers()).doesNotContain(1);
+    assertThat(
+            graph.listPlanStages().stream()
+                .map(entry -> entry.stage.site())
+                .filter(Site.Server.class::isInstance))
+        .containsOnly(CRM.withGeneration(1));
+  }
+
+  @Test
+  void nodeIsNeededUntilItsOutputHasArrived() {
+    adoptPlan(keys, lookup, join);
+    finishStage(1);
+    finishStage(2);
+    assertThat(graph.isNodeNeeded("eu")).isTrue();
+    graph.getStage(2).outputs.getFirst().applyStatus(new StreamStatus(0, 1, 1, true, 0), 0);
+    assertThat(graph.isNodeNeeded("eu")).isFalse();
+  }
+
+  private void adoptPlan(Stage... stages) {
+    Plan plan = new Plan(List.of(stages), createInput(stages[stages.length - 1]));
+    graph.adoptPlan(graph.getProgress(0).bindPlan(plan), PREDICTION);
+  }
+
+  private void finishStage(int number) {
+    graph
+        .getStage(number)
+        .applyStatus(
+            new WorkerReport.StageStatus(
+                number,
+                new StageProgress(StageProgress.State.FINISHED, 1, 1, 0, 0, 0, 0),
+                0,
+                null,
+                null),
+            0);
+  }
+
+  private static Stage createStage(Site site, String sql, Stage... producers) {
+    WorkEstimate.Work work = new WorkEstimate.Work(1, 1, 1);
+    return Stage.create(
+        site,
+        new Operation.LocalSql(sql),
+        Stream.of(producers).map(StageGraphTest::createInput).toList(),
+        1,
+        new WorkEstimate(0, 0, work, work));
+  }
+
+  private static Input createInput(Stage producer) {
+    return new Input(
+        List.of(producer.id()),
+        Projection.ofAllColumns(1),
+        List.of(ValueType.of("integer")),
+        false,
+        List.of());
+  }
+}
