@@ -8,6 +8,8 @@ import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadKind;
 import io.crosswind.testbed.engine.Engine;
 import io.crosswind.testbed.engine.EngineSpec;
+import io.crosswind.testbed.engine.ExternalEngine;
+import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.workload.Query;
 import io.crosswind.testbed.workload.Workload;
 import java.io.IOException;
@@ -63,6 +65,17 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Option(names = "--burst", description = "Arrivals per burst in the herd scenario.")
   private int burstSize = 200;
 
+  @Option(names = "--burst-period-s", description = "Time between bursts in the herd scenario.")
+  private double burstPeriodSeconds = 30;
+
+  @Option(
+      names = "--node",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Measure the running cluster of these nodes. Only the reference is started here.")
+  private List<String> nodeAddresses = List.of();
+
   @Option(names = "--serial-count", description = "Queries per template in the serial scenario.")
   private int serialQueryCount = 5;
 
@@ -84,8 +97,15 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     checkArgument(
-        queriesPerHour > 0 && overloadQueriesPerHour > 0 && durationSeconds > 0,
-        "--rate, --overload-rate and --duration-s must be positive");
+        queriesPerHour > 0
+            && overloadQueriesPerHour > 0
+            && durationSeconds > 0
+            && burstPeriodSeconds > 0,
+        "--rate, --overload-rate, --duration-s and --burst-period-s must be positive");
+    checkArgument(
+        nodeAddresses.isEmpty()
+            || !(scenarios.contains(Scenario.SHIFTING) || scenarios.contains(Scenario.CLIFF)),
+        "--node needs a --scenario that changes no link or source: serial, steady, herd or overload");
     List<EngineSpec> engineSpecs = engineTexts.stream().map(EngineSpec::parseText).toList();
     Workload workload =
         workloadKind.createWorkload(sourceCount, scale).selectTemplates(templatePattern);
@@ -93,16 +113,22 @@ public final class BenchmarkCommand implements Callable<Integer> {
         !workload.listWeightedTemplates().isEmpty(), "no template matches %s", templatePattern);
     var parameters =
         new TraceGenerator.Parameters(
-            durationSeconds, queriesPerHour, burstSize, overloadQueriesPerHour, serialQueryCount);
+            durationSeconds,
+            queriesPerHour,
+            burstSize,
+            burstPeriodSeconds,
+            overloadQueriesPerHour,
+            serialQueryCount);
     System.out.printf(
         "Loading %s at scale %s into %d sources%n", workload.name(), scale, sourceCount);
-    try (Deployment deployment =
-            deploymentOptions.startDeployment(
-                workload, /* simulatesWan= */ true, outputDirectory.resolve("logs"));
+    try (Deployment deployment = startDeployment(workload);
         var checker = new ReferenceChecker(deployment)) {
       for (EngineSpec spec : engineSpecs) {
         System.out.println("Starting " + spec.getLabel());
-        try (Engine engine = spec.startEngine(deployment);
+        try (Engine engine =
+                nodeAddresses.isEmpty()
+                    ? spec.startEngine(deployment)
+                    : new ExternalEngine(nodeAddresses);
             var benchmark =
                 new EngineBenchmark(deployment, spec.getLabel(), engine, checker, parameters)) {
           int warmupCount = benchmark.warmUp(Duration.ofSeconds(warmupSeconds));
@@ -123,6 +149,18 @@ public final class BenchmarkCommand implements Callable<Integer> {
             .flatMap(result -> result.queries().stream())
             .anyMatch(query -> query.status() == QueryRecord.Status.WRONG);
     return hasWrongAnswer ? 1 : 0;
+  }
+
+  private Deployment startDeployment(Workload workload) throws InterruptedException {
+    Path logDirectory = outputDirectory.resolve("logs");
+    return nodeAddresses.isEmpty()
+        ? deploymentOptions.startDeployment(workload, /* simulatesWan= */ true, logDirectory)
+        : Deployment.start(
+            workload,
+            FleetSpec.builder(List.of())
+                .setPostgresSettings(DeploymentOptions.POSTGRES_SETTINGS)
+                .setLogDirectory(logDirectory)
+                .build());
   }
 
   private void runScenario(EngineBenchmark benchmark, Scenario scenario) throws IOException {

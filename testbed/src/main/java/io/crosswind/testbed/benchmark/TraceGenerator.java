@@ -24,7 +24,7 @@ public final class TraceGenerator {
   private static final double CONGESTED_LINK_FRACTION = 0.3;
   private static final double CLIFF_PERIOD_SECONDS = 12;
   private static final double CLIFF_SECONDS = 10;
-  private static final double BURST_PERIOD_SECONDS = 30;
+
   private static final double OVERLOAD_FRACTION = 0.6;
   private static final double RECOVERY_DELAY_SECONDS = 10;
 
@@ -40,6 +40,7 @@ public final class TraceGenerator {
       double durationSeconds,
       double queriesPerHour,
       int burstSize,
+      double burstPeriodSeconds,
       double overloadQueriesPerHour,
       int serialQueryCount) {}
 
@@ -121,13 +122,15 @@ public final class TraceGenerator {
 
   /** Bursts alternate between the whole mix and one template with different constants. */
   private void addBursts() {
-    for (int index = 0; 2 + index * BURST_PERIOD_SECONDS < parameters.durationSeconds(); index++) {
+    for (int index = 0;
+        2 + index * parameters.burstPeriodSeconds() < parameters.durationSeconds();
+        index++) {
       QueryTemplate dashboard =
           workload.getTemplate(workload.drawQuery(queryRandom).templateName());
       for (int count = 0; count < parameters.burstSize(); count++) {
         arrivals.add(
             new Arrival(
-                2 + index * BURST_PERIOD_SECONDS + queryRandom.nextDouble(),
+                2 + index * parameters.burstPeriodSeconds() + queryRandom.nextDouble(),
                 Phase.BURST,
                 index % 2 == 0
                     ? workload.drawQuery(queryRandom)

@@ -3,6 +3,9 @@ package io.crosswind.testbed.cli;
 import io.crosswind.testbed.benchmark.BenchmarkCommand;
 import io.crosswind.testbed.benchmark.ExportCommand;
 import io.crosswind.testbed.faults.FaultsCommand;
+import io.crosswind.testbed.multihost.DurabilityCommand;
+import io.crosswind.testbed.multihost.ServeSourcesCommand;
+import io.crosswind.testbed.multihost.WriteConfigCommand;
 import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.verification.VerifyCommand;
 import picocli.CommandLine;
@@ -24,6 +27,9 @@ import picocli.CommandLine.ScopeType;
       VerifyCommand.class,
       ExportCommand.class,
       BenchmarkCommand.class,
+      ServeSourcesCommand.class,
+      WriteConfigCommand.class,
+      DurabilityCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -53,18 +53,7 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
       Consumer<List<@Nullable String>> rowConsumer,
       List<List<@Nullable String>> answerRows) {
     try {
-      String queryId = submitQuery(sql);
-      JsonNode report = waitUntilFinished(queryId);
-      if (!report.path("state").asText().equals("succeeded")) {
-        return toFailure(report);
-      }
-      return new QueryOutcome.Succeeded(
-          new Answer(readPages(queryId, rowConsumer), List.of(), answerRows),
-          new QueryOutcome.Timing(
-              queryId,
-              report.path("estimated_ms").asDouble(),
-              report.path("actual_ms").asDouble(),
-              report.path("plan_switches").asInt()));
+      return collectOutcome(submitQuery(sql), timeout, rowConsumer, answerRows);
     } catch (ErrorResponseException e) {
       return toFailure(e.body);
     } catch (IOException e) {
@@ -75,7 +64,34 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
     }
   }
 
-  private String submitQuery(String sql) throws IOException, InterruptedException {
+  /** Waits for a query's final state and reads its rows. An HTTP error status is thrown. */
+  public QueryOutcome collectOutcome(String queryId, Duration queryTimeout)
+      throws IOException, InterruptedException {
+    var rows = new ArrayList<List<@Nullable String>>();
+    return collectOutcome(queryId, queryTimeout, rows::add, rows);
+  }
+
+  private QueryOutcome collectOutcome(
+      String queryId,
+      Duration queryTimeout,
+      Consumer<List<@Nullable String>> rowConsumer,
+      List<List<@Nullable String>> answerRows)
+      throws IOException, InterruptedException {
+    JsonNode report = waitUntilFinished(queryId, queryTimeout);
+    if (!report.path("state").asText().equals("succeeded")) {
+      return toFailure(report);
+    }
+    return new QueryOutcome.Succeeded(
+        new Answer(readPages(queryId, rowConsumer), List.of(), answerRows),
+        new QueryOutcome.Timing(
+            queryId,
+            report.path("estimated_ms").asDouble(),
+            report.path("actual_ms").asDouble(),
+            report.path("plan_switches").asInt()));
+  }
+
+  /** Returns the acknowledged query's ID. */
+  public String submitQuery(String sql) throws IOException, InterruptedException {
     String body = JSON.writeValueAsString(Map.of("sql", sql));
     return sendRequest(
             createRequest("")
@@ -85,8 +101,9 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
         .asText();
   }
 
-  private JsonNode waitUntilFinished(String queryId) throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+  private JsonNode waitUntilFinished(String queryId, Duration queryTimeout)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + queryTimeout.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
       JsonNode report = sendRequest(createRequest("/" + queryId + "?wait_ms=1000"));
       if (!UNFINISHED_STATES.contains(report.path("state").asText())) {
@@ -94,7 +111,7 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
       }
     }
     sendRequest(createRequest("/" + queryId).DELETE());
-    throw new IOException("query %s did not finish within %s".formatted(queryId, timeout));
+    throw new IOException("query %s did not finish within %s".formatted(queryId, queryTimeout));
   }
 
   /** Returns the column names. */
@@ -125,7 +142,7 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
         httpClient.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     JsonNode body = JSON.readTree(response.body());
     if (response.statusCode() >= 300) {
-      throw new ErrorResponseException(body);
+      throw new ErrorResponseException(response.statusCode(), body);
     }
     return body;
   }
@@ -143,13 +160,21 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
   }
 
   /** A response with an HTTP error status. */
-  private static final class ErrorResponseException extends IOException {
+  public static final class ErrorResponseException extends IOException {
     private static final long serialVersionUID = 1L;
 
     private final transient JsonNode body;
 
-    ErrorResponseException(JsonNode body) {
+    private final int status;
+
+    ErrorResponseException(int status, JsonNode body) {
+      super(status + " " + body);
+      this.status = status;
       this.body = body;
+    }
+
+    public int getStatus() {
+      return status;
     }
   }
 }

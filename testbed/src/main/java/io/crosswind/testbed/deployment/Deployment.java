@@ -11,6 +11,7 @@ import io.crosswind.testbed.workload.DatasetLoader;
 import io.crosswind.testbed.workload.Table;
 import io.crosswind.testbed.workload.Workload;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 
 /** A running fleet whose sources and reference hold a workload's data. */
@@ -27,11 +28,22 @@ public record Deployment(Workload workload, Fleet fleet) implements AutoCloseabl
   /** Starts the fleet and loads the data. It starts no Crosswind node. */
   public static Deployment start(Workload workload, FleetSpec fleetSpec)
       throws InterruptedException {
+    return startPart(workload, fleetSpec, /* loadsReference= */ true);
+  }
+
+  /** Like {@link #start}. The fleet may have only some of the workload's sources, or none. */
+  public static Deployment startPart(Workload workload, FleetSpec fleetSpec, boolean loadsReference)
+      throws InterruptedException {
+    var databaseNames = new HashSet<>(fleetSpec.sources().stream().map(SourceSpec::name).toList());
+    if (loadsReference) {
+      databaseNames.add(DatasetLoader.REFERENCE);
+    }
     Fleet fleet = Fleet.start(fleetSpec);
     boolean isLoaded = false;
     try {
       DatasetLoader.loadTables(
           workload.tables(),
+          databaseNames,
           name ->
               (name.equals(DatasetLoader.REFERENCE) ? fleet.getReference() : fleet.getServer(name))
                   .openAdminConnection());
@@ -49,8 +61,11 @@ public record Deployment(Workload workload, Fleet fleet) implements AutoCloseabl
 
   /** Returns a cluster that exposes every table of the workload. */
   public ClusterSpec createClusterSpec(Layout layout) {
-    return new ClusterSpec(
-        layout, workload.tables().stream().map(Deployment::toPlacement).toList());
+    return new ClusterSpec(layout, listPlacements(workload));
+  }
+
+  public static List<TablePlacement> listPlacements(Workload workload) {
+    return workload.tables().stream().map(Deployment::toPlacement).toList();
   }
 
   private static TablePlacement toPlacement(Table table) {

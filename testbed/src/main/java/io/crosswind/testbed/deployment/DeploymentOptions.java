@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 /** Command-line options that describe the fleet of a {@link Deployment}. */
 public final class DeploymentOptions {
   /** The data is in memory, so random reads cost about as much as sequential reads. */
-  private static final Map<String, String> POSTGRES_SETTINGS =
+  public static final Map<String, String> POSTGRES_SETTINGS =
       Map.of("random_page_cost", "1.1", "shared_buffers", "256MB");
 
   @Option(names = "--replicas", description = "Give each source one replica in its region.")

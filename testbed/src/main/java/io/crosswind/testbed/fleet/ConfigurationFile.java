@@ -10,17 +10,27 @@ import java.util.List;
 import java.util.Map;
 
 /** Writes the configuration file that a fleet's nodes share. */
-final class ConfigurationFile {
+public final class ConfigurationFile {
   static final String PASSWORD_VARIABLE = "SOURCE_PASSWORD";
 
   private ConfigurationFile() {}
 
   static void writeFile(Path file, Fleet fleet, ClusterSpec cluster, List<CrosswindNode> nodes) {
+    writeFile(
+        file,
+        nodes.stream().map(CrosswindNode::buildConfigurationEntry).toList(),
+        fleet.getSpec().sources().stream().map(source -> buildSource(fleet, source)).toList(),
+        cluster);
+  }
+
+  public static void writeFile(
+      Path file,
+      List<Map<String, Object>> nodes,
+      List<Map<String, Object>> sources,
+      ClusterSpec cluster) {
     var root = new LinkedHashMap<String, Object>();
-    root.put("nodes", nodes.stream().map(CrosswindNode::buildConfigurationEntry).toList());
-    root.put(
-        "sources",
-        fleet.getSpec().sources().stream().map(source -> buildSource(fleet, source)).toList());
+    root.put("nodes", nodes);
+    root.put("sources", sources);
     root.put("tables", cluster.tables().stream().map(ConfigurationFile::buildTable).toList());
     root.put("security", Map.of("mode", "insecure"));
     root.putAll(cluster.extraConfiguration());
@@ -33,7 +43,7 @@ final class ConfigurationFile {
 
   private static Map<String, Object> buildSource(Fleet fleet, SourceSpec source) {
     Map<String, Object> entry = buildServer(fleet.getServer(source.name()));
-    entry.put("password_env", PASSWORD_VARIABLE);
+
     if (!source.replicas().isEmpty()) {
       entry.put(
           "replicas",
@@ -45,17 +55,19 @@ final class ConfigurationFile {
   }
 
   private static Map<String, Object> buildServer(PostgresServer server) {
+    return buildServer(
+        server.getName(), server.getSite().region(), server.getAddress(), server.getPort());
+  }
+
+  public static Map<String, Object> buildServer(String name, String region, String host, int port) {
     var entry = new LinkedHashMap<String, Object>();
-    entry.put("name", server.getName());
-    entry.put("region", server.getSite().region());
+    entry.put("name", name);
+    entry.put("region", region);
+    entry.put("password_env", PASSWORD_VARIABLE);
     entry.put(
         "url",
         "postgresql://%s@%s:%d/%s"
-            .formatted(
-                PostgresServer.READER_USER,
-                server.getAddress(),
-                server.getPort(),
-                PostgresServer.DATABASE));
+            .formatted(PostgresServer.READER_USER, host, port, PostgresServer.DATABASE));
     return entry;
   }
 

@@ -62,6 +62,9 @@ public final class Fleet implements AutoCloseable {
   public static Fleet start(FleetSpec spec) {
     var scope = new ProcessScope();
     var ports = new PortAllocator();
+    if (spec.firstPort() != 0) {
+      ports.useFixedPorts(spec.firstPort());
+    }
     try {
       return new Fleet(spec, scope, ports);
     } catch (RuntimeException e) {

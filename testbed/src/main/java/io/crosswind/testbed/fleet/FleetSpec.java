@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceCores the cores that source servers are pinned to, in rotation; empty for all cores
  * @param nodeCores the cores that all nodes share; empty for no pinning
  * @param logDirectory where logs are kept; if null, they are deleted with the fleet
+ * @param firstPort the port of the reference, which the sources follow in order; 0 for free ports
  */
 public record FleetSpec(
     Topology topology,
@@ -27,7 +28,8 @@ public record FleetSpec(
     Map<String, String> postgresSettings,
     List<Integer> sourceCores,
     List<Integer> nodeCores,
-    @Nullable Path logDirectory) {
+    @Nullable Path logDirectory,
+    int firstPort) {
   static final String REFERENCE_NAME = "reference";
 
   public FleetSpec {
@@ -67,6 +69,7 @@ public record FleetSpec(
     private List<Integer> sourceCores = List.of();
     private List<Integer> nodeCores = List.of();
     private @Nullable Path logDirectory;
+    private int firstPort;
 
     private Builder(List<SourceSpec> sources) {
       this.sources = List.copyOf(sources);
@@ -107,6 +110,11 @@ public record FleetSpec(
       return this;
     }
 
+    public Builder setFirstPort(int value) {
+      firstPort = value;
+      return this;
+    }
+
     public FleetSpec build() {
       return new FleetSpec(
           topology,
@@ -116,7 +124,8 @@ public record FleetSpec(
           postgresSettings,
           sourceCores,
           nodeCores,
-          logDirectory);
+          logDirectory,
+          firstPort);
     }
   }
 }

@@ -22,16 +22,26 @@ public final class PortAllocator implements AutoCloseable {
   private final List<ServerSocket> blockLocks = new ArrayList<>();
   private int nextPort;
   private int blockEndPort;
+  private boolean isFixed;
+
+  /**
+   * Allocates consecutive ports from {@code firstPort} on, for servers that other machines must
+   * find.
+   */
+  public synchronized void useFixedPorts(int firstPort) {
+    nextPort = firstPort;
+    isFixed = true;
+  }
 
   /** Returns the first of {@code portCount} consecutive free ports. */
   public synchronized int allocatePorts(int portCount) {
     while (true) {
-      if (nextPort + portCount > blockEndPort) {
+      if (!isFixed && nextPort + portCount > blockEndPort) {
         reserveBlock();
       }
       int firstPort = nextPort;
       nextPort += portCount;
-      if (IntStream.range(firstPort, nextPort).allMatch(PortAllocator::isPortFree)) {
+      if (isFixed || IntStream.range(firstPort, nextPort).allMatch(PortAllocator::isPortFree)) {
         return firstPort;
       }
     }

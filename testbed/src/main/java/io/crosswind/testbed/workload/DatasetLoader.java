@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -33,14 +34,21 @@ public final class DatasetLoader {
 
   private final ConnectionFactory connectionFactory;
 
-  private DatasetLoader(ConnectionFactory connectionFactory) {
+  private final Set<String> databaseNames;
+
+  private DatasetLoader(Set<String> databaseNames, ConnectionFactory connectionFactory) {
+    this.databaseNames = databaseNames;
     this.connectionFactory = connectionFactory;
   }
 
-  /** Creates, fills, indexes and analyzes {@code tables}, and grants SELECT on them to PUBLIC. */
-  public static void loadTables(List<Table> tables, ConnectionFactory connectionFactory)
+  /**
+   * Creates, fills, indexes and analyzes {@code tables}, and grants SELECT on them to PUBLIC, in
+   * those of their databases that are in {@code databaseNames}.
+   */
+  public static void loadTables(
+      List<Table> tables, Set<String> databaseNames, ConnectionFactory connectionFactory)
       throws SQLException, InterruptedException {
-    var loader = new DatasetLoader(connectionFactory);
+    var loader = new DatasetLoader(databaseNames, connectionFactory);
     var createTasks = new ArrayList<Callable<Boolean>>();
     var copyTasks = new ArrayList<Callable<Boolean>>();
     var indexTasks = new ArrayList<Callable<Boolean>>();
@@ -77,6 +85,9 @@ public final class DatasetLoader {
 
   private boolean executeStatements(String databaseName, List<String> statements)
       throws SQLException {
+    if (!databaseNames.contains(databaseName)) {
+      return true;
+    }
     try (Connection connection = connectionFactory.openConnection(databaseName);
         Statement statement = connection.createStatement()) {
       for (String sql : statements) {
@@ -125,7 +136,7 @@ public final class DatasetLoader {
 
   private void copyCsv(String databaseName, Table table, StringBuilder text)
       throws SQLException, IOException {
-    if (text.isEmpty()) {
+    if (text.isEmpty() || !databaseNames.contains(databaseName)) {
       return;
     }
     try (Connection connection = connectionFactory.openConnection(databaseName)) {

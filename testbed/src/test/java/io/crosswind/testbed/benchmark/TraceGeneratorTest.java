@@ -60,7 +60,7 @@ class TraceGeneratorTest {
   }
 
   private static Trace generateTrace(Scenario scenario, double durationSeconds, long seed) {
-    var parameters = new TraceGenerator.Parameters(durationSeconds, 3_000, 200, 30_000, 2);
+    var parameters = new TraceGenerator.Parameters(durationSeconds, 3_000, 200, 30, 30_000, 2);
     return TraceGenerator.generateTrace(scenario, WORKLOAD, TOPOLOGY, parameters, seed);
   }
 }
