@@ -43,7 +43,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 public final class DurabilityCommand implements Callable<Integer> {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int INTERVAL_SECONDS = 10;
   private static final int CHECK_THREAD_COUNT = 32;
