@@ -128,6 +128,10 @@ public final class PostgresConnection implements AutoCloseable {
     List<CommandResult> results = new ArrayList<>(commands.size());
     QueryError error;
     try {
+      if (!isOpen) {
+        // The buffer may still hold the results of an earlier pipeline.
+        throw new IOException("the socket is closed");
+      }
       error = readResults(commands, results);
     } catch (IOException | RuntimeException failure) {
       throw closeAfterFailure(failure);

@@ -130,12 +130,12 @@ final class OwnedServer implements AutoCloseable {
 
   /** Offers {@code opened} to statements, and returns once it has closed. */
   private void superviseSession(ServerSession opened) {
-    scheduler.updateConnections(opened.getMaxStatementCount(), opened.getRoundTripSeconds());
+    scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());
     session.complete(opened);
     session = CompletableFuture.completedFuture(opened);
     while (opened.findFailure().isEmpty()) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      scheduler.updateConnections(opened.getMaxStatementCount(), opened.getRoundTripSeconds());
+      scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());
     }
     session = new CompletableFuture<>();
     if (!shutdown.isCancelled()) {

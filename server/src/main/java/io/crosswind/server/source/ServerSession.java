@@ -56,8 +56,11 @@ public interface ServerSession extends AutoCloseable {
   /** Returns 0 if this replica has caught up, and otherwise the age of its newest transaction. */
   double measureLagSeconds(PrimaryState primary);
 
-  /** Returns how many statements may run at once within the server's connection limit. */
-  int getMaxStatementCount();
+  /** Returns how many connections are available to statements. */
+  int getConnectionLimit();
+
+  /** Returns 1, or a fraction if the statement can share a connection with others. */
+  double getConnectionShare(SourceStatement statement);
 
   double getRoundTripSeconds();
 

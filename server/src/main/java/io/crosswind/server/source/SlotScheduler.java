@@ -40,6 +40,7 @@ final class SlotScheduler {
   private int slotLimit = DEFAULT_SLOT_LIMIT;
   private int connectionLimit = 1;
   private double roundTripSeconds;
+  private double usedConnectionCount;
   private int queuedCount;
   private long nextSequence;
 
@@ -48,11 +49,13 @@ final class SlotScheduler {
     final CompletableFuture<Boolean> granted = new CompletableFuture<>();
     private final String user;
     private final double idleSeconds;
+    private final double connectionShare;
     private final long deadlineNanos;
     private final long sequence = nextSequence++;
     private long startNanos;
 
-    private Slot(String user, double idleSeconds, long queryStartNanos) {
+    private Slot(String user, double idleSeconds, double connectionShare, long queryStartNanos) {
+      this.connectionShare = connectionShare;
       this.user = user;
       this.idleSeconds = idleSeconds > MIN_IDLE_SECONDS ? idleSeconds : MIN_IDLE_SECONDS;
       deadlineNanos =
@@ -89,13 +92,14 @@ final class SlotScheduler {
   }
 
   /** Queues a request, which {@link Slot#granted} reports as running. */
-  synchronized Slot requestSlot(String user, double idleSeconds, long queryStartNanos) {
+  synchronized Slot requestSlot(
+      String user, double idleSeconds, double connectionShare, long queryStartNanos) {
     if (queuedCount >= MAX_QUEUED_COUNT) {
       throw new QueryException(
           SqlState.INSUFFICIENT_RESOURCES,
           "%d statements are already queued".formatted(queuedCount));
     }
-    Slot slot = new Slot(user, idleSeconds, queryStartNanos);
+    Slot slot = new Slot(user, idleSeconds, connectionShare, queryStartNanos);
     users.computeIfAbsent(user, _ -> new UserQueue()).getQueue(slot.isExpectedLong()).add(slot);
     queuedCount++;
     grantSlots();
@@ -133,6 +137,7 @@ final class SlotScheduler {
     }
     if (runningSlots.remove(slot)) {
       user.runningCount--;
+      usedConnectionCount -= slot.connectionShare;
     } else if (user.getQueue(slot.isExpectedLong()).remove(slot)) {
       queuedCount--;
     }
@@ -143,14 +148,15 @@ final class SlotScheduler {
   }
 
   private void grantSlots() {
-    while (queuedCount > 0 && runningSlots.size() < connectionLimit) {
+    while (queuedCount > 0 && usedConnectionCount < connectionLimit) {
       Slot slot = chooseNextSlot();
-      if (slot == null) {
+      if (slot == null || usedConnectionCount + slot.connectionShare > connectionLimit) {
         return;
       }
       UserQueue user = requireNonNull(users.get(slot.user));
       user.getQueue(slot.isExpectedLong()).remove(slot);
       user.runningCount++;
+      usedConnectionCount += slot.connectionShare;
       queuedCount--;
       slot.startNanos = clock.getAsLong();
       runningSlots.add(slot);

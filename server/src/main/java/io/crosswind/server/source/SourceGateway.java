@@ -73,7 +73,7 @@ public final class SourceGateway implements AutoCloseable {
         server,
         () -> {
           try (var slot =
-              server.getScheduler().requestSlot(CATALOG_USER, idleSeconds, System.nanoTime())) {
+              server.getScheduler().requestSlot(CATALOG_USER, idleSeconds, 1, System.nanoTime())) {
             cancellation.await(slot.granted);
             return server.awaitSession(cancellation).readSchema(action, cancellation);
           }

@@ -84,7 +84,7 @@ class SlotSchedulerTest {
   }
 
   private List<Slot> requestSlots(String user, double idleSeconds, int count) {
-    return Stream.generate(() -> scheduler.requestSlot(user, idleSeconds, clock.get()))
+    return Stream.generate(() -> scheduler.requestSlot(user, idleSeconds, 1, clock.get()))
         .limit(count)
         .toList();
   }

@@ -186,7 +186,7 @@ class SourceGatewayTest {
   @Test
   void exportsAndImportsWithoutWaitingForAnyResponse() throws IOException {
     gateway.close();
-    try (var proxy = new TestProxy(server.getPort());
+    try (var proxy = new TestProxy(server.getPort(), Duration.ZERO);
         PostgresConnection blocker = server.openConnection("postgres")) {
       gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 10), 2);
       TableVersion table = gateway.readVersion("t");
@@ -259,6 +259,38 @@ class SourceGatewayTest {
       results.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
     }
     assertThat(results).extracting(CompletableFuture::join).containsOnly(true);
+  }
+
+  @Test
+  void statementsThatShareConnectionsGetTheirOwnResults() throws IOException {
+    gateway.close();
+    try (var proxy = new TestProxy(server.getPort(), Duration.ofMillis(15))) {
+      gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 4), 2);
+      TableVersion table = gateway.readVersion("t");
+      var cancellation = new CancellationToken();
+      try (SnapshotLease lease = gateway.openSnapshot()) {
+        var underestimated =
+            startTask(() ->
+                executeStatement(
+                    lease, createStatement("SELECT pg_sleep(600)", List.of()), cancellation));
+        waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND wait_event = 'PgSleep'") == 1);
+        List<CompletableFuture<?>> checks = new ArrayList<>();
+        for (int index = 1; index <= 100; index++) {
+          String value = Integer.toString(index);
+          Runnable check =
+              index % 25 == 0
+                  ? () -> assertThat(getError(lease, "SELECT 1 / 0").sqlState()).isEqualTo("22012")
+                  : () ->
+                      assertThat(
+                              queryValue(lease, "SELECT a FROM public.t WHERE a = " + value, table))
+                          .isEqualTo(value);
+          checks.add(CompletableFuture.runAsync(check, Thread::startVirtualThread));
+        }
+        checks.forEach(CompletableFuture::join);
+        cancellation.cancel(QueryError.of("57014", "cancelled"));
+        assertThatThrownBy(underestimated::join).hasMessageEndingWith("cancelled");
+      }
+    }
   }
 
   @Test

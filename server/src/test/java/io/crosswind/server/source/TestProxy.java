@@ -1,18 +1,26 @@
 package io.crosswind.server.source;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Forwards loopback connections to a port, and can hold back everything that the server sends. */
+/**
+ * Forwards loopback connections to a port, and can delay or hold back everything that the server
+ * sends.
+ */
 final class TestProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private volatile CompletableFuture<Boolean> responsesAllowed =
       CompletableFuture.completedFuture(true);
 
-  TestProxy(int serverPort) throws IOException {
+  private final Duration responseDelay;
+
+  TestProxy(int serverPort, Duration responseDelay) throws IOException {
+    this.responseDelay = responseDelay;
     Thread.startVirtualThread(() -> acceptConnections(serverPort));
   }
 
@@ -55,6 +63,7 @@ final class TestProxy implements AutoCloseable {
           count > 0;
           count = from.getInputStream().read(buffer)) {
         if (isResponse) {
+          Uninterruptibles.sleepUninterruptibly(responseDelay);
           responsesAllowed.join();
         }
         to.getOutputStream().write(buffer, 0, count);

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
@@ -13,6 +14,7 @@ import io.crosswind.server.source.ProbeSample;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceErrors;
+import io.crosswind.server.source.SourceStatement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +35,7 @@ final class PostgresSession implements ServerSession {
   private static final double FAR_ROUND_TRIP_SECONDS = 0.01;
 
   private static final int NEAR_WARM_COUNT = 4;
+  private static final int MAX_SHARING_BYTE_COUNT = 16 * 1024;
   private static final String LAG_SQL =
       """
       SELECT CASE
@@ -100,9 +103,10 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public <T> T readSchema(Function<SchemaReader, T> action, CancellationToken cancellation) {
-    try (WorkerLease worker = leaseWorker(cancellation)) {
+    try (WorkerLease worker = leaseWorker(false, cancellation)) {
       try {
-        return action.apply(new PostgresSchemaReader(worker.getConnection(), server, cancellation));
+        return action.apply(
+            new PostgresSchemaReader(worker.takeConnection(), server, cancellation));
       } catch (QueryException failure) {
         worker.throwIfAborted();
         throw PostgresSnapshot.classifyFailure(failure);
@@ -131,7 +135,12 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
-  public int getMaxStatementCount() {
+  public double getConnectionShare(SourceStatement statement) {
+    return canShareWorker(statement) ? 1.0 / Worker.MAX_PIPELINE_DEPTH : 1;
+  }
+
+  @Override
+  public int getConnectionLimit() {
     return workers.getMaxSize();
   }
 
@@ -161,13 +170,26 @@ final class PostgresSession implements ServerSession {
     return server;
   }
 
-  WorkerLease leaseWorker(CancellationToken cancellation) {
+  /** Returns whether the statement's time at the server is a small part of a round trip. */
+  boolean canShareWorker(SourceStatement statement) {
+    long inputByteCount =
+        statement.inputs().stream()
+            .flatMap(input -> input.batches().stream())
+            .mapToLong(Batch::getByteCount)
+            .sum();
+    return roundTripSeconds > FAR_ROUND_TRIP_SECONDS
+        && statement.expectedIdleSeconds() < roundTripSeconds / Worker.MAX_PIPELINE_DEPTH
+        && inputByteCount + statement.sql().length() < MAX_SHARING_BYTE_COUNT;
+  }
+
+  WorkerLease leaseWorker(boolean canShare, CancellationToken cancellation) {
+    Worker worker = workers.acquireWorker(canShare, cancellation);
     var lease =
         new WorkerLease(
-            workers.acquireConnection(cancellation),
+            worker,
             closed -> {
               statementMonitor.removeLease(closed);
-              workers.releaseConnection(closed.getConnection());
+              workers.releaseWorker(worker);
             });
     statementMonitor.addLease(lease);
     return lease;
@@ -200,7 +222,7 @@ final class PostgresSession implements ServerSession {
 
   private void maintainConnections() {
     while (!sessionToken.isCancelled()) {
-      statementMonitor.sampleStatements();
+      statementMonitor.sampleStatements(roundTripSeconds);
       for (ControlConnection control : controls) {
         if (control.getIdleNanos() > HEARTBEAT_NANOS) {
           var _ = control.sendHeartbeat().thenAccept(this::recordRoundTrip);

@@ -56,7 +56,8 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
 
   /**
    * Repeats the pipeline if it failed before it had its snapshot: the pooled connection was dead,
-   * or the identifier was mispredicted. Nothing has been read then.
+   * an earlier statement on it failed or stalled, or the identifier was mispredicted. Nothing has
+   * been read then.
    */
   @Override
   public SourceTiming executeStatement(
@@ -68,7 +69,8 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
                 input -> ArrayLiterals.encodeColumns(input.batches(), input.columnCount()).stream())
             .toList();
     for (int attempt = 1; ; attempt++) {
-      try (WorkerLease worker = session.leaseWorker(cancellation);
+      try (WorkerLease worker =
+              session.leaseWorker(attempt == 1 && session.canShareWorker(statement), cancellation);
           var _ = cancellation.onCancel(() -> abortAfterGrace(worker, cancellation))) {
         cancellation.throwIfCancelled();
         var pipeline =
@@ -80,13 +82,17 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
                 cancellation,
                 taken -> report = taken,
                 output);
-        long sendNanos = System.nanoTime();
+
         try {
-          double serverSeconds = pipeline.executeOn(worker.getConnection());
-          double executionSeconds = (System.nanoTime() - sendNanos) / 1e9;
+          double serverSeconds = pipeline.executeOn(worker);
+          // Behind other statements, this one is queued until a round trip before its turn.
+          double executionSeconds =
+              Math.min(
+                  worker.getAgeNanos() / 1e9,
+                  worker.getTurnNanos() / 1e9 + session.getRoundTripSeconds());
           double busySeconds = serverSeconds * (1 - worker.getBlockedFraction());
           return new SourceTiming(
-              (sendNanos - startNanos) / 1e9,
+              (System.nanoTime() - startNanos) / 1e9 - executionSeconds,
               executionSeconds,
               Math.clamp(executionSeconds - busySeconds, 0, executionSeconds));
         } catch (QueryException failure) {
@@ -99,7 +105,7 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
             throw classifyFailure(failure);
           }
           // Each pooled connection may have been terminated, and one import may be mispredicted.
-          if (attempt > session.getMaxStatementCount() + 1) {
+          if (attempt > session.getConnectionLimit() + 1) {
             throw new QueryException(
                 failure.getError().withKind(QueryError.Kind.TRANSIENT), failure);
           }
@@ -128,12 +134,15 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
 
   /** A short statement finishes within the grace period, which saves its connection. */
   private void abortAfterGrace(WorkerLease worker, CancellationToken cancellation) {
-    double remainingSeconds =
-        Math.min(session.getRoundTripSeconds() + CANCEL_GRACE_SECONDS, MAX_CANCEL_GRACE_SECONDS)
-            - worker.getAgeNanos() / 1e9;
     Thread.startVirtualThread(() -> {
+      worker.awaitTurn();
+      double inFlightSeconds =
+          Math.clamp(
+              session.getRoundTripSeconds() - worker.getAgeNanos() / 1e9,
+              0,
+              MAX_CANCEL_GRACE_SECONDS);
       Uninterruptibles.sleepUninterruptibly(
-          Duration.ofNanos((long) (Math.max(0, remainingSeconds) * 1e9)));
+          Duration.ofNanos((long) ((inFlightSeconds + CANCEL_GRACE_SECONDS) * 1e9)));
       worker.abortStatement(cancellation.findReason().orElseThrow());
     });
   }

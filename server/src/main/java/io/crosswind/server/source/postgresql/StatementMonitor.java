@@ -24,10 +24,10 @@ final class StatementMonitor {
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String SAMPLE_SQL =
       """
-      SELECT id, (SELECT wait_event_type FROM pg_stat_get_activity(id)) IS NOT DISTINCT FROM 'Client',
-             id IN (SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks
-                    WHERE NOT granted AND locktype = 'relation')
-      FROM unnest($1::int[]) AS id\
+      SELECT pid, wait_event_type IS NOT DISTINCT FROM 'Client',
+             pid IN (SELECT unnest(pg_blocking_pids(waiter.pid)) FROM pg_locks AS waiter
+                     WHERE NOT granted AND locktype = 'relation')
+      FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1::int[]) AND state <> 'idle'\
       """;
 
   private final ControlConnection control;
@@ -48,11 +48,11 @@ final class StatementMonitor {
   }
 
   /** Sends one sample query if any statement is old enough, without waiting for the answer. */
-  void sampleStatements() {
+  void sampleStatements(double roundTripSeconds) {
     Map<String, WorkerLease> leasesByProcessId = new HashMap<>();
     for (WorkerLease lease : leases) {
-      if (lease.getAgeNanos() > MIN_AGE_NANOS) {
-        leasesByProcessId.put(Integer.toString(lease.getConnection().getProcessId()), lease);
+      if (lease.getTurnNanos() > MIN_AGE_NANOS + roundTripSeconds / 2 * 1e9) {
+        leasesByProcessId.put(Integer.toString(lease.getProcessId()), lease);
       }
     }
     if (!leasesByProcessId.isEmpty()) {

@@ -11,7 +11,6 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
-import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
@@ -90,13 +89,11 @@ final class StatementPipeline {
   }
 
   /** Runs the pipeline and returns the statement's duration on the server's clock, in seconds. */
-  double executeOn(PostgresConnection connection) {
+  double executeOn(WorkerLease worker) {
     try {
-      connection.executePipeline(createCommands());
+      worker.executePipeline(createCommands());
     } catch (QueryException failure) {
-      if (connection.isOpen() && connection.isInTransaction()) {
-        connection.execute("ROLLBACK");
-      }
+
       throwIfTableChanged();
       throw failure;
     }
@@ -116,7 +113,7 @@ final class StatementPipeline {
   private List<Command> createCommands() {
     List<Command> commands = new ArrayList<>();
     if (export == null) {
-      commands.add(Command.of(BEGIN_SQL));
+      commands.add(Command.of(BEGIN_SQL).withCaching());
       commands.add(
           Command.of(REPORT_SQL)
               .withCaching()
@@ -171,7 +168,7 @@ final class StatementPipeline {
         predictedIdentifier != null
             ? predictedIdentifier
             : cancellation.await(pending.confirmation()).identifier();
-    commands.add(Command.of(BEGIN_SQL));
+    commands.add(Command.of(BEGIN_SQL).withCaching());
     commands.add(
         Command.of("SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(identifier))
             .withResultListener(_ -> {

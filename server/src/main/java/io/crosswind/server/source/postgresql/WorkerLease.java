@@ -2,44 +2,71 @@ package io.crosswind.server.source.postgresql;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The use of one worker connection, which other threads may abort.
+ * One statement's use of a worker, which other threads may abort.
  *
  * <p>Aborting closes the socket, and the backend notices within {@link
  * Connector#DISCONNECT_CHECK_INTERVAL}. Unlike a cancel request, that cannot overtake the statement
  * and miss it, or arrive late and hit the next one.
  */
 final class WorkerLease implements AutoCloseable {
-  private final PostgresConnection connection;
+  private final Worker worker;
   private final Consumer<WorkerLease> onClose;
   private final long startNanos = System.nanoTime();
+
+  /** When the earlier statements on the worker had finished, or this lease had. */
+  private final CompletableFuture<Long> turnStartNanos = new CompletableFuture<>();
+
   private @Nullable QueryError abortReason;
   private boolean isClosed;
   private int sampleCount;
   private int blockedSampleCount;
 
-  WorkerLease(PostgresConnection connection, Consumer<WorkerLease> onClose) {
-    this.connection = connection;
+  WorkerLease(Worker worker, Consumer<WorkerLease> onClose) {
+    this.worker = worker;
     this.onClose = onClose;
   }
 
-  PostgresConnection getConnection() {
-    return connection;
+  void executePipeline(List<Command> commands) {
+    worker.executePipeline(commands, this::startTurn);
+  }
+
+  /** Returns the connection of a worker that is not shared. */
+  PostgresConnection takeConnection() {
+    startTurn();
+    return worker.connection;
+  }
+
+  int getProcessId() {
+    return worker.connection.getProcessId();
   }
 
   long getAgeNanos() {
     return System.nanoTime() - startNanos;
   }
 
+  /** Returns how long the statement's turn has lasted, or 0 if it has not begun. */
+  long getTurnNanos() {
+    return turnStartNanos.isDone() ? System.nanoTime() - turnStartNanos.join() : 0;
+  }
+
+  /** Waits until aborting cannot disturb an earlier statement. */
+  void awaitTurn() {
+    turnStartNanos.join();
+  }
+
   /** Closes the connection, unless it has already gone back to the pool. */
   synchronized void abortStatement(QueryError reason) {
     if (!isClosed && abortReason == null) {
       abortReason = reason;
-      connection.close();
+      worker.connection.close();
     }
   }
 
@@ -64,6 +91,11 @@ final class WorkerLease implements AutoCloseable {
     synchronized (this) {
       isClosed = true;
     }
+    startTurn();
     onClose.accept(this);
+  }
+
+  private void startTurn() {
+    turnStartNanos.complete(System.nanoTime());
   }
 }

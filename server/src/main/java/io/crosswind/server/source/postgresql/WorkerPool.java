@@ -6,12 +6,17 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.PostgresConnection;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The worker connections of a session. They are opened in the background, ahead of demand. */
 final class WorkerPool {
@@ -25,12 +30,14 @@ final class WorkerPool {
   private final Supplier<PostgresConnection> connector;
   private final int maxSize;
   private final CancellationToken sessionToken;
-  private final Set<PostgresConnection> connections = new HashSet<>();
-  private final Deque<PostgresConnection> idleConnections = new ArrayDeque<>();
-  private final Deque<CompletableFuture<PostgresConnection>> waiters = new ArrayDeque<>();
+  private final Set<Worker> workers = new HashSet<>();
+  private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+  private final List<Waiter> waiters = new ArrayList<>();
   private int openingCount;
   private int closingCount;
   private long retryNanos = System.nanoTime();
+
+  private record Waiter(boolean canShare, CompletableFuture<Worker> worker) {}
 
   WorkerPool(Supplier<PostgresConnection> connector, int maxSize, CancellationToken sessionToken) {
     this.connector = connector;
@@ -43,49 +50,45 @@ final class WorkerPool {
     return maxSize;
   }
 
-  /** Returns the first connection that is free or new. The caller must release it. */
-  PostgresConnection acquireConnection(CancellationToken cancellation) {
-    var waiter = new CompletableFuture<PostgresConnection>();
+  /**
+   * Returns the first worker that is idle or new or, if {@code canShare}, runs only statements that
+   * can share it too. The caller must release it.
+   */
+  Worker acquireWorker(boolean canShare, CancellationToken cancellation) {
+    var future = new CompletableFuture<Worker>();
     synchronized (this) {
       sessionToken.throwIfCancelled();
-      PostgresConnection idle = idleConnections.pollFirst();
-      if (idle == null) {
-        waiters.add(waiter);
-      }
+      waiters.add(new Waiter(canShare, future));
+      assignWorkers();
       growPool(0);
-      if (idle != null) {
-        return idle;
-      }
     }
     try {
-      return cancellation.await(waiter);
+      return cancellation.await(future);
     } catch (QueryException failure) {
       synchronized (this) {
-        waiter.cancel(false);
-        waiters.removeIf(Future::isDone);
-        if (waiter.state() == Future.State.SUCCESS) {
-          releaseConnection(waiter.resultNow());
+        future.cancel(false);
+        waiters.removeIf(waiter -> waiter.worker().isDone());
+        if (future.state() == Future.State.SUCCESS) {
+          releaseWorker(future.resultNow());
         }
       }
       throw failure;
     }
   }
 
-  /** Takes back a connection, and replaces it if it is closed or inside a transaction. */
-  synchronized void releaseConnection(PostgresConnection connection) {
-    if (connection.isOpen() && !connection.isInTransaction() && !sessionToken.isCancelled()) {
-      CompletableFuture<PostgresConnection> waiter = waiters.poll();
-      if (waiter != null) {
-        waiter.complete(connection);
+  synchronized void releaseWorker(Worker worker) {
+    if (--worker.leaseCount == 0) {
+      worker.isShared = false;
+      if (!worker.connection.isOpen() || worker.isAbandoned() || sessionToken.isCancelled()) {
+        discardWorker(worker);
+      } else if (worker.connection.isInTransaction()) {
+        worker.leaseCount++;
+        Thread.startVirtualThread(() -> rollBack(worker));
       } else {
-        idleConnections.addFirst(connection);
+        idleWorkers.addFirst(worker);
       }
-      return;
     }
-    connection.close();
-    connections.remove(connection);
-    closingCount++;
-    Thread.startVirtualThread(this::awaitBackendExit);
+    assignWorkers();
   }
 
   /** Opens connections for the waiters and the spares, and one more if below {@code warmCount}. */
@@ -93,52 +96,99 @@ final class WorkerPool {
     if (sessionToken.isCancelled() || System.nanoTime() - retryNanos < 0) {
       return;
     }
-    int missingCount = waiters.size() + SPARE_COUNT - idleConnections.size() - openingCount;
-    if (openingCount == 0 && connections.size() < warmCount) {
+    int missingCount = waiters.size() + SPARE_COUNT - idleWorkers.size() - openingCount;
+    if (openingCount == 0 && workers.size() < warmCount) {
       missingCount = Math.max(missingCount, 1);
     }
-    int freeCount = maxSize - connections.size() - openingCount - closingCount;
+    int freeCount = maxSize - workers.size() - openingCount - closingCount;
     for (int count = Math.min(missingCount, freeCount); count > 0; count--) {
       openingCount++;
-      Thread.startVirtualThread(this::openConnection);
+      Thread.startVirtualThread(this::openWorker);
     }
   }
 
-  private void openConnection() {
+  private void assignWorkers() {
+    int exclusiveWaiterCount = 0;
+    for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
+      Waiter waiter = iterator.next();
+      Worker worker = idleWorkers.pollFirst();
+      if (worker != null) {
+        worker.isShared = waiter.canShare();
+        worker.resetTurn();
+      } else if (!waiter.canShare()) {
+        exclusiveWaiterCount++;
+        continue;
+      } else if ((worker = findSharedWorker(exclusiveWaiterCount)) == null) {
+        return;
+      }
+      worker.leaseCount++;
+      worker.lastLeaseNanos = System.nanoTime();
+      iterator.remove();
+      waiter.worker().complete(worker);
+    }
+  }
+
+  /** Leaves the {@code drainCount} workers that will be idle first to the exclusive waiters. */
+  private @Nullable Worker findSharedWorker(int drainCount) {
+    return workers.stream()
+        .filter(worker -> worker.isShared)
+        .sorted(Comparator.comparingLong(worker -> worker.lastLeaseNanos))
+        .skip(drainCount)
+        .filter(Worker::acceptsStatement)
+        .min(Comparator.comparingInt(worker -> worker.leaseCount))
+        .orElse(null);
+  }
+
+  private void openWorker() {
     try {
-      PostgresConnection connection = connector.get();
+      var worker = new Worker(connector.get());
       synchronized (this) {
         openingCount--;
-        connections.add(connection);
-        releaseConnection(connection);
+        workers.add(worker);
+        worker.leaseCount++;
+        releaseWorker(worker);
       }
     } catch (RuntimeException failure) {
       synchronized (this) {
         openingCount--;
         retryNanos = System.nanoTime() + RETRY_DELAY_NANOS;
-        // While any connection exists, the waiters get their turn on it.
-        if (connections.isEmpty() && openingCount == 0) {
+        // While any worker exists, the waiters get their turn on it.
+        if (workers.isEmpty() && openingCount == 0) {
           failWaiters(failure);
         }
       }
     }
   }
 
-  private void awaitBackendExit() {
-    Uninterruptibles.sleepUninterruptibly(BACKEND_EXIT_DELAY);
-    synchronized (this) {
-      closingCount--;
-      growPool(0);
+  private void rollBack(Worker worker) {
+    try {
+      worker.connection.execute("ROLLBACK");
+    } catch (QueryException _) {
+      worker.connection.close();
     }
+    releaseWorker(worker);
+  }
+
+  private void discardWorker(Worker worker) {
+    worker.connection.close();
+    workers.remove(worker);
+    closingCount++;
+    Thread.startVirtualThread(() -> {
+      Uninterruptibles.sleepUninterruptibly(BACKEND_EXIT_DELAY);
+      synchronized (this) {
+        closingCount--;
+        growPool(0);
+      }
+    });
   }
 
   private synchronized void closeConnections() {
-    connections.forEach(PostgresConnection::close);
+    workers.forEach(worker -> worker.connection.close());
     failWaiters(new QueryException(sessionToken.findReason().orElseThrow()));
   }
 
   private void failWaiters(RuntimeException failure) {
-    waiters.forEach(waiter -> waiter.completeExceptionally(failure));
+    waiters.forEach(waiter -> waiter.worker().completeExceptionally(failure));
     waiters.clear();
   }
 }

@@ -1,0 +1,42 @@
+# Slots, and several statements on one connection
+
+## Problem
+With one statement on a connection at a time, 17 worker connections and a 180 ms round trip allow 94
+statements a second, however cheap they are. A burst of 200 queries with two lookups each took 4.6 s,
+while the source needed about 0.2 s of CPU. The first guess, that one round trip for each statement
+was all the central layout needed, was wrong.
+
+## Options
+- More connections: `max_connections` is the operator's limit.
+- Merge statements of the same shape into one: needs a rewrite for each shape, and makes queries share
+  errors and timeouts. Not built.
+- **Send up to 8 short statements down one connection without waiting.** Chosen. It starts only when no
+  connection is idle, for statements expected to take under an eighth of the round trip.
+
+| 180 ms, two dependent statements for each query | One at a time | Pipelined |
+|---|---|---|
+| 200 queries at once | 4,601 ms | 1,102 ms |
+| 200 over one second | 4,635 ms | 1,385 ms |
+| 1,000 at once | 21,800 ms | 3,134 ms |
+
+(One run each, delaying TCP proxy, shared machine.)
+
+A statement that fails, is aborted or was underestimated affects those behind it. They have read
+nothing yet, so they are sent again on a connection of their own: at once after an error, and after
+1 s behind a statement that turned out long.
+
+## Slots count work, not round trips
+A limit of 2 slots on a loaded server 180 ms away would allow 11 statements a second and leave the
+server idle. So a statement weighs `idle / (idle + round trip)` of a slot. In a region that is nearly
+1, and the limit is the usual one.
+
+## Cancelling by closing the socket
+A cancel request travels on a new connection. It can overtake the statement and do nothing, or arrive
+late and hit the next one, and it costs 2 or more round trips. Closing the socket has neither race;
+with `client_connection_check_interval = 100ms` the backend exits by itself. It costs a new
+connection, so a statement first gets one round trip plus 50 ms to finish.
+
+| Worst of 5 | Loopback | 180 ms |
+|---|---|---|
+| Cancel until no statement or transaction is left | 148 ms | 449 ms |
+| Another session's LOCK TABLE behind our scan | 284 ms | 632 ms |
