@@ -15,11 +15,12 @@ import java.util.List;
  * @param p95Ratio 95th percentile of the larger of the two times divided by the smaller
  * @param tenfoldOverrunCount queries that took more than 10 times their prediction
  */
-record EstimateAccuracy(
+public record EstimateAccuracy(
     int sampleCount, double medianError, double p95Ratio, long tenfoldOverrunCount) {
   private static final int RUNNING_MEDIAN_WINDOW = 31;
 
-  private record Sample(double predictedMillis, double actualMillis) {
+  /** One prediction and its outcome. */
+  public record Sample(double predictedMillis, double actualMillis) {
     double computeOverrun() {
       return Math.max(1, actualMillis) / Math.max(1, predictedMillis);
     }
@@ -64,7 +65,7 @@ record EstimateAccuracy(
     return summarizeSamples(samples);
   }
 
-  private static EstimateAccuracy summarizeSamples(List<Sample> samples) {
+  public static EstimateAccuracy summarizeSamples(List<Sample> samples) {
     return new EstimateAccuracy(
         samples.size(),
         computePercentile(50, samples, sample -> Math.abs(1 / sample.computeOverrun() - 1)),

@@ -2,6 +2,7 @@ package io.crosswind.testbed.cli;
 
 import io.crosswind.testbed.benchmark.BenchmarkCommand;
 import io.crosswind.testbed.benchmark.ExportCommand;
+import io.crosswind.testbed.experiment.ExperimentCommand;
 import io.crosswind.testbed.faults.FaultsCommand;
 import io.crosswind.testbed.multihost.DurabilityCommand;
 import io.crosswind.testbed.multihost.ServeSourcesCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       ServeSourcesCommand.class,
       WriteConfigCommand.class,
       DurabilityCommand.class,
+      ExperimentCommand.class,
     })
 public final class Main {
   private Main() {}

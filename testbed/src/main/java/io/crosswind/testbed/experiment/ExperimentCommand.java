@@ -1,0 +1,116 @@
+package io.crosswind.testbed.experiment;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.crosswind.testbed.benchmark.Scenario;
+import io.crosswind.testbed.deployment.Deployment;
+import io.crosswind.testbed.deployment.DeploymentOptions;
+import io.crosswind.testbed.deployment.WorkloadKind;
+import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code experiment} command. */
+@Command(
+    name = "experiment",
+    description = "Measures the cost model, replica choice and admission on the simulated WAN.",
+    showDefaultValues = true)
+public final class ExperimentCommand implements Callable<Integer> {
+  enum Experiment {
+    UNSEEN,
+    STEADY,
+    SHIFTING,
+    TRACKING,
+    OVERHEAD,
+    REGRET,
+    HERDING,
+    OVERLOAD
+  }
+
+  private static final int TRACKING_STEP_COUNT = 4;
+
+  @Mixin private DeploymentOptions deploymentOptions = new DeploymentOptions();
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "EXPERIMENT",
+      description = "${COMPLETION-CANDIDATES}. UNSEEN runs before the warm-up.")
+  private List<Experiment> experiments = List.of();
+
+  @Option(names = "--layout", description = "${COMPLETION-CANDIDATES}")
+  private Layout layout = Layout.REGIONAL;
+
+  @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}")
+  private WorkloadKind workloadKind = WorkloadKind.FREIGHT;
+
+  @Option(names = "--template", description = "Regular expression for the template names.")
+  private Pattern templatePattern = Pattern.compile(".*");
+
+  @Option(names = "--sources", description = "Number of sources.")
+  private int sourceCount = 20;
+
+  @Option(names = "--scale", description = "Size of the data set.")
+  private double scale = 0.2;
+
+  @Option(names = "--rate", description = "Queries per hour in STEADY, SHIFTING and TRACKING.")
+  private double queriesPerHour = 30_000;
+
+  @Option(names = "--duration-s", description = "Length of each run.")
+  private int durationSeconds = 250;
+
+  @Option(names = "--warmup-s", description = "Length of the warm-up.")
+  private int warmupSeconds = 40;
+
+  @Option(names = "--output", description = "Directory for query reports and logs.")
+  private Path outputDirectory = Path.of("target", "experiment");
+
+  @Override
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    checkArgument(
+        queriesPerHour > 0 && durationSeconds >= 10,
+        "--rate must be positive and --duration-s at least 10");
+    Workload workload =
+        workloadKind.createWorkload(sourceCount, scale).selectTemplates(templatePattern);
+    checkArgument(
+        !workload.listWeightedTemplates().isEmpty(), "no template matches %s", templatePattern);
+    try (Deployment deployment =
+        deploymentOptions.startDeployment(
+            workload, /* simulatesWan= */ true, outputDirectory.resolve("logs"))) {
+      deployment.fleet().startCluster(deployment.createClusterSpec(layout));
+      try (var session = new Session(deployment)) {
+        runExperiments(session);
+      }
+    }
+    return 0;
+  }
+
+  private void runExperiments(Session session) throws IOException {
+    if (experiments.contains(Experiment.UNSEEN)) {
+      AccuracyExperiment.measureUnseenTemplates(session, outputDirectory);
+    }
+    var accuracy = new AccuracyExperiment(session, outputDirectory, session.warmUp(warmupSeconds));
+    for (Experiment experiment : experiments) {
+      switch (experiment) {
+        case UNSEEN -> {}
+        case STEADY -> accuracy.measureScenario(Scenario.STEADY, durationSeconds, queriesPerHour);
+        case SHIFTING ->
+            accuracy.measureScenario(Scenario.SHIFTING, durationSeconds, queriesPerHour);
+        case TRACKING ->
+            new TrackingExperiment(session, queriesPerHour).measureSteps(TRACKING_STEP_COUNT);
+        case OVERHEAD -> new OverheadExperiment(session).measureOverhead();
+        case REGRET -> new RegretExperiment(session).measureRegret();
+        case HERDING -> new HerdingExperiment(session).measureShares(durationSeconds);
+        case OVERLOAD -> new OverloadExperiment(session).measureOverload(durationSeconds);
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.crosswind.testbed.experiment;
+
+import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
+
+import io.crosswind.testbed.benchmark.Scenario;
+import io.crosswind.testbed.benchmark.Trace;
+import io.crosswind.testbed.benchmark.TraceGenerator;
+import io.crosswind.testbed.client.QueryOutcome;
+import io.crosswind.testbed.fleet.CrosswindNode;
+import java.util.List;
+import java.util.Objects;
+
+/** Measures the cluster's capacity, then offers multiples of it from all nodes. */
+record OverloadExperiment(Session session) {
+  private static final int CAPACITY_CLIENT_COUNT = 100;
+  private static final double MAX_QUEUE_MILLIS = 10_000;
+  private static final double RECOVERY_DELAY_SECONDS = 10;
+  private static final double RECOVERY_SECONDS = 5;
+
+  void measureOverload(double seconds) {
+    List<CrosswindNode> nodes = session.getFleet().getNodes();
+    double normalSeconds =
+        computePercentile(50, session.warmUp(RECOVERY_SECONDS), Session.Execution::seconds);
+    double startSeconds = session.readSeconds();
+    double capacity =
+        computeGoodput(
+            session.runClosedLoop(nodes, CAPACITY_CLIENT_COUNT, seconds, session::drawQuery),
+            startSeconds,
+            seconds);
+    System.out.printf(
+        "capacity %.1f queries/s; median latency %.3f s without load%n", capacity, normalSeconds);
+    for (int multiple : new int[] {2, 5, 10}) {
+      Trace trace =
+          TraceGenerator.generateTrace(
+              Scenario.STEADY,
+              session.getWorkload(),
+              session.getFleet().getSpec().topology(),
+              new TraceGenerator.Parameters(seconds, 3600 * capacity * multiple, 0, 0, 0),
+              multiple);
+      startSeconds = session.readSeconds();
+      List<Session.Execution> executions = session.runTrace(nodes, trace);
+      printOverload(
+          multiple, executions, computeGoodput(executions, startSeconds, seconds) / capacity);
+      session.sleepUntil(startSeconds + seconds + RECOVERY_DELAY_SECONDS);
+      System.out.printf(
+          "  %.0f s after the last arrival: median latency %.3f s%n",
+          session.readSeconds() - startSeconds - seconds,
+          computePercentile(50, session.warmUp(RECOVERY_SECONDS), Session.Execution::seconds));
+    }
+  }
+
+  private static void printOverload(
+      int multiple, List<Session.Execution> executions, double goodputFraction) {
+    List<Session.Execution> refused =
+        executions.stream().filter(Session.Execution::isRefused).toList();
+    List<QueryOutcome.Timing> timings =
+        executions.stream().map(Session.Execution::findTiming).filter(Objects::nonNull).toList();
+    long timelyCount =
+        timings.stream()
+            .filter(
+                timing -> timing.actualMillis() <= MAX_QUEUE_MILLIS + 2 * timing.estimatedMillis())
+            .count();
+    System.out.printf(
+        "%2dx: goodput %.0f%% of capacity; %d answered (p99 %.1f s), %d failed; %.1f%% of accepted within the bound;"
+            + " %d refused, p50 %.0f ms, p99 %.0f ms%n",
+        multiple,
+        100 * goodputFraction,
+        timings.size(),
+        computePercentile(99, timings, QueryOutcome.Timing::actualMillis) / 1000,
+        executions.size() - refused.size() - timings.size(),
+        100.0 * (double) timelyCount / (executions.size() - refused.size()),
+        refused.size(),
+        1000 * computePercentile(50, refused, Session.Execution::seconds),
+        1000 * computePercentile(99, refused, Session.Execution::seconds));
+    executions.stream()
+        .filter(execution -> execution.findTiming() == null && !execution.isRefused())
+        .findFirst()
+        .ifPresent(execution -> System.out.println("  first failure: " + execution.outcome()));
+  }
+
+  /**
+   * Returns the answers per second in the last two thirds of an interval, once queues have formed.
+   */
+  private static double computeGoodput(
+      List<Session.Execution> executions, double startSeconds, double seconds) {
+    return (double)
+            executions.stream()
+                .filter(execution -> execution.findTiming() != null)
+                .mapToDouble(
+                    execution -> execution.startSeconds() + execution.seconds() - startSeconds)
+                .filter(endSeconds -> endSeconds > seconds / 3 && endSeconds <= seconds)
+                .count()
+        / (seconds * 2 / 3);
+  }
+}
