@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.plan.WorkEstimate;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Learns, for each stage shape, how rows, row width and idle-server seconds differ from what
@@ -110,10 +109,6 @@ public final class WorkModel {
             estimate.shape(),
             estimate,
             (local, other) -> other.sampleCount() >= local.sampleCount() ? other : local);
-  }
-
-  public Optional<ShapeEstimate> findEstimate(long shape) {
-    return Optional.ofNullable(estimates.getIfPresent(shape));
   }
 
   public List<ShapeEstimate> listEstimates() {

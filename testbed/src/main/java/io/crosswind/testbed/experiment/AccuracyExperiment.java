@@ -62,7 +62,7 @@ final class AccuracyExperiment {
             session.getWorkload(),
             session.getFleet().getSpec().topology(),
             new TraceGenerator.Parameters(seconds, queriesPerHour, 0, 0, 0),
-            scenario.ordinal());
+            scenario.name().hashCode());
     evaluate(
         scenario.name().toLowerCase(Locale.ROOT),
         session.runTrace(List.of(session.getHomeNode()), trace));
