@@ -8,7 +8,6 @@ import io.crosswind.testbed.benchmark.EstimateAccuracy;
 import io.crosswind.testbed.benchmark.EstimateAccuracy.Sample;
 import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.benchmark.Trace;
-import io.crosswind.testbed.benchmark.TraceGenerator;
 import io.crosswind.testbed.client.QueryOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,13 +55,7 @@ final class AccuracyExperiment {
 
   void measureScenario(Scenario scenario, double seconds, double queriesPerHour)
       throws IOException {
-    Trace trace =
-        TraceGenerator.generateTrace(
-            scenario,
-            session.getWorkload(),
-            session.getFleet().getSpec().topology(),
-            new TraceGenerator.Parameters(seconds, queriesPerHour, 0, 0, 0),
-            scenario.name().hashCode());
+    Trace trace = session.generateTrace(scenario, seconds, queriesPerHour);
     evaluate(
         scenario.name().toLowerCase(Locale.ROOT),
         session.runTrace(List.of(session.getHomeNode()), trace));

@@ -4,7 +4,6 @@ import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
 import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.benchmark.Trace;
-import io.crosswind.testbed.benchmark.TraceGenerator;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import java.util.List;
@@ -30,13 +29,7 @@ record OverloadExperiment(Session session) {
     System.out.printf(
         "capacity %.1f queries/s; median latency %.3f s without load%n", capacity, normalSeconds);
     for (int multiple : new int[] {2, 5, 10}) {
-      Trace trace =
-          TraceGenerator.generateTrace(
-              Scenario.STEADY,
-              session.getWorkload(),
-              session.getFleet().getSpec().topology(),
-              new TraceGenerator.Parameters(seconds, 3600 * capacity * multiple, 0, 0, 0),
-              multiple);
+      Trace trace = session.generateTrace(Scenario.STEADY, seconds, 3600 * capacity * multiple);
       startSeconds = session.readSeconds();
       List<Session.Execution> executions = session.runTrace(nodes, trace);
       printOverload(

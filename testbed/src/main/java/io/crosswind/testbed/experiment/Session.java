@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.testbed.benchmark.DisturbancePlayer;
+import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.benchmark.Trace;
+import io.crosswind.testbed.benchmark.TraceGenerator;
 import io.crosswind.testbed.client.Answer;
 import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.client.QueryOutcome;
@@ -58,6 +60,7 @@ final class Session implements AutoCloseable {
   private final ObjectMapper mapper = new ObjectMapper();
   private final SplittableRandom random = new SplittableRandom(-1);
   private final long startNanos = System.nanoTime();
+  private long traceCount;
 
   Session(Deployment deployment) {
     this.deployment = deployment;
@@ -89,6 +92,16 @@ final class Session implements AutoCloseable {
 
   synchronized Query drawQuery() {
     return getWorkload().drawQuery(random);
+  }
+
+  /** Each trace has other constants than all earlier ones. */
+  synchronized Trace generateTrace(Scenario scenario, double seconds, double queriesPerHour) {
+    return TraceGenerator.generateTrace(
+        scenario,
+        getWorkload(),
+        getFleet().getSpec().topology(),
+        new TraceGenerator.Parameters(seconds, queriesPerHour, 0, 0, 0, 0),
+        ++traceCount);
   }
 
   /** The outcome of a query that succeeded keeps its timing but not its rows. */

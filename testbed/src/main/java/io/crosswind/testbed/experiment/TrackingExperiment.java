@@ -5,7 +5,6 @@ import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.benchmark.Trace;
-import io.crosswind.testbed.benchmark.TraceGenerator;
 import io.crosswind.testbed.wan.Link;
 import io.crosswind.testbed.wan.LinkConditions;
 import io.crosswind.testbed.wan.Network;
@@ -37,13 +36,7 @@ record TrackingExperiment(Session session, double queriesPerHour) {
             .filter(source -> !source.region().equals(topology.getHomeRegion()))
             .toList();
     double seconds = stepCount * 2 * (STEP_SECONDS + RECOVERY_SECONDS) + 2;
-    Trace trace =
-        TraceGenerator.generateTrace(
-            Scenario.STEADY,
-            session.getWorkload(),
-            topology,
-            new TraceGenerator.Parameters(seconds, queriesPerHour, 0, 0, 0),
-            1);
+    Trace trace = session.generateTrace(Scenario.STEADY, seconds, queriesPerHour);
     try (var executor = Executors.newSingleThreadExecutor()) {
       executor.execute(() -> session.runTrace(List.of(session.getHomeNode()), trace));
       for (int index = 0; index < stepCount; index++) {
