@@ -7,6 +7,7 @@
     </encoder>
   </appender>
   <logger name="org.apache.ratis" level="${CROSSWIND_LIBRARY_LOG_LEVEL:-ERROR}"/>
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <logger name="io.crosswind" level="${CROSSWIND_LOG_LEVEL:-INFO}"/>
   <root level="${CROSSWIND_LIBRARY_LOG_LEVEL:-WARN}">
     <appender-ref ref="stderr"/>

@@ -27,4 +27,7 @@ sealed interface Frame {
 
   /** Confirms that the envelope with this nonzero {@code ackId} arrived. */
   record Ack(long ackId) implements Frame {}
+
+  /** Random bytes that the receiver discards. */
+  record Padding(byte[] bytes) implements Frame {}
 }

@@ -2,6 +2,8 @@ package io.crosswind.server.exchange;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /** One established connection of a link. Its index decides what it carries. */
 final class Lane {
@@ -17,7 +19,14 @@ final class Lane {
   static final int FIRST_BULK = 4;
   static final int COUNT = 16;
 
+  private static final int FIRST_WARMUP_BYTE_COUNT = 16 << 10;
+  private static final int LAST_WARMUP_BYTE_COUNT = 256 << 10;
+
+  private static final long MAX_BURST_RTT_COUNT = 3;
+
   private final Channel channel;
+  private long burstNanos;
+  private int warmupByteCount = FIRST_WARMUP_BYTE_COUNT;
   private final boolean usesBbr;
   private TcpSocket.Statistics statistics = TcpSocket.Statistics.ZERO;
 
@@ -45,6 +54,31 @@ final class Lane {
     var _ =
         channel.writeAndFlush(
             buffer.writeInt(bytes.length).writeBytes(bytes), channel.voidPromise());
+  }
+
+  /**
+   * Sends the next of a few doubling bursts, once the previous one is acknowledged. BBR paces a
+   * connection by the highest rate that it has seen, so without them one that carries only small
+   * messages would delay the first burst of queries by several round trips. See
+   * journal/exchange-transport.md.
+   */
+  void continueWarmup(int rttMillis) {
+    if (!usesBbr || warmupByteCount > LAST_WARMUP_BYTE_COUNT) {
+      return;
+    }
+    if (statistics.ackedByteCount() >= warmupByteCount - FIRST_WARMUP_BYTE_COUNT) {
+      burstNanos = System.nanoTime();
+      for (int offset = 0; offset < warmupByteCount; offset += FIRST_WARMUP_BYTE_COUNT) {
+        byte[] bytes = new byte[FIRST_WARMUP_BYTE_COUNT];
+        ThreadLocalRandom.current().nextBytes(bytes);
+        writeFrame(new Frame.Padding(bytes));
+      }
+      warmupByteCount *= 2;
+    } else if (System.nanoTime() - burstNanos
+        > TimeUnit.MILLISECONDS.toNanos(MAX_BURST_RTT_COUNT * rttMillis)) {
+      // The link is slow, and a larger burst would delay real messages.
+      warmupByteCount = Integer.MAX_VALUE;
+    }
   }
 
   /** Returns the increase of the totals since the last call, with the current rates. */

@@ -27,11 +27,11 @@ final class Link {
   private static final int MIN_ACKED_BYTE_COUNT = 4 << 10;
   private static final int BULK_LANE_COUNT = Lane.COUNT - Lane.FIRST_BULK;
 
-  /** Linux's default maximum send buffer, which limits one connection on a long, fast path. */
-  private static final long BACKLOG_BYTES_PER_BBR_LANE = 4 << 20;
+  /** Near what Linux's default send buffer lets one connection deliver in a round trip. */
+  private static final double BYTES_PER_RTT_PER_BBR_LANE = 2.5e6;
 
-  /** Below this round trip TCP repairs a loss too quickly for a second copy to matter. */
-  private static final int MIN_COPIED_RTT_MILLIS = 5;
+  /** Below this round trip TCP ramps up and repairs a loss quickly without help. */
+  private static final int MIN_LONG_LINK_RTT_MILLIS = 5;
 
   private static final int RTT_WINDOW_SAMPLE_COUNT = 40;
 
@@ -150,6 +150,12 @@ final class Link {
     long nowNanos = System.nanoTime();
     reassembler.removeExpired(nowNanos);
     counters = meter.pollCounters(lanes, countBulkLanes(), nowNanos - lastReceiveNanos);
+    if (isResponsive() && !recentRttNanos.isEmpty() && minRttMillis >= MIN_LONG_LINK_RTT_MILLIS) {
+      Stream.of(lanes)
+          .limit(Lane.FIRST_BULK + 1)
+          .filter(Objects::nonNull)
+          .forEach(lane -> lane.continueWarmup(minRttMillis));
+    }
   }
 
   void sendHeartbeat(List<String> unheardNodes) {
@@ -198,6 +204,7 @@ final class Link {
     lastReceiveNanos = System.nanoTime();
     switch (frame) {
       case Frame.Hello _ -> throw new IllegalStateException("received a second greeting");
+      case Frame.Padding _ -> {}
       case Frame.Heartbeat heartbeat -> receiveHeartbeat(heartbeat);
       case Frame.Ack ack -> meter.recordAck(ack.ackId(), transport.getObserver());
       case Frame.Whole whole -> {
@@ -243,7 +250,7 @@ final class Link {
    */
   private void sendWhole(int laneIndex, int copyLaneIndex, long ackId, byte[] bytes) {
     boolean shouldCopy =
-        (meter.isLossy() || lastHeartbeat.isLossy()) && minRttMillis >= MIN_COPIED_RTT_MILLIS;
+        (meter.isLossy() || lastHeartbeat.isLossy()) && minRttMillis >= MIN_LONG_LINK_RTT_MILLIS;
     Frame frame = new Frame.Whole(shouldCopy ? ++lastCopyId : 0, ackId, bytes);
     writeFrame(laneIndex, frame);
     if (shouldCopy) {
@@ -266,7 +273,8 @@ final class Link {
     return first != null && first.usesBbr()
         ? (int)
             Math.min(
-                BULK_LANE_COUNT, 1 + bulkQueue.getQueuedByteCount() / BACKLOG_BYTES_PER_BBR_LANE)
+                BULK_LANE_COUNT,
+                1 + meter.getBulkBytesPerSecond() * minRttMillis / 1e3 / BYTES_PER_RTT_PER_BBR_LANE)
         : BULK_LANE_COUNT;
   }
 }

@@ -21,6 +21,8 @@ final class LinkMeter {
   private long retransmittedSegmentCount;
   private long controlByteCount;
   private long bulkByteCount;
+  private long pollNanos = System.nanoTime();
+  private double bulkBytesPerSecond;
 
   LinkMeter(String node) {
     this.node = node;
@@ -58,9 +60,15 @@ final class LinkMeter {
     return lastLossNanos != 0 && System.nanoTime() - lastLossNanos < LOSS_MEMORY_NANOS;
   }
 
+  /** Returns the goodput of the bulk connections between the last two polls. */
+  double getBulkBytesPerSecond() {
+    return bulkBytesPerSecond;
+  }
+
   LinkCounters pollCounters(@Nullable Lane[] lanes, int bulkLaneCount, long silentNanos) {
     long congestionWindowByteCount = 0;
     long pacingBytesPerSecond = 0;
+    long ackedByteCount = 0;
     for (int index = 0; index < lanes.length; index++) {
       Lane lane = lanes[index];
       TcpSocket.Statistics increase =
@@ -71,6 +79,7 @@ final class LinkMeter {
         controlByteCount += increase.wireByteCount();
       } else {
         bulkByteCount += increase.wireByteCount();
+        ackedByteCount += increase.ackedByteCount();
       }
       if (index < Lane.FIRST_BULK) {
         lastLossNanos =
@@ -80,6 +89,9 @@ final class LinkMeter {
         pacingBytesPerSecond += increase.pacingBytesPerSecond();
       }
     }
+    long nowNanos = System.nanoTime();
+    bulkBytesPerSecond = ackedByteCount * 1e9 / (nowNanos - pollNanos);
+    pollNanos = nowNanos;
     Lane control = lanes[Lane.CONTROL];
     return new LinkCounters(
         control != null,

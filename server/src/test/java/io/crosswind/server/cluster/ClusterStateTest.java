@@ -1,0 +1,130 @@
+package io.crosswind.server.cluster;
+
+import static io.crosswind.server.cluster.TestCluster.createQuery;
+import static io.crosswind.server.cluster.TestCluster.createReport;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.query.QueryState;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class ClusterStateTest {
+  private static final List<String> IDS = List.of("q0", "q1", "q2", "q3");
+
+  @Property(tries = 200, seed = "1")
+  void neverChangesFinalStateAndRestoresItFromSnapshots(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    ClusterState state = new ClusterState();
+    ClusterState restored = new ClusterState();
+    Map<String, SavedQuery> firstFinalStates = new HashMap<>();
+
+    for (int step = 0; step < 40; step++) {
+      byte[] command = ClusterState.encodeCommand(drawCommand(random));
+      assertThat(restored.applyCommand(command)).isEqualTo(state.applyCommand(command));
+      restored = copyThroughSnapshot(restored);
+      for (String id : IDS) {
+        Optional<SavedQuery> query = state.findQuery(id).map(LoggedQuery::expandQuery);
+        query
+            .filter(saved -> saved.report().state().isFinal())
+            .ifPresent(saved -> firstFinalStates.putIfAbsent(id, saved));
+        assertThat(restored.findQuery(id).map(LoggedQuery::expandQuery)).isEqualTo(query);
+        if (firstFinalStates.containsKey(id)) {
+          assertThat(query).contains(firstFinalStates.get(id));
+        }
+      }
+      assertThat(
+              state.listRecentQueries(IDS.size()).stream()
+                  .map(SavedQuery::idempotencyKey)
+                  .filter(Objects::nonNull))
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void freesKeyOfAbandonedSaveUnlessAClientWasGivenItsId() {
+    ClusterState state = new ClusterState();
+    state.executeCommand(createAbandon("q0", "key"));
+    state.executeCommand(new Command.Save(createQuery("q0", "n0", "key"), 7));
+    assertThat(state.listUnfinishedQueries()).isEmpty();
+
+    assertThat(
+            state.executeCommand(new Command.Save(createQuery("q1", "n0", "key"), 7)).isAccepted())
+        .isTrue();
+    assertThat(
+            state
+                .executeCommand(new Command.Save(createQuery("q2", "n0", "key"), 7))
+                .earlierQuery()
+                .report()
+                .id())
+        .isEqualTo("q1");
+    state.executeCommand(createAbandon("q1", "key"));
+
+    assertThat(state.listUnfinishedQueries())
+        .singleElement()
+        .extracting(LoggedQuery::ownerIncarnation)
+        .isEqualTo(0L);
+  }
+
+  @Test
+  void expiresOnlyQueriesThatFinishedMoreThanTheRetentionAgo() {
+    ClusterState state = new ClusterState();
+    state.executeCommand(new Command.Save(createQuery("q0", "n0", "key"), 7));
+    state.executeCommand(new Command.AdvanceClock(5_000, 1_000));
+    state.executeCommand(
+        new Command.Finish(createReport("q0", "n0", 1, QueryState.SUCCEEDED), List.of()));
+
+    state.executeCommand(new Command.AdvanceClock(6_000, 1_000));
+    assertThat(state.findQuery("q0")).isPresent();
+    state.executeCommand(new Command.AdvanceClock(6_001, 1_000));
+    assertThat(state.findQuery("q0")).isEmpty();
+    assertThat(
+            state.executeCommand(new Command.Save(createQuery("q1", "n0", "key"), 7)).isAccepted())
+        .isTrue();
+  }
+
+  private static Command drawCommand(Random random) {
+    int index = random.nextInt(IDS.size());
+    String id = IDS.get(index);
+    String key = "key" + index % 2;
+    int attempt = 1 + random.nextInt(3);
+    return switch (random.nextInt(6)) {
+      case 0, 1 -> new Command.Save(createQuery(id, "n0", key), 7);
+      case 2 -> createAbandon(id, key);
+      case 3 -> new Command.Claim(id, attempt, "n1", 8);
+      default ->
+          new Command.Finish(
+              createReport(
+                  id,
+                  "n0",
+                  attempt,
+                  random.nextBoolean() ? QueryState.SUCCEEDED : QueryState.CANCELLED),
+              List.of("n0"));
+    };
+  }
+
+  private static Command createAbandon(String id, String key) {
+    return new Command.Abandon(
+        createQuery(id, "n0", key)
+            .withReport(createReport(id, "n0", 1, QueryState.FAILED), List.of()));
+  }
+
+  private static ClusterState copyThroughSnapshot(ClusterState state) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    state.writeSnapshot(new DataOutputStream(bytes));
+    ClusterState copy = new ClusterState();
+    copy.readSnapshot(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    return copy;
+  }
+}
