@@ -2,6 +2,7 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -20,11 +21,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +43,8 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(30);
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration MENTION_REFRESH_TIMEOUT = Duration.ofSeconds(2);
+  private static final double MENTION_REFRESHES_PER_SECOND = 3;
   private static final int MISSING_FETCH_TICK_COUNT = 10;
 
   private final Membership membership;
@@ -49,6 +56,8 @@ public final class CatalogService implements AutoCloseable {
   private final Map<String, FetchLock> fetchLocks = new ConcurrentHashMap<>();
   private final Set<String> fetchingSources = ConcurrentHashMap.newKeySet();
   private final List<Consumer<Catalog>> listeners = new ArrayList<>();
+  private final RateLimiter mentionRefreshLimiter =
+      RateLimiter.create(MENTION_REFRESHES_PER_SECOND);
   private final AtomicBoolean isStale = new AtomicBoolean();
   private final CancellationToken shutdown = new CancellationToken();
   private final long creationNanos = System.nanoTime();
@@ -124,6 +133,41 @@ public final class CatalogService implements AutoCloseable {
       membership.findGateway(source).ifPresent(node -> fetchState(node, source, true));
     }
     rebuildCatalog();
+  }
+
+  /**
+   * Refreshes the sources that {@code sql} may refer to, because it names a table or column that
+   * may be new. The wait and the rate are bounded. Returns whether the schema has changed.
+   */
+  public boolean refreshMentionedSources(String sql) {
+    if (!mentionRefreshLimiter.tryAcquire()) {
+      return false;
+    }
+    long oldVersion = catalog.schemaVersion();
+    String text = sql.toLowerCase(Locale.ROOT);
+    Set<String> sources = new HashSet<>();
+    catalog
+        .tables()
+        .forEach((name, table) -> {
+          if (text.contains(name.name().toLowerCase(Locale.ROOT))
+              && name.schema().equals("public")) {
+            table.partitions().forEach(partition -> sources.add(partition.table().source()));
+          }
+        });
+    config.sources().stream()
+        .map(SourceConfig::name)
+        .filter(name -> text.contains(name.toLowerCase(Locale.ROOT)))
+        .forEach(sources::add);
+    CompletableFuture.allOf(
+            sources.stream()
+                .map(source ->
+                    CompletableFuture.runAsync(
+                        () -> refreshSource(source), Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new))
+        .orTimeout(MENTION_REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null)
+        .join();
+    return catalog.schemaVersion() != oldVersion;
   }
 
   public void updateConfig(ClusterConfig newConfig) {

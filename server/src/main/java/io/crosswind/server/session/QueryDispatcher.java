@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryDispatcher {
   private static final int MAX_LISTED_QUERY_COUNT = 1000;
   private static final int MAX_SCANNED_QUERY_COUNT = 10_000;
+
+  /** Undefined table and undefined column. */
+  private static final Set<String> UNKNOWN_NAME_STATES = Set.of("42P01", "42703");
 
   private final Supplier<ClusterConfig> config;
   private final QueryService queryService;
@@ -146,6 +150,10 @@ public final class QueryDispatcher {
     try {
       query = database.analyzeQuery(text.sql(), parameterTypeOids, settings, client.userName());
     } catch (QueryException failure) {
+      if (UNKNOWN_NAME_STATES.contains(failure.getError().sqlState())
+          && queryService.refreshSchema(text.sql())) {
+        return analyzeQuery(client, text, parameterTypeOids, settings);
+      }
       throw text.relocateError(failure);
     }
     accessControl.checkGrants(client, query);

@@ -170,6 +170,15 @@ class CatalogServiceTest {
   }
 
   @Test
+  void queryThatNamesANewTableRefreshesItsSource() throws IOException {
+    CatalogService service = startNodes(createConfig("b", TABLES));
+    server.executeScript("b", "CREATE TABLE added (id int)");
+    service.refreshMentionedSources("SELECT * FROM B.added");
+    waitUntil(() -> service.getCatalog().tables().containsKey(new TableName("b", "added")));
+    assertThat(service.refreshMentionedSources("SELECT misspelled FROM orders")).isFalse();
+  }
+
+  @Test
   void undeclaredPartitionValueMakesTheTableUnavailable() throws IOException {
     server.executeScript("b", "INSERT INTO orders (region) VALUES ('eu')");
     ClusterConfig config = createConfig("b", TABLES);

@@ -113,6 +113,11 @@ public final class Coordinator implements QueryService {
   }
 
   @Override
+  public boolean refreshSchema(String sql) {
+    return services.catalogService().refreshMentionedSources(sql);
+  }
+
+  @Override
   public Optional<String> findUnavailabilityReason() {
     Membership membership = services.membership();
     if (membership.isDraining(membership.getLocalNode())) {
