@@ -148,7 +148,8 @@ final class ClusterState implements ReplicatedState {
     }
     findKey(failed).ifPresent(key -> idsByKey.remove(key, failed.report().id()));
     SavedQuery keyless =
-        new SavedQuery(failed.report(), failed.settings(), failed.isStored(), null, List.of());
+        new SavedQuery(
+            failed.report(), failed.settings(), failed.isStored(), null, List.of(), List.of());
     putQuery(LoggedQuery.create(keyless, 0, clockMillis));
     return true;
   }

@@ -11,14 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param report as saved, with the node and attempt of the latest takeover, or the final report
  * @param isStored whether the result is stored for HTTP, so that another node can run it again
  * @param resultNodes the nodes that hold the stored result of a succeeded query
+ * @param parameterValues what another node needs to run a stored query again; empty otherwise
  */
 public record SavedQuery(
     QueryReport report,
     SessionSettings settings,
     boolean isStored,
     @Nullable String idempotencyKey,
-    List<String> resultNodes) {
+    List<String> resultNodes,
+    List<@Nullable String> parameterValues) {
   SavedQuery withReport(QueryReport newReport, List<String> newResultNodes) {
-    return new SavedQuery(newReport, settings, isStored, idempotencyKey, newResultNodes);
+    return new SavedQuery(
+        newReport, settings, isStored, idempotencyKey, newResultNodes, parameterValues);
   }
 }

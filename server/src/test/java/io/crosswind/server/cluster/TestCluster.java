@@ -43,6 +43,7 @@ public final class TestCluster implements AutoCloseable {
         SessionSettings.createDefault("UTC"),
         true,
         idempotencyKey,
+        List.of(),
         List.of());
   }
 

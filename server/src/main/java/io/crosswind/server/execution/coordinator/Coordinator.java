@@ -176,7 +176,13 @@ public final class Coordinator implements QueryService {
         services
             .queryLog()
             .saveQuery(
-                new SavedQuery(report, request.settings(), isStored, idempotencyKey, List.of()));
+                new SavedQuery(
+                    report,
+                    request.settings(),
+                    isStored,
+                    idempotencyKey,
+                    List.of(),
+                    isStored ? request.parameterValues() : List.of()));
     var _ =
         save.thenRun(
             () -> services.telemetry().recordCommit((System.nanoTime() - saveStartNanos) / 1e9));

@@ -60,7 +60,7 @@ final class QueryTakeover {
                     new QueryRequest(
                         report.user(),
                         analyzed,
-                        List.of(),
+                        saved.parameterValues(),
                         saved.settings(),
                         PlannerOptions.DEFAULT,
                         0,

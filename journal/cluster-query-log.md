@@ -1,0 +1,73 @@
+# The query log
+
+## Problem
+
+The ID and the rows of every query wait for its save, so the save should cost one round trip to the
+nearest majority and nothing more: 65 ms from us-east in the five-region topology. It must also survive
+voters that return with an old or empty disk, which Raft does not allow for.
+
+## Options for Ratis's transport
+
+These were judged from Ratis's source, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Netty transport with the default appender | It waits for each reply before sending more, so a save takes up to two round trips. |
+| gRPC transport | It pipelines, but needs its own port and TLS set-up, cannot select BBR, relay or resend, and offers no hook to refuse a vote. |
+| Our own `RaftServerRpc` and appender, over the exchange | Chosen: about 400 lines, and Raft inherits everything in [exchange-transport.md](exchange-transport.md). |
+
+There is no Ratis client. A node calls the leader over the exchange, and the leader submits to its local
+server, so no sliding window orders unrelated saves. Non-voters are not Ratis listeners either: sending
+every report to 14 nodes would multiply the control traffic by seven, to speed up reads that are rare.
+
+Two defaults were turned off on reading the source, without separate measurements. Metadata entries add a
+write for each commit, and composed appends make a follower sync each request before it starts the next.
+
+## Result
+
+Milliseconds from us-east, with voters 65 and 85 ms away. The method is in exchange-transport.md.
+
+| | p50 | p90 | p99 |
+|---|---|---|---|
+| 25 saves a second, load average 15 | 70.8 | 71.9 | 78.2 |
+| The same at 1% loss | 70.7 | 71.8 | 77.3 |
+| 25 a second, load average 40 | 75.0 | 85.9 | 100.3 |
+| 200 in one second, load average 40 | 73.6 | 82.9 | 121.0 |
+| 1,000 in one second, load average 40 | 86.0 | 128.3 | 158.9 |
+
+A bare message and its reply take 1.8 ms more than the link's round trip, so about 4 ms remain for the
+follower's sync and the thread hand-offs.
+
+## What went wrong
+
+The appender dropped successful replies whose term differed from its own, to ignore answers to an earlier
+leadership. Ratis puts the follower's term from *before* the request in the reply, so a new voter's first
+acknowledgement was dropped and adding a voter never finished. Call IDs now identify old replies.
+
+Ratis confirms a retransmitted entry that is already in its memory without waiting for the first copy's
+sync. The transport therefore releases replies in order.
+
+## Old disks
+
+| Option | Verdict |
+|---|---|
+| Rely on Ratis, which ignores votes from empty logs | Does not cover an old disk. |
+| A restarted voter does not vote until a leader has caught it up | Safe, but with two of three voters down, restarting one would never restore the quorum. |
+| Every node gossips the highest committed index, and a shorter log gets no vote | Chosen. It never blocks a legitimate candidate, and non-voters act as witnesses. |
+
+It leaves the case in which every node that knew the newer index is down, which cannot be told from an
+ordinary restart.
+
+## Other decisions
+
+- **Leader placement.** The leader predicts the mean save time under each voter from gossiped round trips
+  and its own count of who submits, and transfers for a gain of 10 ms and 20%. Fixed priorities would be
+  wrong as soon as the analysts connect elsewhere.
+- **Elections start from membership.** Timeouts of 1.5 to 2.5 s tolerate a congested link, but Ratis can
+  take two of them to notice. When membership declares the leader dead, the first live voter campaigns at once.
+- **Retention uses a replicated clock** that leaders advance by elapsed time. With timestamps, one leader
+  whose wall clock jumped an hour ahead would expire every report.
+- **An unknown ID costs a commit.** Only that proves that the leader is not a deposed one, and a false 404
+  would break the promise. Known IDs are answered from memory.
+- **A refused save may still commit.** Its node then writes a failed state and frees the idempotency key,
+  unless a resubmission has already been given the ID, in which case the query is taken over and runs.
