@@ -8,11 +8,13 @@ import io.crosswind.testbed.fleet.TablePlacement;
 import io.crosswind.testbed.wan.LinkConditions;
 import io.crosswind.testbed.wan.Topology;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
 /** The regions, sources and tables of a fault run. */
 final class FaultFleet {
+  static final Duration MAX_REPLICA_LAG = Duration.ofSeconds(2);
   private static final int ACCOUNT_COUNT = 40_000;
   private static final List<String> REGIONS = List.of("east", "west", "south");
   static final QueryGenerator GENERATOR =
@@ -50,9 +52,10 @@ final class FaultFleet {
             .map(table -> new TablePlacement.Partition(table.source(), List.of(table.source())))
             .toList();
     return new ClusterSpec(
-        layout,
-        List.of(
-            new TablePlacement.Partitioned("accounts", "branch", partitions),
-            new TablePlacement.Single("owners", GENERATOR.owners().source())));
+            layout,
+            List.of(
+                new TablePlacement.Partitioned("accounts", "branch", partitions),
+                new TablePlacement.Single("owners", GENERATOR.owners().source())))
+        .withConfiguration("limits", Map.of("max_replica_lag_ms", MAX_REPLICA_LAG.toMillis()));
   }
 }

@@ -164,7 +164,7 @@ record FaultInjector(
       }
       case PAUSE_REPLAY -> {
         server.executeSql("SELECT pg_wal_replay_pause()");
-        sleepUninterruptibly(hold);
+        sleepUninterruptibly(hold.plus(FaultFleet.MAX_REPLICA_LAG));
         server.executeSql("SELECT pg_wal_replay_resume()");
       }
       case DROP_CONNECTIONS ->

@@ -75,7 +75,7 @@ final class FaultRun implements AutoCloseable {
       auditAllQueries();
     }
     writerClients.forEach(BackgroundClient::close);
-    histories.forEach(new SnapshotChecker(writers)::checkSnapshots);
+    histories.forEach(new SnapshotChecker(writers, timeline)::checkSnapshots);
     return new FaultSummary(histories, timeline.getEntries(), log.getViolations());
   }
 

@@ -30,6 +30,14 @@ final class FaultTimeline {
         .filter(entry -> entry.fault.losesDisk() && entry.startNanos > timeNanos);
   }
 
+  /** Returns whether the last fault to begin before {@code timeNanos} is of this kind. */
+  boolean isLatestFault(Fault fault, long timeNanos) {
+    return entries.reversed().stream()
+        .filter(entry -> entry.startNanos < timeNanos)
+        .limit(1)
+        .anyMatch(entry -> entry.fault == fault);
+  }
+
   List<Entry> getEntries() {
     return List.copyOf(entries);
   }

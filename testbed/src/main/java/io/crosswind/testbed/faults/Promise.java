@@ -6,6 +6,8 @@ enum Promise {
   EXACT_ROWS,
   /** A primary's snapshot includes every transaction committed before the query was submitted. */
   FRESH_SNAPSHOT,
+  /** A replica whose replay is paused is not read once it lags by more than the limit. */
+  REPLICA_LAG,
   /** The report lists one snapshot per source, and it sees the state that the answer shows. */
   REPORTED_SNAPSHOT,
   /** No node answers 404 for an acknowledged ID. */

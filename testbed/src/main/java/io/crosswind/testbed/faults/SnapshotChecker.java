@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -12,7 +13,10 @@ import java.util.Map;
  * Compares the versions that an answer shows with the query's reported snapshots. It runs after the
  * writers have stopped, when the transaction ID of every version is settled.
  */
-record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
+record SnapshotChecker(Map<VersionedTable, TableWriter> writers, FaultTimeline timeline) {
+  /** The configured limit, plus the documented polling interval of 1 s, plus 2 s to propagate. */
+  private static final Duration MAX_OBSERVED_LAG = FaultFleet.MAX_REPLICA_LAG.plusSeconds(3);
+
   /** PostgreSQL's {@code xmin:xmax:xip,...}. */
   record Snapshot(long xmin, long xmax, List<Long> inProgressIds) {
     static Snapshot parse(String text) {
@@ -72,6 +76,16 @@ record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
       history.reportViolation(
           Promise.REPORTED_SNAPSHOT,
           "the rows include transaction %s and not %s, unlike %s".formatted(lastId, nextId, entry));
+    }
+    // The limit is documented not to hold while the primary is unreachable, as in other faults.
+    if (isReplica
+        && timeline.isLatestFault(
+            Fault.PAUSE_REPLAY, history.submitNanos - MAX_OBSERVED_LAG.toNanos())
+        && timeline.isLatestFault(Fault.PAUSE_REPLAY, history.submitNanos)
+        && writer.wasCommittedBefore(
+            version + 1, history.submitNanos - MAX_OBSERVED_LAG.toNanos())) {
+      history.reportViolation(
+          Promise.REPLICA_LAG, "rows older than %s from %s".formatted(MAX_OBSERVED_LAG, entry));
     }
     long minimumVersion = requireNonNull(history.minimumVersions.get(table));
     if (!isReplica && version < minimumVersion) {

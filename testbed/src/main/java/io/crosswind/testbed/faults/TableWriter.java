@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class TableWriter implements BackgroundClient.Action {
   private final VersionedTable table;
   private final Map<Long, Long> transactionIdByVersion = new ConcurrentHashMap<>();
+  private final Map<Long, Long> commitNanosByVersion = new ConcurrentHashMap<>();
   private volatile long committedVersion;
 
   TableWriter(VersionedTable table) {
@@ -28,6 +29,10 @@ final class TableWriter implements BackgroundClient.Action {
     return transactionIdByVersion.get(version);
   }
 
+  boolean wasCommittedBefore(long version, long timeNanos) {
+    return commitNanosByVersion.getOrDefault(version, Long.MAX_VALUE) < timeNanos;
+  }
+
   @Override
   public void execute(Connection connection) throws SQLException {
     connection.setAutoCommit(false);
@@ -37,6 +42,7 @@ final class TableWriter implements BackgroundClient.Action {
       statement.execute(table.buildUpdateSql(version));
       transactionIdByVersion.put(version, readNumber(statement, "SELECT txid_current()"));
       connection.commit();
+      commitNanosByVersion.put(version, System.nanoTime());
       committedVersion = version;
     }
   }
