@@ -11,6 +11,9 @@ import io.crosswind.planner.cost.LinkState;
  * TCP's ramp-up explains most of it, the sample is a lower bound and never lowers the estimate.
  */
 public final class LinkEstimator {
+  /** Smaller messages overtake the queue on another connection, so they are only lower bounds. */
+  public static final int MIN_QUEUED_BYTE_COUNT = 13 << 10;
+
   private static final double VARIANCE_PER_SECOND = 0.004;
   private static final double MAX_LOG_DEVIATION = 0.4;
   private static final double MIN_TIMING_NOISE_SECONDS = 0.002;
@@ -34,7 +37,7 @@ public final class LinkEstimator {
   }
 
   private final SampleWindow roundTrips = new SampleWindow(5);
-  private final SampleWindow jitters = new SampleWindow(31);
+  private final SampleWindow jitters = new SampleWindow(15);
   private final StepFilter logBandwidth =
       new StepFilter(Math.log(LinkState.UNMEASURED.bytesPerSecond()), VARIANCE_PER_SECOND);
   private double settledRoundTripSeconds = Double.NaN;
@@ -46,6 +49,7 @@ public final class LinkEstimator {
   private double lostSegmentCount;
   private double lossUpdateSeconds;
   private double lastAckSeconds = Double.NEGATIVE_INFINITY;
+  private double lastSmallAckSeconds = Double.NEGATIVE_INFINITY;
   private double pendingByteCount;
   private double pendingSeconds;
   private double pendingRampUpSeconds;
@@ -80,6 +84,11 @@ public final class LinkEstimator {
 
   /** Records a message that was acknowledged now, {@code elapsedSeconds} after it was sent. */
   public void recordDelivery(double nowSeconds, double byteCount, double elapsedSeconds) {
+    if (byteCount < MIN_QUEUED_BYTE_COUNT) {
+      lastSmallAckSeconds = nowSeconds;
+      recordLowerBound(nowSeconds, byteCount, Math.max(0, elapsedSeconds - getRoundTripSeconds()));
+      return;
+    }
     double earliestAckSeconds = nowSeconds - elapsedSeconds + getRoundTripSeconds();
     if (earliestAckSeconds > lastAckSeconds + getRoundTripSeconds()) {
       burstByteCount = 0;
@@ -179,7 +188,17 @@ public final class LinkEstimator {
   }
 
   double getLastAckSeconds() {
+    return Math.max(lastAckSeconds, lastSmallAckSeconds);
+  }
+
+  /** Returns when a transfer last measured the bandwidth or could have shown a drop. */
+  double getLastTransferSeconds() {
     return lastAckSeconds;
+  }
+
+  /** Returns the uncertainty of one acknowledgement's time. */
+  double getNoiseSeconds() {
+    return Math.max(MIN_TIMING_NOISE_SECONDS, 1.5 * jitters.computeQuantile(0.5, 0));
   }
 
   /** Returns whether every acknowledgement so far has been evaluated and none is outstanding. */
@@ -199,18 +218,11 @@ public final class LinkEstimator {
     if (pendingByteCount == 0) {
       return;
     }
-    double noiseSeconds = Math.max(MIN_TIMING_NOISE_SECONDS, 1.5 * jitters.computeQuantile(0.5, 0));
+    double noiseSeconds = getNoiseSeconds();
     double linkSeconds = pendingSeconds - pendingRampUpSeconds;
     if (linkSeconds < 3 * noiseSeconds || linkSeconds < pendingRampUpSeconds) {
       lastSampleKind = SampleKind.LOWER_BOUND;
-      double logLowerBound = Math.log(pendingByteCount / (pendingSeconds + 2 * noiseSeconds));
-      if (pendingRampUpSeconds < noiseSeconds) {
-        logBandwidth.refuteDrop(logLowerBound);
-      }
-      if (logLowerBound > logBandwidth.getMean()) {
-        changeCount += logLowerBound > logBandwidth.getMean() + Math.log(2) ? 1 : 0;
-        logBandwidth.reset(nowSeconds, logLowerBound, 0.25);
-      }
+      recordLowerBound(nowSeconds, pendingByteCount, pendingSeconds);
     } else {
       lastSampleKind = SampleKind.MEASURED;
       double deviation =
@@ -226,6 +238,16 @@ public final class LinkEstimator {
     pendingByteCount = 0;
     pendingSeconds = 0;
     pendingRampUpSeconds = 0;
+  }
+
+  private void recordLowerBound(double nowSeconds, double byteCount, double seconds) {
+    double logLowerBound = Math.log(byteCount / (seconds + 2 * getNoiseSeconds()));
+    logBandwidth.refuteDrop(logLowerBound);
+    if (logLowerBound > logBandwidth.getMean()) {
+      changeCount += logLowerBound > logBandwidth.getMean() + Math.log(2) ? 1 : 0;
+      logBandwidth.reset(nowSeconds, logLowerBound, 1);
+      lastSampleKind = SampleKind.LOWER_BOUND;
+    }
   }
 
   private double getLossRepairSeconds() {

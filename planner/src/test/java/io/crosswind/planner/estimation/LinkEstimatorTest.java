@@ -94,7 +94,7 @@ class LinkEstimatorTest {
     for (double seconds = 0; seconds < 660; seconds += 0.05) {
       probedLink.recordRoundTrip(seconds, ROUND_TRIP_SECONDS);
       probedLink.recordSenderState(seconds, 0, 0, bytesPerSecond);
-      int byteCount = prober.chooseProbeByteCount(seconds);
+      int byteCount = prober.chooseProbe(seconds).map(BandwidthProber.Probe::byteCount).orElse(0);
       if (byteCount > 0) {
         double elapsedSeconds = ROUND_TRIP_SECONDS + byteCount / bytesPerSecond;
         seconds += elapsedSeconds;

@@ -134,10 +134,8 @@ final class SimulatedNode {
   private void recordAck(Peer peer, double byteCount, double sendSeconds) {
     peer.unackedByteCount -= byteCount;
     peer.progressSeconds = events.getNowSeconds();
-    if (byteCount >= BandwidthProber.MIN_PROBE_BYTE_COUNT) {
-      peer.estimator.recordDelivery(
-          events.getNowSeconds(), byteCount, events.getNowSeconds() - sendSeconds);
-    }
+    peer.estimator.recordDelivery(
+        events.getNowSeconds(), byteCount, events.getNowSeconds() - sendSeconds);
   }
 
   private void probeSite(double nowSeconds, OwnedSite site) {
@@ -167,11 +165,9 @@ final class SimulatedNode {
           nowSeconds - peer.progressSeconds,
           Double.POSITIVE_INFINITY);
     }
-    int byteCount = peer.prober.chooseProbeByteCount(nowSeconds);
-    if (byteCount > 0) {
-
-      sendBulk(toNode, byteCount, () -> {});
-    }
+    peer.prober
+        .chooseProbe(nowSeconds)
+        .ifPresent(probe -> sendBulk(toNode, probe.byteCount(), () -> {}));
   }
 
   private void sendReports(double nowSeconds, String toNode, Peer peer, List<Report> reports) {

@@ -52,6 +52,12 @@ public interface Exchange {
   /** Returns the relay that a message of this size would take now, or null for the direct link. */
   @Nullable String findRelay(String node, long byteCount);
 
+  /**
+   * Makes TCP search for the rate of the direct link again. After congestion has ended, BBR would
+   * otherwise raise its rate by only a quarter in every eight busy round trips.
+   */
+  void restartRateSearch(String node);
+
   void setRouter(Router router);
 
   void setLinkObserver(LinkObserver observer);

@@ -43,6 +43,12 @@ final class Lane {
     return usesBbr;
   }
 
+  void restartRateSearch() {
+    if (usesBbr && channel.isActive()) {
+      TcpSocket.restartBbr(channel);
+    }
+  }
+
   /** Returns whether the connection's send queue is short. */
   boolean isWritable() {
     return channel.isWritable();

@@ -138,6 +138,10 @@ final class Link {
     meter.clearPendingAcks();
   }
 
+  void restartRateSearch() {
+    Stream.of(lanes).filter(Objects::nonNull).forEach(Lane::restartRateSearch);
+  }
+
   void handleTick() {
     // A new connection is faster than TCP's exponential backoff after a partition.
     if (++silentTickCount >= RECONNECT_TICK_COUNT && hasLane(Lane.CONTROL)) {

@@ -147,6 +147,14 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   @Override
+  public void restartRateSearch(String node) {
+    Link link = transport.findLink(node);
+    if (link != null) {
+      transport.runOnEventLoop(link::restartRateSearch);
+    }
+  }
+
+  @Override
   public LinkCounters getLinkCounters(String node) {
     Link link = transport.findLink(node);
     return link == null ? LinkCounters.DISCONNECTED : link.getCounters();

@@ -46,6 +46,17 @@ final class TcpSocket {
     }
   }
 
+  /**
+   * Makes BBR forget its rate estimate and start again from its congestion window. Selecting the
+   * current algorithm has no effect, so Reno, which every kernel allows, is selected in between.
+   */
+  static void restartBbr(Channel channel) {
+    try (Arena arena = Arena.ofConfined()) {
+      invoke(SETSOCKOPT, channel, TCP_CONGESTION, arena.allocateFrom("reno"), 4);
+    }
+    var _ = selectBbr(channel);
+  }
+
   /** The offsets are those of {@code struct tcp_info} in linux/tcp.h. */
   static Statistics readStatistics(Channel channel) {
     try (Arena arena = Arena.ofConfined()) {

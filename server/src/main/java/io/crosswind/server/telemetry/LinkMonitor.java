@@ -11,10 +11,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Measures the direct link to each other node, passively where real transfers allow it. */
 final class LinkMonitor implements LinkObserver {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkMonitor.class);
   private static final double MAX_SILENT_SECONDS = 1.2;
 
   /** Padding that only its acknowledgement makes useful. */
@@ -47,25 +52,24 @@ final class LinkMonitor implements LinkObserver {
   @Override
   public synchronized void recordDelivery(
       String node, long wireByteCount, long aheadByteCount, long elapsedNanos) {
-    // Smaller messages take another connection, which overtakes the queue and has its own pacing.
-    if (wireByteCount >= BandwidthProber.MIN_PROBE_BYTE_COUNT) {
-      getPeer(node)
-          .estimator
-          .recordDelivery(
-              MonotonicClock.readSeconds(),
-              (double) wireByteCount,
-              MonotonicClock.toSeconds(elapsedNanos));
+    double nowSeconds = MonotonicClock.readSeconds();
+    LinkEstimator estimator = getPeer(node).estimator;
+    estimator.recordDelivery(
+        nowSeconds, (double) wireByteCount, MonotonicClock.toSeconds(elapsedNanos));
+    if (LOG.isTraceEnabled()) {
+      LOG.trace(
+          "{} acknowledged {} bytes after {} ms; {}",
+          node,
+          wireByteCount,
+          elapsedNanos / 1_000_000,
+          estimator.getState(nowSeconds));
     }
   }
 
   /** Reads the connections' counters and sends the probes that are due. */
   void pollLinks(List<String> nodes) {
     for (String node : nodes) {
-      int probeByteCount = pollLink(node, exchange.getLinkCounters(node));
-      if (probeByteCount > 0) {
-        exchange.sendDirect(
-            node, new BandwidthProbe(new byte[probeByteCount]), Exchange.Priority.BULK);
-      }
+      pollLink(node, exchange.getLinkCounters(node)).ifPresent(probe -> sendProbe(node, probe));
     }
   }
 
@@ -90,7 +94,17 @@ final class LinkMonitor implements LinkObserver {
     return peers.values().stream().mapToLong(peer -> peer.estimator.getChangeCount()).sum();
   }
 
-  private synchronized int pollLink(String node, LinkCounters counters) {
+  private void sendProbe(String node, BandwidthProber.Probe probe) {
+    if (probe.restartsRateSearch()) {
+      exchange.restartRateSearch(node);
+    }
+    byte[] padding = new byte[probe.byteCount()];
+    ThreadLocalRandom.current().nextBytes(padding);
+    exchange.sendDirect(node, new BandwidthProbe(padding), Exchange.Priority.BULK);
+  }
+
+  private synchronized Optional<BandwidthProber.Probe> pollLink(
+      String node, LinkCounters counters) {
     double nowSeconds = MonotonicClock.readSeconds();
     Peer peer = getPeer(node);
     LinkCounters previous = peer.counters;
@@ -98,11 +112,11 @@ final class LinkMonitor implements LinkObserver {
       peer.counters = counters;
       recordCounters(nowSeconds, peer.estimator, previous == null ? counters : previous, counters);
     }
-    int probeByteCount = peer.prober.chooseProbeByteCount(nowSeconds);
+
     if (peer.firstState == null && peer.prober.isCalibrated()) {
       peer.firstState = peer.estimator.getState(nowSeconds);
     }
-    return probeByteCount;
+    return peer.prober.chooseProbe(nowSeconds);
   }
 
   private static void recordCounters(
