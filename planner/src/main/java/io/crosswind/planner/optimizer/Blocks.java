@@ -1,0 +1,104 @@
+package io.crosswind.planner.optimizer;
+
+import com.google.common.primitives.Longs;
+import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.Cast;
+import io.crosswind.planner.sql.Expression.Constant;
+import io.crosswind.planner.sql.Expression.Template;
+import io.crosswind.planner.sql.Expressions;
+import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.FromEntry.CommonTableReference;
+import io.crosswind.planner.sql.Query;
+import io.crosswind.planner.sql.Query.Grouping;
+import io.crosswind.planner.sql.Query.Select;
+import io.crosswind.planner.sql.Query.With;
+import io.crosswind.planner.sql.Trees;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Structural questions about queries. */
+final class Blocks {
+  private Blocks() {}
+
+  static Set<String> listAliases(Select select) {
+    Set<String> aliases = new HashSet<>();
+    select.from().forEach(entry -> aliases.add(entry.alias()));
+    return aliases;
+  }
+
+  /** Returns whether an outer join never replaces the rows of {@code entry} with NULLs. */
+  static boolean isPreserved(Select select, FromEntry entry) {
+    return entry.isInner() && !select.hasFullJoin();
+  }
+
+  /** Returns the alias of the one entry that {@code expression} refers to, if there is just one. */
+  static @Nullable String findOnlyAlias(Expression expression) {
+    Set<String> aliases = Expressions.findFreeAliases(expression);
+    return aliases.size() == 1 ? aliases.iterator().next() : null;
+  }
+
+  /** Returns whether {@code query} refers to no column and no WITH query outside itself. */
+  static boolean isClosed(Query query) {
+    return Expressions.findFreeColumns(query).isEmpty() && !hasFreeCommonTable(query, Set.of());
+  }
+
+  /**
+   * Returns whether {@code query} reads a WITH query that is outside it and not in {@code known}.
+   */
+  static boolean hasFreeCommonTable(Query query, Set<String> known) {
+    Set<String> names = new HashSet<>();
+    for (FromEntry entry : Expressions.listEntries(query)) {
+      if (entry.relation() instanceof CommonTableReference(var name) && !known.contains(name)) {
+        names.add(name);
+      }
+    }
+    if (!names.isEmpty()) {
+      removeDefinedNames(query, names);
+    }
+    return !names.isEmpty();
+  }
+
+  private static void removeDefinedNames(Query query, Set<String> names) {
+    if (query instanceof With with) {
+      with.tables().forEach(table -> names.remove(table.name()));
+    }
+    Trees.mapSubqueries(
+        query,
+        child -> {
+          removeDefinedNames(child, names);
+          return child;
+        });
+  }
+
+  /** Returns whether {@code select} returns no row if its join has none. */
+  static boolean isEmptyOnEmptyJoin(Select select) {
+    Grouping grouping = select.grouping();
+    return grouping == null
+        || (!grouping.keys().isEmpty() && !grouping.hasSets())
+        || grouping.having().contains(PartialAggregator.HAS_ROWS);
+  }
+
+  static boolean hasExplicitCollation(Expression expression) {
+    return Expressions.contains(
+        expression,
+        node ->
+            node instanceof Template template
+                && template.texts().stream().anyMatch(text -> text.contains("COLLATE")));
+  }
+
+  /** Returns the value of a non-negative integer literal, such as a LIMIT. */
+  static OptionalLong readCount(@Nullable Expression expression) {
+    if (expression instanceof Cast(var operand, var type) && type.equals("bigint")) {
+      return readCount(operand);
+    }
+    Long value =
+        expression instanceof Constant(var text, var type) && text != null && Types.isInteger(type)
+            ? Longs.tryParse(text)
+            : null;
+    return value == null || value < 0 || value > Integer.MAX_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(value);
+  }
+}

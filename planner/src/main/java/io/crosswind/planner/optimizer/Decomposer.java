@@ -1,0 +1,183 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.SublinkKind;
+import io.crosswind.planner.sql.Expressions;
+import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.FromEntry.CommonTableReference;
+import io.crosswind.planner.sql.FromEntry.Derived;
+import io.crosswind.planner.sql.FromEntry.FragmentReference;
+import io.crosswind.planner.sql.Query;
+import io.crosswind.planner.sql.Query.CommonTable;
+import io.crosswind.planner.sql.Query.Select;
+import io.crosswind.planner.sql.Query.SetOperation;
+import io.crosswind.planner.sql.Query.Values;
+import io.crosswind.planner.sql.Query.With;
+import io.crosswind.planner.sql.Trees;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntBiFunction;
+
+/**
+ * Splits a query into fragments. Where a block can be split in several ways, {@code choices} gives
+ * the option by the decision's name; an absent decision takes option 0.
+ */
+final class Decomposer {
+  final QueryContext context;
+  final Shippability shippability;
+  final Colocation colocation;
+
+  private final ToIntBiFunction<String, Integer> choices;
+  private final List<Fragment> fragments = new ArrayList<>();
+  private final Map<Integer, Decomposition.KeyColumn> keyColumns = new HashMap<>();
+  private final Map<String, Integer> optionCounts = new LinkedHashMap<>();
+  private final Map<String, Integer> commonTableFragmentIds = new HashMap<>();
+
+  /** {@code choices} maps a decision's name and its number of options to an option. */
+  Decomposer(
+      QueryContext context,
+      Shippability shippability,
+      Colocation colocation,
+      ToIntBiFunction<String, Integer> choices) {
+    this.context = context;
+    this.shippability = shippability;
+    this.colocation = colocation;
+    this.choices = choices;
+  }
+
+  Decomposition decomposeQuery(Query query) {
+    List<ValueType> types = context.request.resultTypes();
+    List<String> sources = colocation.findSingleSource(query).stream().toList();
+    addFragment(sources.isEmpty() ? splitQuery(query, false) : query, sources, types);
+    return new Decomposition(fragments, keyColumns, optionCounts);
+  }
+
+  /**
+   * Returns {@code query} with its tables replaced by fragments.
+   *
+   * @param ignoresDuplicates whether only the set of its rows matters
+   */
+  Query splitQuery(Query query, boolean ignoresDuplicates) {
+    return switch (query) {
+      case Select select -> new BlockSplitter(this, ignoresDuplicates).splitBlock(select);
+      case SetOperation(var operator, var branches) -> {
+        boolean isDistinct =
+            !operator.endsWith("ALL") || (ignoresDuplicates && operator.startsWith("UNION"));
+        yield new SetOperation(
+            operator, Trees.mapList(branches, each -> splitSubquery(each, isDistinct)));
+      }
+      case Values _ -> Trees.mapChildren(query, this::splitSublinks, child -> child);
+      case With with -> splitWith(with, ignoresDuplicates);
+    };
+  }
+
+  Expression splitSublinks(Expression expression) {
+    return Trees.mapSublinks(
+        expression,
+        link ->
+            link.withQuery(
+                splitSubquery(
+                    link.query(),
+                    link.kind() == SublinkKind.EXISTS
+                        || link.kind() == SublinkKind.ANY
+                        || link.kind() == SublinkKind.ALL)));
+  }
+
+  /** A plain block is split even if one source holds it, so that its tables can be key sources. */
+  private Query splitSubquery(Query query, boolean ignoresDuplicates) {
+    boolean isPlain =
+        query instanceof Select select
+            && select.limit() == null
+            && context.functions.isRowPreserving(select);
+    return splitQuery(
+        !isPlain && colocation.findSingleSource(query).isPresent() && isTransportable(query)
+            ? context.wrapQuery(query)
+            : query,
+        ignoresDuplicates);
+  }
+
+  private boolean isTransportable(Query query) {
+    return context.types.listOutputTypes(query).stream().allMatch(Types::isTransportable);
+  }
+
+  /** An uncorrelated WITH query becomes a fragment, which is computed once for all its readers. */
+  private Query splitWith(With with, boolean ignoresDuplicates) {
+    List<CommonTable> remaining = new ArrayList<>();
+    for (CommonTable table : with.tables()) {
+      Query query = table.query();
+      if (with.isRecursive() || !isMaterializable(query) || !isTransportable(query)) {
+        remaining.add(table.withQuery(splitQuery(query, false)));
+      } else {
+        List<String> sources = colocation.findSingleSource(query).stream().toList();
+        Query body = sources.isEmpty() ? splitQuery(query, false) : query;
+        commonTableFragmentIds.put(
+            table.name(), addFragment(body, sources, context.types.listOutputTypes(query)));
+      }
+    }
+    Query body = splitQuery(with.body(), ignoresDuplicates);
+    return remaining.isEmpty() ? body : new With(with.isRecursive(), remaining, body);
+  }
+
+  private boolean isMaterializable(Query query) {
+    return context.isEnabled(Rewrite.SEMI_JOIN_REDUCTION)
+        && query.getColumnCount() > 0
+        && Expressions.findFreeColumns(query).isEmpty()
+        && !Blocks.hasFreeCommonTable(query, commonTableFragmentIds.keySet())
+        && !context.functions.isVolatile(query);
+  }
+
+  /** Returns whether a node can compute the rows of {@code entry} in a stage of their own. */
+  boolean isMaterializable(FromEntry entry) {
+    return switch (entry.relation()) {
+      case Derived(var query) -> isMaterializable(query);
+      case CommonTableReference(var name) -> commonTableFragmentIds.containsKey(name);
+      default -> false;
+    };
+  }
+
+  /** Returns {@code entry} with the tables inside it replaced by fragments. */
+  FromEntry splitEntry(FromEntry entry) {
+    return switch (entry.relation()) {
+      case Derived(var query) -> entry.withQuery(splitQuery(query, false));
+      case CommonTableReference(var name) when commonTableFragmentIds.containsKey(name) ->
+          entry.withRelation(
+              new FragmentReference(commonTableFragmentIds.get(name)), entry.columnNames());
+      default -> entry;
+    };
+  }
+
+  int addFragment(Query body, List<String> sources, List<ValueType> types) {
+    List<Integer> inputIds = new ArrayList<>();
+    for (FromEntry entry : Expressions.listEntries(body)) {
+      if (entry.relation() instanceof FragmentReference(var id)) {
+        inputIds.add(id);
+      }
+    }
+    fragments.add(new Fragment(fragments.size(), body, sources, types, inputIds));
+    return fragments.size() - 1;
+  }
+
+  Fragment getFragment(int id) {
+    return fragments.get(id);
+  }
+
+  boolean hasKeyColumn(int keySourceId) {
+    return keyColumns.containsKey(keySourceId);
+  }
+
+  void addKeyColumn(int keySourceId, int fragmentId, int columnIndex) {
+    keyColumns.put(keySourceId, new Decomposition.KeyColumn(fragmentId, columnIndex));
+  }
+
+  <T> T chooseOption(String decisionName, List<T> options) {
+    if (options.size() == 1) {
+      return options.getFirst();
+    }
+    optionCounts.put(decisionName, options.size());
+    return options.get(choices.applyAsInt(decisionName, options.size()) % options.size());
+  }
+}

@@ -1,0 +1,58 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expressions;
+import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.FromEntry.JoinType;
+import io.crosswind.planner.sql.Query.Select;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Entries of one block that become one fragment, with the conjuncts that it evaluates. */
+final class JoinGroup {
+  /** In the block's order. The first joins the rest of the block; the others join the group. */
+  final List<FromEntry> members = new ArrayList<>();
+
+  final Set<String> aliases = new HashSet<>();
+  final List<Expression> where = new ArrayList<>();
+
+  /** Expressions whose value decides which source holds a row of the group. */
+  final Set<Expression> partitionKeys = new HashSet<>();
+
+  /** Empty if a node evaluates the group. */
+  List<String> sources;
+
+  /** A table whose declared values map {@link #partitionKeys} to sources. */
+  @Nullable TableName partitionedTable;
+
+  JoinGroup(FromEntry entry, List<String> sources) {
+    this.sources = sources;
+    members.add(entry);
+    aliases.add(entry.alias());
+  }
+
+  String getAlias() {
+    return members.getFirst().alias();
+  }
+
+  boolean isInner() {
+    return members.getFirst().isInner();
+  }
+
+  /** Returns whether {@code expression} has columns, and only those of this group. */
+  boolean coversColumns(Expression expression) {
+    Set<String> used = Expressions.findFreeAliases(expression);
+    return !used.isEmpty() && aliases.containsAll(used);
+  }
+
+  /** Returns the group's join, with {@code targets}. */
+  Select createBody(List<Expression> targets) {
+    List<FromEntry> from = new ArrayList<>(members);
+    from.set(0, from.getFirst().withJoin(JoinType.INNER, List.of()));
+    return Select.of(targets, from, List.copyOf(where));
+  }
+}

@@ -1,0 +1,202 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.Call;
+import io.crosswind.planner.sql.Expression.Cast;
+import io.crosswind.planner.sql.Expression.Column;
+import io.crosswind.planner.sql.Expression.Constant;
+import io.crosswind.planner.sql.Expression.Operator;
+import io.crosswind.planner.sql.Expression.Template;
+import io.crosswind.planner.sql.Expressions;
+import io.crosswind.planner.sql.Query.Grouping;
+import io.crosswind.planner.sql.Query.Select;
+import io.crosswind.planner.sql.Trees;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Aggregates one join group below the joins and the union above it.
+ *
+ * <p>The group's rows are grouped by everything that the rest of the block reads, so rows that are
+ * merged would have joined the same rows and reached the same final group. Each aggregate of the
+ * block is then either combined from partial aggregates, or indifferent to duplicates, or weighted
+ * by the number of merged rows.
+ */
+final class PartialAggregator {
+  static final Call COUNT_ROWS = Call.of("count", Template.STAR);
+
+  /** Removes the one row that an aggregate without keys makes of no rows. */
+  static final Expression HAS_ROWS = new Operator(">", COUNT_ROWS, Constant.ofInteger(0));
+
+  private static final Set<String> SELF_COMBINING =
+      Set.of("min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or");
+  private static final Constant ZERO = Constant.ofInteger(0);
+
+  private final QueryContext context;
+  private final Shippability shippability;
+  private final JoinGroup group;
+  private final Select block;
+  private final boolean isOnlyEntry;
+  private final Set<Expression> keyExpressions = new LinkedHashSet<>();
+  private final Set<Expression> partials = new LinkedHashSet<>();
+  private boolean isValid = true;
+
+  /**
+   * The block over the partial aggregates.
+   *
+   * @param keyExpressions the expressions that the group must group by, besides the columns that
+   *     {@code residual} still reads
+   */
+  record Result(Select residual, Set<Expression> keyExpressions, Set<Expression> partials) {}
+
+  PartialAggregator(
+      QueryContext context, Shippability shippability, JoinGroup group, Select block) {
+    this.context = context;
+    this.shippability = shippability;
+    this.group = group;
+    this.block = block;
+    this.isOnlyEntry = block.from().size() == 1 && block.where().isEmpty();
+  }
+
+  /** Splits the aggregates, if each of them can be split exactly. */
+  Optional<Result> splitAggregates() {
+    Grouping grouping = block.grouping();
+    if (grouping == null) {
+      return Optional.of(new Result(block, keyExpressions, partials));
+    }
+    if (!grouping.hasSets()) {
+      grouping.keys().stream().filter(this::isPushableKey).forEach(keyExpressions::add);
+    }
+    Select residual = Trees.mapOutputExpressions(block, this::rewriteOutput);
+    Grouping finalGrouping =
+        Objects.requireNonNull(residual.grouping())
+            .withKeys(
+                Trees.mapList(
+                    grouping.keys(), key -> keyExpressions.contains(key) ? expose(key) : key));
+    return isValid
+        ? Optional.of(new Result(residual.withGrouping(finalGrouping), keyExpressions, partials))
+        : Optional.empty();
+  }
+
+  private boolean isPushableKey(Expression key) {
+    return !(key instanceof Column)
+        && isPushable(key)
+        && (group.isInner() || FunctionTraits.isStrict(key, group.aliases))
+        && !Blocks.hasExplicitCollation(key)
+        && Types.isOrderedScalar(context.types.getType(key).name());
+  }
+
+  private boolean isPushable(Expression expression) {
+    return group.aliases.containsAll(Expressions.findFreeAliases(expression))
+        && !Expressions.hasSublink(expression)
+        && (isOnlyEntry || FunctionTraits.isSafeToEvaluateEarly(expression, context.types))
+        && shippability.isShippable(expression, group.sources);
+  }
+
+  private Expression rewriteOutput(Expression expression) {
+    if (keyExpressions.contains(expression)) {
+      return expose(expression);
+    }
+    if (expression instanceof Call call && context.functions.isAggregate(call)) {
+      return rewriteAggregate(call);
+    }
+    return Trees.mapOperands(expression, this::rewriteOutput);
+  }
+
+  private Expression rewriteAggregate(Call call) {
+    if (Expressions.hasSublink(call) || call.arguments().size() != 1 || !call.orderBy().isEmpty()) {
+      isValid &= call.isDistinct() && !Expressions.hasSublink(call);
+      return call;
+    }
+    if (call.isDistinct()) {
+      return call;
+    }
+    Expression argument = call.arguments().getFirst();
+    boolean isPushable =
+        (argument.equals(Template.STAR)
+                || isPushable(argument)
+                || (call.name().equals("count")
+                    && argument instanceof Column
+                    && group.coversColumns(argument)))
+            && (call.filter() == null || isPushable(call.filter()))
+            && !Blocks.hasExplicitCollation(call)
+            && (group.isInner() || FunctionTraits.isStrict(argument, group.aliases));
+    if (SELF_COMBINING.contains(call.name())) {
+      return isPushable && Types.isTransportable(context.types.getType(call))
+          ? Call.of(call.name(), addPartial(call))
+          : call;
+    }
+    return switch (call.name()) {
+      case "count" -> new Cast(Call.of("COALESCE", combineCount(call, isPushable), ZERO), "bigint");
+      case "sum" -> new Cast(combineSum(call, isPushable), context.types.getType(call).name());
+      case "avg" -> combineAverage(call, isPushable);
+      default -> {
+        isValid = false;
+        yield call;
+      }
+    };
+  }
+
+  private Expression combineCount(Call call, boolean isPushable) {
+    Expression argument = call.arguments().getFirst();
+    if (isPushable) {
+      return Call.of("sum", addPartial(call));
+    }
+    // IS NOT NULL would test the fields of a composite value.
+    Expression weight =
+        argument.equals(Template.STAR)
+            ? getWeight()
+            : new Operator("*", Call.of("num_nonnulls", argument), getWeight());
+    return replaceArgument(call.withName("sum"), weight);
+  }
+
+  private Expression combineSum(Call call, boolean isPushable) {
+    Expression argument = call.arguments().getFirst();
+    ValueType type = context.types.getType(argument);
+    if (isPushable) {
+      isValid &= Types.isOrderedScalar(type.name());
+      return Call.of("sum", addPartial(call));
+    }
+    isValid &= Types.isExactNumber(type);
+    return replaceArgument(
+        call, new Operator("*", new Cast(argument, "numeric"), new Cast(getWeight(), "numeric")));
+  }
+
+  /** PostgreSQL's own final functions divide the same numeric or float sum by the count. */
+  private Expression combineAverage(Call call, boolean isPushable) {
+    Expression argument = call.arguments().getFirst();
+    String type = context.types.getType(call).name();
+    isValid &= type.equals("numeric") || type.equals("double precision");
+    Call sum = call.withName("sum");
+    if (!type.equals("numeric")) {
+      sum = replaceArgument(sum, new Cast(argument, type));
+    }
+    return new Operator(
+        "/",
+        new Cast(combineSum(sum, isPushable), type),
+        new Cast(combineCount(call.withName("count"), isPushable), type));
+  }
+
+  private static Call replaceArgument(Call call, Expression argument) {
+    return new Call(call.name(), List.of(argument), false, List.of(), false, call.filter(), null);
+  }
+
+  /** Returns how many rows of the join one row now stands for. */
+  private Expression getWeight() {
+    Expression count = addPartial(COUNT_ROWS);
+    return group.isInner() ? count : Call.of("COALESCE", count, Constant.ofInteger(1));
+  }
+
+  private Expression addPartial(Call call) {
+    partials.add(call);
+    return expose(call);
+  }
+
+  private Expression expose(Expression expression) {
+    return context.exposeExpression(group.getAlias(), expression);
+  }
+}

@@ -1,0 +1,149 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.optimizer.ReductionSearch.Candidate;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.sql.Query;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToIntBiFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches decompositions greedily, one decision at a time, and the reductions of each. The full
+ * simulation of the cost model then decides among the few best.
+ */
+final class SearchedPlanSpace implements PlanSpace {
+  private static final int MAX_GRAPH_COUNT = 10;
+  private static final int MAX_FINALIST_COUNT = 3;
+
+  /** A candidate is a finalist if its objective is within this factor of the best. */
+  private static final double FINALIST_RATIO = 1.15;
+
+  private final QueryContext context;
+  private final Query query;
+  private final Shippability shippability;
+  private final Colocation colocation;
+  private final QueryEstimator estimator;
+  private final Map<Map<String, Integer>, FragmentGraph> graphsByChoices = new HashMap<>();
+  private final Set<String> sources = new LinkedHashSet<>();
+  private @Nullable Candidate previousChoice;
+
+  SearchedPlanSpace(QueryContext context, Query query, Shippability shippability) {
+    this.context = context;
+    this.query = query;
+    this.shippability = shippability;
+    this.colocation = new Colocation(context, shippability);
+    this.estimator = new QueryEstimator(context);
+    getGraph(Map.of())
+        .decomposition
+        .fragments()
+        .forEach(fragment -> sources.addAll(fragment.sources()));
+  }
+
+  private FragmentGraph getGraph(Map<String, Integer> choices) {
+    return graphsByChoices.computeIfAbsent(
+        choices, _ -> createGraph((name, _) -> choices.getOrDefault(name, 0)));
+  }
+
+  private FragmentGraph createGraph(ToIntBiFunction<String, Integer> choices) {
+    return new FragmentGraph(
+        new Decomposer(context, shippability, colocation, choices).decomposeQuery(query),
+        estimator);
+  }
+
+  @Override
+  public synchronized Plan choosePlan(
+      CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
+    ServerSelector selector = new ServerSelector(sources, costModel, progress, random);
+    Observations observations = new Observations(progress);
+    if (context.isRandom()) {
+      StepEvaluator evaluator =
+          new StepEvaluator(
+              context, estimator, costModel, observations, selector.chooseRandomServers(), random);
+      FragmentGraph graph = createGraph((_, optionCount) -> random.nextInt(optionCount));
+      return progress.bindPlan(
+          emitPlan(new ReductionSearch(graph, evaluator).createRandomPlan(random)));
+    }
+    StepEvaluator evaluator =
+        new StepEvaluator(
+            context, estimator, costModel, observations, selector.chooseInitialServers(), null);
+    List<Candidate> candidates = searchGraphs(evaluator);
+    if (previousChoice != null) {
+      ReductionSearch search = new ReductionSearch(previousChoice.graph(), evaluator);
+      candidates.addFirst(search.improvePlan(search.evaluatePlan(previousChoice.reducers())));
+    }
+    Candidate best = Collections.min(candidates, Comparator.comparingDouble(Candidate::objective));
+    Map<String, Site.Server> servers = selector.chooseServersForPlan(best.getRoot());
+    if (!servers.equals(evaluator.servers)) {
+      StepEvaluator other =
+          new StepEvaluator(context, estimator, costModel, observations, servers, null);
+      candidates.add(new ReductionSearch(best.graph(), other).findBestPlan());
+    }
+    return chooseFinalist(candidates, costModel, progress);
+  }
+
+  private List<Candidate> searchGraphs(StepEvaluator evaluator) {
+    Map<String, Integer> bestChoices = Map.of();
+    Candidate best = new ReductionSearch(getGraph(bestChoices), evaluator).findBestPlan();
+    List<Candidate> candidates = new ArrayList<>(List.of(best));
+    for (Map.Entry<String, Integer> decision :
+        getGraph(Map.of()).decomposition.optionCounts().entrySet()) {
+      Map<String, Integer> baseChoices = bestChoices;
+      for (int option = 1;
+          option < decision.getValue() && candidates.size() < MAX_GRAPH_COUNT;
+          option++) {
+        Map<String, Integer> choices = new HashMap<>(baseChoices);
+        choices.put(decision.getKey(), option);
+        Candidate candidate = new ReductionSearch(getGraph(choices), evaluator).findBestPlan();
+        candidates.add(candidate);
+        if (candidate.objective() < best.objective()) {
+          best = candidate;
+          bestChoices = choices;
+        }
+      }
+    }
+    return candidates;
+  }
+
+  private Plan chooseFinalist(
+      List<Candidate> candidates, CostModel costModel, ExecutionProgress progress) {
+    candidates.sort(Comparator.comparingDouble(Candidate::objective));
+    Set<List<Object>> seen = new HashSet<>();
+    List<Candidate> finalists =
+        candidates.stream()
+            .filter(each -> each.objective() <= FINALIST_RATIO * candidates.getFirst().objective())
+            .filter(each -> seen.add(List.of(each.getRoot().key(), each.evaluator().servers)))
+            .limit(MAX_FINALIST_COUNT)
+            .toList();
+    Plan bestPlan = null;
+    double bestObjective = 0;
+    for (Candidate finalist : finalists) {
+      Plan plan = progress.bindPlan(emitPlan(finalist));
+      double objective =
+          finalists.size() == 1 ? 0 : costModel.predictPlan(plan, progress).objectiveSeconds();
+      if (bestPlan == null || objective < bestObjective) {
+        bestPlan = plan;
+        bestObjective = objective;
+        previousChoice = finalist;
+      }
+    }
+    return Objects.requireNonNull(bestPlan);
+  }
+
+  private Plan emitPlan(Candidate candidate) {
+    return new PlanEmitter(context, shippability, candidate.evaluator().servers)
+        .emitPlan(candidate.getRoot());
+  }
+}

@@ -1,0 +1,103 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.ArrayComparison;
+import io.crosswind.planner.sql.Expression.KeyFilter;
+import io.crosswind.planner.sql.Expression.NullTest;
+import io.crosswind.planner.sql.Expression.Or;
+import io.crosswind.planner.sql.Expression.Template;
+import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.SqlText;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Prints a fragment for one source. Its inputs are array parameters. */
+final class SourceStagePrinter extends StagePrinter {
+  final Set<TableName> tables = new LinkedHashSet<>();
+
+  private final QueryContext context;
+  private final Shippability shippability;
+  private final Step step;
+  private final String source;
+
+  SourceStagePrinter(QueryContext context, Shippability shippability, Step step, String source) {
+    this.context = context;
+    this.shippability = shippability;
+    this.step = step;
+    this.source = source;
+  }
+
+  @Override
+  protected String formatTableName(TableName name) {
+    TableName nameAtSource = context.getPartition(name, source).name();
+    tables.add(nameAtSource);
+    return SqlText.quoteTableName(nameAtSource);
+  }
+
+  @Override
+  protected String formatTypeName(String type) {
+    return Types.isUserDefined(type)
+        ? shippability.findSourceTypeName(type, source).orElseThrow()
+        : type;
+  }
+
+  @Override
+  protected List<Expression> selectConjuncts(List<Expression> conjuncts) {
+    return conjuncts.stream()
+        .filter(each ->
+            !(each instanceof KeyFilter filter) || step.keys().containsKey(filter.keySourceId()))
+        .toList();
+  }
+
+  /** Calls in the select list, unlike those in FROM, do not copy their rows to a tuple store. */
+  @Override
+  protected void appendFragment(FromEntry entry, int fragmentId) {
+    InputUse use = InputUse.ofAllColumns(Objects.requireNonNull(step.inputs().get(fragmentId)));
+    int firstNumber = findFirstParameter(addInput(use));
+    output.append("(SELECT ");
+    for (int i = 0; i < use.types().size(); i++) {
+      output
+          .append(i == 0 ? "unnest(" : ", unnest(")
+          .append(formatArray(firstNumber + i, use.types().get(i).name()))
+          .append(')');
+    }
+    output.append(')');
+  }
+
+  @Override
+  protected void appendKeyFilter(KeyFilter filter) {
+    KeySource keySource = context.listKeySources().get(filter.keySourceId());
+    Step.Keys keys = Objects.requireNonNull(step.keys().get(filter.keySourceId()));
+    // A parameter has one type, and an integer key source may be compared as several.
+    String array =
+        formatArray(findFirstParameter(addKeyInput(keys, keySource.type())), keySource.type());
+    Expression operand = filter.operand();
+    Expression comparison =
+        new ArrayComparison(keySource.symbol(), true, operand, Template.ofText(array));
+    appendExpression(
+        keySource.keepsNulls()
+            ? new Or(
+                List.of(
+                    comparison,
+                    new NullTest(operand, true),
+                    Template.ofText("array_position(" + array + ", NULL) IS NOT NULL")))
+            : comparison);
+  }
+
+  private int addKeyInput(Step.Keys keys, String type) {
+    InputUse use = InputUse.ofKeys(keys);
+    return addInput(new InputUse(use.step(), use.projection(), List.of(ValueType.of(type))));
+  }
+
+  private int findFirstParameter(int inputIndex) {
+    return 1 + inputUses.subList(0, inputIndex).stream().mapToInt(use -> use.types().size()).sum();
+  }
+
+  private String formatArray(int parameterNumber, String elementType) {
+    return "$" + parameterNumber + "::" + formatTypeName(elementType) + "[]";
+  }
+}

@@ -1,0 +1,71 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A fragment as one plan computes it: with its reductions, its sites and its predicted times.
+ *
+ * @param key identifies its rows in this query; the logical key of its stages
+ * @param inputs by fragment ID
+ * @param keys by key source ID, for the key filters that the plan applies
+ * @param rows of all its partitions together
+ * @param prior for the largest partition, from statistics alone
+ * @param expected for the largest partition
+ * @param costSeconds what it adds to a plan's objective besides the critical path
+ */
+record Step(
+    long key,
+    long shape,
+    FragmentGraph.Vertex vertex,
+    Map<Integer, Step> inputs,
+    Map<Integer, Keys> keys,
+    RowEstimate rows,
+    Work prior,
+    Work expected,
+    List<Location> locations,
+    double costSeconds) {
+  record Keys(Step step, int columnIndex) {
+    RowEstimate.ValueEstimate getValues() {
+      return step.rows().columns().get(columnIndex);
+    }
+
+    double getByteCount() {
+      return getValues().distinctCount() * (getValues().widthBytes() + 1);
+    }
+  }
+
+  /**
+   * The part of the output that appears on one node.
+   *
+   * @param deliveredNodes the nodes that already have it
+   */
+  record Location(String node, double share, double finishSeconds, Set<String> deliveredNodes) {}
+
+  Fragment getFragment() {
+    return vertex.fragment();
+  }
+
+  double getByteCount() {
+    return rows.rowCount() * rows.getRowWidth();
+  }
+
+  /** Returns this step and those that it depends on, each once and after its dependencies. */
+  Collection<Step> listSteps() {
+    Map<Long, Step> steps = new LinkedHashMap<>();
+    collectSteps(steps);
+    return steps.values();
+  }
+
+  private void collectSteps(Map<Long, Step> steps) {
+    if (!steps.containsKey(key)) {
+      inputs.values().forEach(input -> input.collectSteps(steps));
+      keys.values().forEach(each -> each.step().collectSteps(steps));
+      steps.put(key, this);
+    }
+  }
+}

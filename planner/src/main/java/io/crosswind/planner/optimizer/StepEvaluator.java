@@ -1,0 +1,341 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.optimizer.RowEstimate.ValueEstimate;
+import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import io.crosswind.planner.sql.Expressions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Predicts candidate plans quickly, for one choice of servers. It treats the partitions behind one
+ * gateway as their slowest member, so its time grows with regions, and it caches each step, so a
+ * change to one reduction recomputes only the steps that depend on it.
+ */
+final class StepEvaluator {
+  /** How much a second of a server's or a link's time delays other queries. */
+  private static final double RESOURCE_WEIGHT = 0.15;
+
+  /** Prefers steps that finish early, which also leads the search off a plateau. */
+  private static final double SLACK_WEIGHT = 0.01;
+
+  /** A node stage with less input than this runs at the coordinator. */
+  private static final double MIN_REMOTE_STAGE_BYTES = 200_000;
+
+  private static final double MESSAGE_BYTES = 500;
+  private static final Work NOMINAL_WORK = new Work(100, 5_000, 0.02);
+
+  final Map<String, Site.Server> servers;
+
+  private final QueryContext context;
+  private final QueryEstimator estimator;
+  private final CostModel costModel;
+  private final Observations observations;
+  private final @Nullable RandomGenerator siteRandom;
+  private final Map<Long, Step> steps = new HashMap<>();
+  private final IdentityHashMap<List<String>, List<Gateway>> gatewaysBySources =
+      new IdentityHashMap<>();
+
+  /** The servers of a fragment behind one node. {@code share} is their fraction of its servers. */
+  private record Gateway(Site.Server slowestServer, double share, int serverCount) {}
+
+  /** {@code siteRandom} places each node stage on a random node unless it is null. */
+  StepEvaluator(
+      QueryContext context,
+      QueryEstimator estimator,
+      CostModel costModel,
+      Observations observations,
+      Map<String, Site.Server> servers,
+      @Nullable RandomGenerator siteRandom) {
+    this.context = context;
+    this.estimator = estimator;
+    this.costModel = costModel;
+    this.observations = observations;
+    this.servers = servers;
+    this.siteRandom = siteRandom;
+  }
+
+  /** Returns the step of each fragment; {@code reducers} has a bit mask for each and no cycle. */
+  Step[] evaluateSteps(FragmentGraph graph, long[] reducers) {
+    Step[] result = new Step[reducers.length];
+    for (int id = 0; id < result.length; id++) {
+      evaluateStep(graph, id, reducers, result);
+    }
+    return result;
+  }
+
+  /** Returns the time until the result is at the coordinator, plus the cost to other queries. */
+  double computeObjective(Step[] planSteps) {
+    Step root = planSteps[planSteps.length - 1];
+    double objective = predictArrival(root, root.getByteCount(), costModel.getCoordinatorNode());
+    for (Step step : planSteps) {
+      objective += step.costSeconds();
+    }
+    return objective;
+  }
+
+  private Step evaluateStep(FragmentGraph graph, int id, long[] reducers, Step[] result) {
+    if (result[id] != null) {
+      return result[id];
+    }
+    FragmentGraph.Vertex vertex = graph.vertices.get(id);
+    long key = vertex.textHash();
+    for (int inputId : vertex.fragment().inputIds()) {
+      key = FragmentGraph.mixHashes(key, evaluateStep(graph, inputId, reducers, result).key());
+    }
+    long keysHash = 0;
+    for (long mask = reducers[id]; mask != 0; mask &= mask - 1) {
+      keysHash += evaluateStep(graph, Long.numberOfTrailingZeros(mask), reducers, result).key();
+    }
+    key = FragmentGraph.mixHashes(key, keysHash);
+    // A cached step of another graph has the same rows but numbers its inputs differently.
+    long cacheKey = FragmentGraph.mixHashes(key, System.identityHashCode(vertex));
+    Step step = steps.get(cacheKey);
+    if (step == null) {
+      step = createStep(graph, vertex, key, reducers[id], result);
+      steps.put(cacheKey, step);
+    }
+    result[id] = step;
+    return step;
+  }
+
+  private Step createStep(
+      FragmentGraph graph, FragmentGraph.Vertex vertex, long key, long reducers, Step[] known) {
+    Fragment fragment = vertex.fragment();
+    long shape = vertex.shape();
+    Map<Integer, Step> inputs = new LinkedHashMap<>();
+    double inputSeconds = 0;
+    for (int inputId : fragment.inputIds()) {
+      Step input = known[inputId];
+      inputs.put(inputId, input);
+      shape = FragmentGraph.mixHashes(shape, input.vertex().shape());
+      inputSeconds +=
+          WorkFormulas.estimateInputSeconds(input.rows().rowCount(), input.rows().columns().size());
+    }
+    Map<Integer, Step.Keys> keys = new LinkedHashMap<>();
+    for (int keySourceId : vertex.keySourceIds()) {
+      Decomposition.KeyColumn column = graph.getKeyColumn(keySourceId);
+      if ((reducers & (1L << column.fragmentId())) != 0) {
+        keys.put(keySourceId, new Step.Keys(known[column.fragmentId()], column.columnIndex()));
+        shape = FragmentGraph.mixHashes(shape, known[column.fragmentId()].shape());
+      }
+    }
+    RowEstimate estimate =
+        estimator.estimateQuery(fragment.body(), new StepInputs(inputs, keys), 1);
+    double seconds =
+        PlanEmitter.isPassThrough(context, fragment)
+            ? 0
+            : WorkFormulas.STATEMENT_SECONDS
+                + inputSeconds
+                + estimate.seconds()
+                + WorkFormulas.estimateOutputSeconds(
+                    estimate.rowCount(), estimate.columns().size());
+    Work prior =
+        new Work(estimate.rowCount(), estimate.rowCount() * estimate.getRowWidth(), seconds);
+    Work expected = costModel.correctWork(shape, prior);
+    double rowRatio =
+        observations.findRowRatio(key, Math.max(0.01, expected.rowCount()) / prior.rowCount());
+    expected =
+        new Work(
+            prior.rowCount() * rowRatio,
+            expected.byteCount()
+                * prior.rowCount()
+                * rowRatio
+                / Math.max(0.01, expected.rowCount()),
+            expected.idleSeconds());
+    RowEstimate rows = estimate.scaleRows(rowRatio * getPartitionFactor(vertex));
+    Step unplaced = new Step(key, shape, vertex, inputs, keys, rows, prior, expected, List.of(), 0);
+    return fragment.isAtSources() ? placeAtSources(unplaced) : placeAtNode(unplaced);
+  }
+
+  private static double getPartitionFactor(FragmentGraph.Vertex vertex) {
+    TableModel table = vertex.largestTable();
+    return table == null ? 1 : Math.min(table.partitionFactor, vertex.fragment().sources().size());
+  }
+
+  private Step placeAtSources(Step step) {
+    List<Step.Location> locations = new ArrayList<>();
+    double costSeconds = 0;
+    for (Gateway gateway : listGateways(step.getFragment().sources())) {
+      Placement placement = predictPlacement(step, gateway.slowestServer(), gateway.share());
+      locations.add(placement.location());
+      costSeconds += placement.transferCost() + placement.workCost() * gateway.serverCount();
+    }
+    return finishStep(step, locations, costSeconds);
+  }
+
+  private Step placeAtNode(Step step) {
+    String coordinator = costModel.getCoordinatorNode();
+    Step largest =
+        Collections.max(
+            Expressions.concat(List.copyOf(step.inputs().values()), List.of(step)),
+            Comparator.comparingDouble(Step::getByteCount));
+    Set<String> nodes = new LinkedHashSet<>(List.of(coordinator));
+    if (isMovable(step) && siteRandom != null) {
+      nodes = Set.of(costModel.listNodes().get(siteRandom.nextInt(costModel.listNodes().size())));
+    } else if (isMovable(step) && largest.getByteCount() > MIN_REMOTE_STAGE_BYTES) {
+      for (Step.Location location : largest.locations()) {
+        nodes.add(location.node());
+      }
+    }
+    Placement best = null;
+    double bestScore = 0;
+    for (String node : nodes) {
+      Placement placement = predictPlacement(step, new Site.Node(node, 0), 1);
+      double score =
+          placement.location().finishSeconds()
+              + placement.transferCost()
+              + costModel.predictTransferSeconds(node, coordinator, step.getByteCount());
+      if (best == null || score < bestScore) {
+        best = placement;
+        bestScore = score;
+      }
+    }
+    Objects.requireNonNull(best);
+    return finishStep(step, List.of(best.location()), best.transferCost() + best.workCost());
+  }
+
+  /** A stage that describes its session or server runs where the client is connected. */
+  private boolean isMovable(Step step) {
+    return !context.dependsOnNode() && !PlanEmitter.isPassThrough(context, step.getFragment());
+  }
+
+  private static Step finishStep(Step step, List<Step.Location> locations, double costSeconds) {
+    double finishSeconds = 0;
+    for (Step.Location location : locations) {
+      finishSeconds = Math.max(finishSeconds, location.finishSeconds());
+    }
+    return new Step(
+        step.key(),
+        step.shape(),
+        step.vertex(),
+        step.inputs(),
+        step.keys(),
+        step.rows(),
+        step.prior(),
+        step.expected(),
+        locations,
+        costSeconds + SLACK_WEIGHT * finishSeconds);
+  }
+
+  private record Placement(Step.Location location, double transferCost, double workCost) {}
+
+  private Placement predictPlacement(Step step, Site site, double share) {
+    String node = site.node();
+    List<DispatchedStage> dispatched = observations.listStages(step.key(), site);
+    double startSeconds =
+        dispatched.isEmpty()
+            ? costModel.predictTransferSeconds(costModel.getCoordinatorNode(), node, MESSAGE_BYTES)
+            : 0;
+    double inputByteCount = 0;
+    double linkSeconds = 0;
+    for (Step input : step.inputs().values()) {
+      startSeconds = Math.max(startSeconds, predictArrival(input, input.getByteCount(), node));
+      linkSeconds += predictLinkSeconds(input, input.getByteCount(), node);
+      inputByteCount += input.getByteCount();
+    }
+    for (Step.Keys keys : step.keys().values()) {
+      startSeconds = Math.max(startSeconds, predictArrival(keys.step(), keys.getByteCount(), node));
+      linkSeconds += predictLinkSeconds(keys.step(), keys.getByteCount(), node);
+      inputByteCount += keys.getByteCount();
+    }
+    double runSeconds =
+        step.prior().idleSeconds() == 0
+            ? 0
+            : costModel.predictStageSeconds(site, step.expected(), inputByteCount);
+    double remaining =
+        dispatched.isEmpty() || runSeconds == 0
+            ? 1
+            : Observations.computeRemainingFraction(dispatched, runSeconds);
+    double finishSeconds = remaining == 0 ? 0 : startSeconds + remaining * runSeconds;
+    return new Placement(
+        new Step.Location(node, share, finishSeconds, Observations.listDeliveredNodes(dispatched)),
+        RESOURCE_WEIGHT * remaining * linkSeconds,
+        RESOURCE_WEIGHT * remaining * step.expected().idleSeconds());
+  }
+
+  /**
+   * Returns when {@code byteCount} bytes of the output of {@code producer} are all at {@code node}.
+   */
+  private double predictArrival(Step producer, double byteCount, String node) {
+    double arrivalSeconds = 0;
+    for (Step.Location location : producer.locations()) {
+      if (!location.deliveredNodes().contains(node)) {
+        arrivalSeconds =
+            Math.max(
+                arrivalSeconds,
+                location.finishSeconds()
+                    + costModel.predictTransferSeconds(
+                        location.node(), node, byteCount * location.share()));
+      }
+    }
+    return arrivalSeconds;
+  }
+
+  /** Returns for how long the transfer occupies links, not counting their latency. */
+  private double predictLinkSeconds(Step producer, double byteCount, String node) {
+    double seconds = 0;
+    for (Step.Location location : producer.locations()) {
+      if (byteCount > MESSAGE_BYTES && !location.deliveredNodes().contains(node)) {
+        seconds +=
+            costModel.predictTransferSeconds(location.node(), node, byteCount * location.share())
+                - costModel.predictTransferSeconds(location.node(), node, MESSAGE_BYTES);
+      }
+    }
+    return Math.max(0, seconds);
+  }
+
+  private List<Gateway> listGateways(List<String> sources) {
+    return gatewaysBySources.computeIfAbsent(
+        sources,
+        _ -> {
+          Map<String, List<Site.Server>> serversByNode = new LinkedHashMap<>();
+          for (String source : sources) {
+            Site.Server server = Objects.requireNonNull(servers.get(source));
+            serversByNode.computeIfAbsent(server.node(), _ -> new ArrayList<>()).add(server);
+          }
+          return serversByNode.values().stream()
+              .map(members ->
+                  new Gateway(
+                      findSlowestServer(members),
+                      (double) members.size() / sources.size(),
+                      members.size()))
+              .toList();
+        });
+  }
+
+  private Site.Server findSlowestServer(List<Site.Server> members) {
+    return Collections.max(
+        members,
+        Comparator.comparingDouble(
+            server -> costModel.predictStageSeconds(server, NOMINAL_WORK, 0)));
+  }
+
+  private record StepInputs(Map<Integer, Step> inputs, Map<Integer, Step.Keys> keys)
+      implements QueryEstimator.Inputs {
+    @Override
+    public RowEstimate getFragment(int fragmentId) {
+      return Objects.requireNonNull(inputs.get(fragmentId)).rows();
+    }
+
+    @Override
+    public @Nullable ValueEstimate findKeys(int keySourceId) {
+      Step.Keys found = keys.get(keySourceId);
+      return found == null ? null : found.getValues();
+    }
+  }
+}

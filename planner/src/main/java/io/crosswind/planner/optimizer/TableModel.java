@@ -1,0 +1,178 @@
+package io.crosswind.planner.optimizer;
+
+import com.google.common.primitives.Longs;
+import io.crosswind.planner.cost.SelectivityEstimator;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.optimizer.RowEstimate.ValueEstimate;
+import io.crosswind.planner.schema.ColumnStatistics;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.Cast;
+import io.crosswind.planner.sql.Expression.Column;
+import io.crosswind.planner.sql.Expression.Operator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The statistics of one table entry with its constant filters, on its largest partition. */
+final class TableModel {
+  /** A column with more distinct values than this fraction of the rows differs by partition. */
+  private static final double SCALING_DISTINCT_FRACTION = 0.1;
+
+  /** The fraction of an index that a search on its second column alone reads in vain. */
+  private static final double FULL_INDEX_SCAN_FRACTION = 0.3;
+
+  final SourceTable table;
+  final double rowCount;
+  final double selectivity;
+
+  /** The rows of all partitions that are read, divided by those of this one. */
+  final double partitionFactor;
+
+  /** The time of the best access path without run-time keys. */
+  final double accessSeconds;
+
+  private final QueryContext context;
+  private final @Nullable String partitionColumn;
+  private final Map<Expression, List<Expression>> filtersByOperand = new HashMap<>();
+  private final Map<Expression, ValueEstimate> values = new HashMap<>();
+
+  TableModel(QueryContext context, TableName name, List<String> sources, List<Expression> filters) {
+    this.context = context;
+    SourceTable largest = context.getPartition(name, sources.getFirst());
+    double totalRowCount = 0;
+    for (String source : sources) {
+      SourceTable partition = context.getPartition(name, source);
+      totalRowCount += partition.rowCount();
+      largest = partition.rowCount() > largest.rowCount() ? partition : largest;
+    }
+    table = largest;
+    partitionColumn = context.getTable(name).partitionColumn();
+    rowCount = Math.max(1, table.rowCount());
+    partitionFactor = Math.max(1, totalRowCount / rowCount);
+    selectivity = filters.isEmpty() ? 1 : SelectivityEstimator.estimateSelectivity(filters, table);
+    for (Expression filter : filters) {
+      Expression operand = FilterPropagator.findFilteredOperand(filter);
+      if (operand != null) {
+        filtersByOperand
+            .computeIfAbsent(removeTextCast(operand), _ -> new ArrayList<>())
+            .add(filter);
+      }
+    }
+    double seconds =
+        WorkFormulas.estimateScanSeconds(rowCount, (double) table.pageCount(), filters.size());
+    for (Map.Entry<Expression, List<Expression>> entry : filtersByOperand.entrySet()) {
+      if (entry.getKey() instanceof Column column && findIndexPosition(column) >= 0) {
+        double matchedRowCount =
+            rowCount * SelectivityEstimator.estimateSelectivity(entry.getValue(), table);
+        seconds = Math.min(seconds, estimateLookupSeconds(column, 1, matchedRowCount));
+      }
+    }
+    accessSeconds = seconds;
+  }
+
+  private static Expression removeTextCast(Expression operand) {
+    return operand instanceof Cast(Column column, var type) && type.equals("text")
+        ? column
+        : operand;
+  }
+
+  /** Returns the column's first position in any index, ignoring columns with constant filters. */
+  private int findIndexPosition(Column column) {
+    int best = -1;
+    for (SourceTable.Index index : table.indexes()) {
+      best = chooseIndexPosition(best, index.columns(), column);
+    }
+    return chooseIndexPosition(best, table.primaryKey(), column);
+  }
+
+  private int chooseIndexPosition(int best, List<String> indexColumns, Column column) {
+    int position = indexColumns.indexOf(column.name());
+    if (position == 1
+        && filtersByOperand.containsKey(new Column(column.relation(), indexColumns.getFirst()))) {
+      return 0;
+    }
+    return position >= 0 && (best < 0 || position < best) ? position : best;
+  }
+
+  /**
+   * Returns the time to find rows by {@code keyCount} values; infinite without a suitable index.
+   */
+  double estimateLookupSeconds(Expression operand, double keyCount, double matchedRowCount) {
+    if (!(removeTextCast(operand) instanceof Column column)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    int position = findIndexPosition(column);
+    if (position < 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    ColumnStatistics statistics = table.columnStatistics().get(column.name());
+    double seconds =
+        WorkFormulas.estimateIndexLookupSeconds(
+            table, keyCount, matchedRowCount, statistics == null ? 0 : statistics.correlation());
+    return position == 0
+        ? seconds
+        : seconds
+            + keyCount
+                * FULL_INDEX_SCAN_FRACTION
+                * WorkFormulas.estimateScanSeconds(rowCount, 0, 1);
+  }
+
+  /** Returns the values of an expression over this table, after the constant filters. */
+  ValueEstimate estimateValues(Expression expression) {
+    ValueEstimate estimate = values.get(expression);
+    if (estimate == null) {
+      estimate = computeValues(removeTextCast(expression));
+      values.put(expression, estimate);
+    }
+    return estimate;
+  }
+
+  private ValueEstimate computeValues(Expression expression) {
+    double distinctCount = SelectivityEstimator.estimateDistinctCount(expression, table);
+    ColumnStatistics statistics =
+        expression instanceof Column column ? table.columnStatistics().get(column.name()) : null;
+    boolean differsByPartition =
+        distinctCount > SCALING_DISTINCT_FRACTION * rowCount
+            || (expression instanceof Column column && column.name().equals(partitionColumn));
+    double domainSize =
+        differsByPartition
+            ? Math.max(
+                distinctCount,
+                Math.min(distinctCount * partitionFactor, computeIntegerSpan(statistics)))
+            : distinctCount;
+    double widthBytes =
+        expression instanceof Column
+            ? WorkFormulas.estimateTextWidth(context.types.getType(expression), statistics)
+            : ValueEstimate.UNKNOWN.widthBytes();
+    ValueEstimate all = new ValueEstimate(distinctCount, domainSize, domainSize, widthBytes);
+    List<Expression> ownFilters = filtersByOperand.get(expression);
+    if (ownFilters == null) {
+      return all.sampleRows(rowCount, selectivity);
+    }
+    double ownSelectivity = SelectivityEstimator.estimateSelectivity(ownFilters, table);
+    boolean isFixed =
+        ownFilters.stream()
+            .anyMatch(each -> each instanceof Operator operator && operator.symbol().equals("="));
+    return all.restrictValues(isFixed ? 1 / domainSize : ownSelectivity)
+        .sampleRows(rowCount * ownSelectivity, selectivity / ownSelectivity);
+  }
+
+  /** Returns how many integers the histogram spans, which bounds the values of all partitions. */
+  private double computeIntegerSpan(@Nullable ColumnStatistics statistics) {
+    if (statistics == null
+        || statistics.histogramBounds().isEmpty()
+        || statistics.distinctCount() > 0.9 * rowCount) {
+      return Double.POSITIVE_INFINITY;
+    }
+    Long low = Longs.tryParse(statistics.histogramBounds().getFirst());
+    Long high = Longs.tryParse(statistics.histogramBounds().getLast());
+    // A dense range far from the origin is one partition's share of a range-partitioned key.
+    return low == null || high == null || low > high / 10
+        ? Double.POSITIVE_INFINITY
+        : (double) high - low + 1;
+  }
+}
