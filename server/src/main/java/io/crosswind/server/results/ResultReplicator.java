@@ -1,5 +1,7 @@
 package io.crosswind.server.results;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
@@ -68,22 +70,19 @@ final class ResultReplicator {
     exchange.registerCallHandler(Chunk.class, (_, chunk) -> receiveChunk(chunk));
   }
 
-  /** Returns the other live nodes, nearest first and draining ones last. */
+  /** Returns the other live nodes, nearest first. */
   List<String> listPeers() {
     Map<String, Integer> rttMillis = new HashMap<>();
-    Set<String> drainingNodes = new HashSet<>();
+    
     for (NodeConfig node : membership.listNodes()) {
       if (!node.id().equals(membership.getLocalNode()) && membership.isAlive(node.id())) {
         rttMillis.put(node.id(), membership.getRttMillis(node.id()));
-        if (membership.isDraining(node.id())) {
-          drainingNodes.add(node.id());
-        }
+        
       }
     }
     return rttMillis.keySet().stream()
         .sorted(
-            Comparator.<String, Boolean>comparing(drainingNodes::contains)
-                .thenComparing(rttMillis::get))
+            Comparator.comparing(rttMillis::get))
         .toList();
   }
 
@@ -94,8 +93,7 @@ final class ResultReplicator {
     }
     String problem = "no other node is alive";
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      for (String node : listPeers()) {
-        try {
+      for (String node : listTargets()) { try {
           sendFile(node, name, file, age);
           return Optional.of(node);
         } catch (QueryException failure) {
@@ -112,7 +110,18 @@ final class ResultReplicator {
     receivedByteCounts.cleanUp();
   }
 
-  private void sendFile(String node, String name, FileChannel file, Duration age)
+  /** Prefers other regions, so that losing a region loses no result, and nodes that will stay. */
+private List<String> listTargets() {
+Map<String, String> regions = membership.listNodes().stream().collect(Collectors.toMap(NodeConfig::id, NodeConfig::region));
+Map<String, Integer> penalties = new LinkedHashMap<>();
+for (String node : listPeers()) {
+boolean isInLocalRegion = Objects.equals(regions.get(node), regions.get(membership.getLocalNode()));
+penalties.put(node, (membership.isDraining(node) ? 2 : 0) + (isInLocalRegion ? 1 : 0));
+}
+return penalties.keySet().stream().sorted(Comparator.comparing(penalties::get)).toList();
+}
+
+private void sendFile(String node, String name, FileChannel file, Duration age)
       throws IOException {
     long transferId = ThreadLocalRandom.current().nextLong();
     long fileByteCount = file.size();
