@@ -26,7 +26,7 @@ final class ResultRepairer {
   private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(60);
   private static final int COPY_THREAD_COUNT = 16;
   private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
-private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** The request names results, and the response names those of them that the receiver lacks. */
   private record Names(List<String> names) {}
@@ -39,7 +39,7 @@ private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private final Membership membership;
   private final Map<String, Sighting> sightings = new HashMap<>();
   private boolean isRepairDue;
-private long lastArrivalNanos;
+  private long lastArrivalNanos;
 
   ResultRepairer(
       ResultDirectory directory,
@@ -67,17 +67,19 @@ private long lastArrivalNanos;
       long incarnation = membership.getIncarnation(node);
       Sighting previous = sightings.put(node, new Sighting(incarnation, nowNanos));
       if (previous == null || previous.incarnation() != incarnation) {
-isRepairDue = true;
-lastArrivalNanos = nowNanos;
-}
+        isRepairDue = true;
+        lastArrivalNanos = nowNanos;
+      }
     }
     isRepairDue |=
         sightings
             .values()
             .removeIf(sighting -> nowNanos - sighting.nanos() > LOSS_TIMEOUT.toNanos());
     // A node that has just started would otherwise copy results whose holders it has yet to hear.
-boolean isViewSettled = peers.size() == membership.listNodes().size() - 1 || nowNanos - lastArrivalNanos > SETTLING_TIME.toNanos();
-if (isRepairDue && isViewSettled && !peers.isEmpty()) {
+    boolean isViewSettled =
+        peers.size() == membership.listNodes().size() - 1
+            || nowNanos - lastArrivalNanos > SETTLING_TIME.toNanos();
+    if (isRepairDue && isViewSettled && !peers.isEmpty()) {
       try {
         copySingleResults(peers);
         isRepairDue = false;

@@ -1,7 +1,5 @@
 package io.crosswind.server.results;
 
-import java.util.LinkedHashMap;
-import java.util.stream.Collectors;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
@@ -22,15 +20,15 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,17 +71,13 @@ final class ResultReplicator {
   /** Returns the other live nodes, nearest first. */
   List<String> listPeers() {
     Map<String, Integer> rttMillis = new HashMap<>();
-    
+
     for (NodeConfig node : membership.listNodes()) {
       if (!node.id().equals(membership.getLocalNode()) && membership.isAlive(node.id())) {
         rttMillis.put(node.id(), membership.getRttMillis(node.id()));
-        
       }
     }
-    return rttMillis.keySet().stream()
-        .sorted(
-            Comparator.comparing(rttMillis::get))
-        .toList();
+    return rttMillis.keySet().stream().sorted(Comparator.comparing(rttMillis::get)).toList();
   }
 
   /** Returns the node that has synced a copy; empty only in a cluster of one node. */
@@ -93,7 +87,8 @@ final class ResultReplicator {
     }
     String problem = "no other node is alive";
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      for (String node : listTargets()) { try {
+      for (String node : listTargets()) {
+        try {
           sendFile(node, name, file, age);
           return Optional.of(node);
         } catch (QueryException failure) {
@@ -111,17 +106,20 @@ final class ResultReplicator {
   }
 
   /** Prefers other regions, so that losing a region loses no result, and nodes that will stay. */
-private List<String> listTargets() {
-Map<String, String> regions = membership.listNodes().stream().collect(Collectors.toMap(NodeConfig::id, NodeConfig::region));
-Map<String, Integer> penalties = new LinkedHashMap<>();
-for (String node : listPeers()) {
-boolean isInLocalRegion = Objects.equals(regions.get(node), regions.get(membership.getLocalNode()));
-penalties.put(node, (membership.isDraining(node) ? 2 : 0) + (isInLocalRegion ? 1 : 0));
-}
-return penalties.keySet().stream().sorted(Comparator.comparing(penalties::get)).toList();
-}
+  private List<String> listTargets() {
+    Map<String, String> regions =
+        membership.listNodes().stream()
+            .collect(Collectors.toMap(NodeConfig::id, NodeConfig::region));
+    Map<String, Integer> penalties = new LinkedHashMap<>();
+    for (String node : listPeers()) {
+      boolean isInLocalRegion =
+          Objects.equals(regions.get(node), regions.get(membership.getLocalNode()));
+      penalties.put(node, (membership.isDraining(node) ? 2 : 0) + (isInLocalRegion ? 1 : 0));
+    }
+    return penalties.keySet().stream().sorted(Comparator.comparing(penalties::get)).toList();
+  }
 
-private void sendFile(String node, String name, FileChannel file, Duration age)
+  private void sendFile(String node, String name, FileChannel file, Duration age)
       throws IOException {
     long transferId = ThreadLocalRandom.current().nextLong();
     long fileByteCount = file.size();
