@@ -14,7 +14,7 @@ public final class BandwidthProber {
   private static final int MIN_PROBE_BYTE_COUNT = 14 << 10;
   private static final int MAX_PROBE_BYTE_COUNT = 2 << 20;
 
-  /** The smallest message that is acknowledged. It can show a recovery but no further drop. */
+  /** The smallest message that is acknowledged, for links that can afford no more. */
   private static final int RECOVERY_PROBE_BYTE_COUNT = 4200;
 
   private static final double BUDGET_FRACTION = 0.003;
@@ -77,7 +77,10 @@ public final class BandwidthProber {
     lastProbeSeconds = nowSeconds;
     boolean restartsRateSearch =
         isDegraded && nowSeconds - lastRestartSeconds > MIN_INTERVAL_SECONDS;
-    lastRestartSeconds = restartsRateSearch ? nowSeconds : lastRestartSeconds;
+    if (restartsRateSearch) {
+      lastRestartSeconds = nowSeconds;
+      link.recordRateSearchRestart();
+    }
     return Optional.of(new Probe(byteCount, restartsRateSearch));
   }
 

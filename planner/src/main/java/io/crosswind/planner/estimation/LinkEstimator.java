@@ -11,8 +11,8 @@ import io.crosswind.planner.cost.LinkState;
  * TCP's ramp-up explains most of it, the sample is a lower bound and never lowers the estimate.
  */
 public final class LinkEstimator {
-  /** Smaller messages overtake the queue on another connection, so they are only lower bounds. */
-  public static final int MIN_QUEUED_BYTE_COUNT = 13 << 10;
+  /** Smaller messages have their own connection and pacing, so they measure only slow links. */
+  private static final int MIN_QUEUED_BYTE_COUNT = 13 << 10;
 
   private static final double VARIANCE_PER_SECOND = 0.004;
   private static final double MAX_LOG_DEVIATION = 0.4;
@@ -28,6 +28,7 @@ public final class LinkEstimator {
   private static final double LOSS_HALF_LIFE_SECONDS = 4;
   private static final double LOSS_PRIOR_SEGMENT_COUNT = 100;
   private static final double MIN_BYTES_PER_SECOND = 2000;
+  private static final double STARTUP_PACING_GAIN = 2.89;
 
   /** What the last bandwidth sample showed. */
   public enum SampleKind {
@@ -84,7 +85,8 @@ public final class LinkEstimator {
 
   /** Records a message that was acknowledged now, {@code elapsedSeconds} after it was sent. */
   public void recordDelivery(double nowSeconds, double byteCount, double elapsedSeconds) {
-    if (byteCount < MIN_QUEUED_BYTE_COUNT) {
+    if (byteCount < MIN_QUEUED_BYTE_COUNT
+        && byteCount / getBytesPerSecond() < 3 * getNoiseSeconds()) {
       lastSmallAckSeconds = nowSeconds;
       recordLowerBound(nowSeconds, byteCount, Math.max(0, elapsedSeconds - getRoundTripSeconds()));
       return;
@@ -194,6 +196,11 @@ public final class LinkEstimator {
   /** Returns when a transfer last measured the bandwidth or could have shown a drop. */
   double getLastTransferSeconds() {
     return lastAckSeconds;
+  }
+
+  /** Records that TCP starts its search again, at about three times its window's rate. */
+  void recordRateSearchRestart() {
+    initialBytesPerSecond *= STARTUP_PACING_GAIN;
   }
 
   /** Returns the uncertainty of one acknowledgement's time. */
