@@ -292,7 +292,9 @@ public final class LocalDatabase implements AutoCloseable {
       throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "the node is shutting down");
     }
     if (instance != null) {
-      logger.warn("restarting the private PostgreSQL");
+      if (!instance.server.isAlive()) {
+        logger.warn("the private PostgreSQL has exited; restarting it");
+      }
       instance.server.close();
     }
     var server = new LocalServer(options, catalog.locale());

@@ -42,7 +42,7 @@ final class AggregateOperator {
     var key = new RowKey(aggregate.groupColumns());
     if (aggregate.groupColumns().isEmpty()) {
       // Without GROUP BY there is one group, even if there is no row.
-      groups.addKey(key);
+      groups.lookUpBatch(new Batch(1, List.of()), key, true);
     }
     List<Accumulator> accumulators =
         aggregate.calls().stream().map(AggregateOperator::createAccumulator).toList();
@@ -51,7 +51,7 @@ final class AggregateOperator {
     boolean isFull = false;
     try (var memory = new MemoryReservation(context.memoryBudget())) {
       for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
-        int[] groupIds = assignGroups(batch, key, groups, isFull);
+        int[] groupIds = groups.lookUpBatch(batch, key, !isFull);
         if (groups.getKeyCount() > groupCapacity) {
           groupCapacity = Math.max(groups.getKeyCount(), 2 * groupCapacity);
           for (Accumulator accumulator : accumulators) {
@@ -71,16 +71,6 @@ final class AggregateOperator {
       }
       writeGroups(groups, accumulators);
     }
-  }
-
-  private static int[] assignGroups(Batch batch, RowKey key, KeyTable groups, boolean isFull) {
-    key.setBatch(batch);
-    int[] groupIds = new int[batch.rowCount()];
-    for (int row = 0; row < groupIds.length; row++) {
-      key.loadRow(row);
-      groupIds[row] = isFull ? groups.findKey(key) : groups.addKey(key);
-    }
-    return groupIds;
   }
 
   private void writeGroups(KeyTable groups, List<Accumulator> accumulators) {

@@ -86,11 +86,11 @@ final class HashJoinOperator {
   }
 
   private void probeBatch(Batch batch, RowKey key, JoinTable table) {
-    key.setBatch(batch);
-    // Lookups in a loop of their own let the processor overlap their cache misses.
-    int[] firstEntries = new int[batch.rowCount()];
-    for (int row = 0; row < firstEntries.length; row++) {
-      firstEntries[row] = key.loadRow(row) ? table.findFirstEntry(key) : KeyTable.ABSENT;
+    int[] firstEntries = table.findFirstEntries(batch, key);
+    for (int column : outputColumns) {
+      if (column >= probeColumnCount) {
+        table.prefetchValues(firstEntries, column - probeColumnCount);
+      }
     }
     Operation.JoinType type = join.type();
     boolean keepsUnmatched = type == Operation.JoinType.LEFT || type == Operation.JoinType.ANTI;

@@ -13,29 +13,34 @@ final class JoinTable {
   private final RowKey key;
   private final List<Batch> batches = new ArrayList<>();
   private long batchByteCount;
-  private int[] firstEntryByKey = new int[16];
+  private int[] firstEntryByKey = new int[0];
 
   /** Three values for each entry: the next entry with the same key, the batch and the row. */
-  private int[] entries = new int[48];
+  private int[] entries = new int[0];
 
   private int entryCount;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private int prefetchChecksum;
 
   JoinTable(List<Integer> keyColumns) {
     key = new RowKey(keyColumns);
   }
 
   void addBatch(Batch batch) {
-    key.setBatch(batch);
-    int maxEntryCount = entryCount + batch.rowCount();
-    if (maxEntryCount > firstEntryByKey.length) {
-      firstEntryByKey = Arrays.copyOf(firstEntryByKey, Math.max(maxEntryCount, 2 * entryCount));
+    int[] keyIds = keys.lookUpBatch(batch, key, true);
+    int capacity = firstEntryByKey.length;
+    int requiredCapacity = Math.max(keys.getKeyCount(), entryCount + keyIds.length);
+    if (requiredCapacity > capacity) {
+      firstEntryByKey = Arrays.copyOf(firstEntryByKey, Math.max(requiredCapacity, 2 * capacity));
+      Arrays.fill(firstEntryByKey, capacity, firstEntryByKey.length, KeyTable.ABSENT);
       entries = Arrays.copyOf(entries, 3 * firstEntryByKey.length);
     }
     for (int row = 0; row < batch.rowCount(); row++) {
-      if (key.loadRow(row)) {
-        int keyCount = keys.getKeyCount();
-        int keyId = keys.addKey(key);
-        entries[3 * entryCount] = keyId == keyCount ? KeyTable.ABSENT : firstEntryByKey[keyId];
+      // A key with a NULL gets no entry, so it matches nothing.
+      if (!key.hasNull(row)) {
+        int keyId = keyIds[row];
+        entries[3 * entryCount] = firstEntryByKey[keyId];
         entries[3 * entryCount + 1] = batches.size();
         entries[3 * entryCount + 2] = row;
         firstEntryByKey[keyId] = entryCount++;
@@ -53,10 +58,28 @@ final class JoinTable {
     return keys.getHeapByteCount() + batchByteCount + 16L * firstEntryByKey.length;
   }
 
-  /** Returns the first entry whose key equals {@code probeKey}, or {@link KeyTable#ABSENT}. */
-  int findFirstEntry(RowKey probeKey) {
-    int keyId = keys.findKey(probeKey);
-    return keyId == KeyTable.ABSENT ? KeyTable.ABSENT : firstEntryByKey[keyId];
+  /** Returns the first entry that matches each row, or {@link KeyTable#ABSENT}. */
+  int[] findFirstEntries(Batch batch, RowKey probeKey) {
+    int[] ids = keys.lookUpBatch(batch, probeKey, false);
+    for (int row = 0; row < ids.length; row++) {
+      ids[row] = ids[row] == KeyTable.ABSENT ? KeyTable.ABSENT : firstEntryByKey[ids[row]];
+    }
+    return ids;
+  }
+
+  /** Loads a column's values into the cache, with many misses in flight at once. */
+  void prefetchValues(int[] entryIds, int column) {
+    TextColumn[] columns = new TextColumn[batches.size()];
+    Arrays.setAll(columns, index -> batches.get(index).columns().get(column));
+    int checksum = 0;
+    for (int entry : entryIds) {
+      if (entry != KeyTable.ABSENT) {
+        TextColumn values = columns[entries[3 * entry + 1]];
+        int offset = values.getOffset(entries[3 * entry + 2]);
+        checksum += offset < values.getBytes().length ? values.getBytes()[offset] : 0;
+      }
+    }
+    prefetchChecksum = checksum;
   }
 
   int getNextEntry(int entry) {

@@ -38,12 +38,12 @@ final class KeySetSource implements BatchSource {
 
   private void copyNewRows(Batch batch) {
     boolean isFull = seenKeys.getHeapByteCount() > MAX_TABLE_BYTE_COUNT;
-    key.setBatch(batch);
-    for (int row = 0; row < batch.rowCount(); row++) {
-      key.loadRow(row);
-      int keyCount = seenKeys.getKeyCount();
-      if (isFull ? seenKeys.findKey(key) == KeyTable.ABSENT : seenKeys.addKey(key) == keyCount) {
+    int nextId = seenKeys.getKeyCount();
+    int[] ids = seenKeys.lookUpBatch(batch, key, !isFull);
+    for (int row = 0; row < ids.length; row++) {
+      if (ids[row] == KeyTable.ABSENT || ids[row] == nextId) {
         builder.copyRow(batch, row);
+        nextId++;
       }
     }
     builder.flush();

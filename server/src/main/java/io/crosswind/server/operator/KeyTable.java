@@ -1,5 +1,6 @@
 package io.crosswind.server.operator;
 
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import java.util.Arrays;
 
@@ -7,7 +8,11 @@ import java.util.Arrays;
 final class KeyTable {
   static final int ABSENT = -1;
 
-  /** The hash in the high half and the key's ID + 1 in the low half; 0 is an empty slot. */
+  /**
+   * Two values for each slot. The first has the hash in its high half and the key's ID + 1 in its
+   * low half, and is 0 if the slot is empty. The second is {@link RowKey#packKey}, which saves two
+   * cache misses for a short key.
+   */
   private long[] slots = new long[64];
 
   private byte[] keyBytes = new byte[256];
@@ -22,14 +27,35 @@ final class KeyTable {
     return 8L * slots.length + keyBytes.length + 4L * keyOffsets.length;
   }
 
-  /** Returns the key's ID, or {@link #ABSENT}. */
-  int findKey(RowKey key) {
-    return (int) slots[findSlot(key, key.computeHash(0))] - 1;
+  /**
+   * Returns the ID of each row's key. A new key is added if {@code addsKeys}, or else is ABSENT.
+   */
+  int[] lookUpBatch(Batch batch, RowKey key, boolean addsKeys) {
+    key.setBatch(batch);
+    int[] hashes = new int[batch.rowCount()];
+    long[] packedKeys = new long[hashes.length];
+    for (int row = 0; row < hashes.length; row++) {
+      key.loadRow(row);
+      hashes[row] = key.computeHash(0);
+      packedKeys[row] = key.packKey();
+    }
+    // In a loop this short, the processor overlaps the cache misses of many rows.
+    int[] ids = new int[hashes.length];
+    for (int row = 0; row < ids.length; row++) {
+      int slot = hashes[row] & (slots.length - 2);
+      ids[row] = slots[slot + 1] == packedKeys[row] ? (int) slots[slot] - 1 : ABSENT;
+    }
+    for (int row = 0; row < ids.length; row++) {
+      if (ids[row] == ABSENT || packedKeys[row] == RowKey.NOT_PACKED) {
+        key.loadRow(row);
+        ids[row] =
+            addsKeys ? addKey(key, hashes[row]) : (int) slots[findSlot(key, hashes[row])] - 1;
+      }
+    }
+    return ids;
   }
 
-  /** Returns the key's ID, which is the previous key count if the key is new. */
-  int addKey(RowKey key) {
-    int hash = key.computeHash(0);
+  private int addKey(RowKey key, int hash) {
     int slot = findSlot(key, hash);
     if (slots[slot] != 0) {
       return (int) slots[slot] - 1;
@@ -45,7 +71,8 @@ final class KeyTable {
     }
     keyOffsets[keyCount] = end;
     slots[slot] = ((long) hash << 32) | keyCount;
-    if (2 * keyCount > slots.length) {
+    slots[slot + 1] = key.packKey();
+    if (3 * keyCount > slots.length) {
       doubleSlots();
     }
     return keyCount - 1;
@@ -56,35 +83,36 @@ final class KeyTable {
   }
 
   private int findSlot(RowKey key, int hash) {
-    int mask = slots.length - 1;
-    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+    long packedKey = key.packKey();
+    int mask = slots.length - 2;
+    for (int slot = hash & mask; ; slot = (slot + 2) & mask) {
       long entry = slots[slot];
-      int nextId = (int) entry;
       if (entry == 0
           || ((int) (entry >>> 32) == hash
-              && Arrays.equals(
-                  keyBytes,
-                  keyOffsets[nextId - 1],
-                  keyOffsets[nextId],
-                  key.getBytes(),
-                  0,
-                  key.getLength()))) {
+              && slots[slot + 1] == packedKey
+              && (packedKey != RowKey.NOT_PACKED || hasBytes((int) entry - 1, key)))) {
         return slot;
       }
     }
   }
 
+  private boolean hasBytes(int id, RowKey key) {
+    return Arrays.equals(
+        keyBytes, keyOffsets[id], keyOffsets[id + 1], key.getBytes(), 0, key.getLength());
+  }
+
   private void doubleSlots() {
     long[] oldSlots = slots;
     slots = new long[2 * oldSlots.length];
-    int mask = slots.length - 1;
-    for (long entry : oldSlots) {
-      if (entry != 0) {
-        int slot = (int) (entry >>> 32) & mask;
+    int mask = slots.length - 2;
+    for (int oldSlot = 0; oldSlot < oldSlots.length; oldSlot += 2) {
+      if (oldSlots[oldSlot] != 0) {
+        int slot = (int) (oldSlots[oldSlot] >>> 32) & mask;
         while (slots[slot] != 0) {
-          slot = (slot + 1) & mask;
+          slot = (slot + 2) & mask;
         }
-        slots[slot] = entry;
+        slots[slot] = oldSlots[oldSlot];
+        slots[slot + 1] = oldSlots[oldSlot + 1];
       }
     }
   }

@@ -11,6 +11,9 @@ import java.util.List;
 
 /** A reusable buffer that holds the key columns of one row as one byte string. */
 final class RowKey {
+  /** No packed key with a column is 0, because PostgreSQL's text has no NUL byte. */
+  static final long NOT_PACKED = 0;
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -33,9 +36,8 @@ final class RowKey {
     columns = batch.selectColumns(columnIndexes).columns().toArray(TextColumn[]::new);
   }
 
-  /** Loads the key of a row of the current batch, and returns whether it is free of NULLs. */
-  boolean loadRow(int row) {
-    boolean isComplete = true;
+  /** Loads the key of a row of the current batch. */
+  void loadRow(int row) {
     int end = 0;
     for (TextColumn column : columns) {
       int valueLength = column.getLength(row);
@@ -44,13 +46,19 @@ final class RowKey {
       }
       System.arraycopy(column.getBytes(), column.getOffset(row), bytes, end, valueLength);
       end += valueLength;
-      boolean isNull = valueLength == 0 && column.isNull(row);
-      bytes[end++] = isNull ? NULL_END : VALUE_END;
-      isComplete &= !isNull;
+      bytes[end++] = valueLength == 0 && column.isNull(row) ? NULL_END : VALUE_END;
     }
     LONGS.set(bytes, end, 0L);
     length = end;
-    return isComplete;
+  }
+
+  boolean hasNull(int row) {
+    for (TextColumn column : columns) {
+      if (column.isNull(row)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   byte[] getBytes() {
@@ -59,6 +67,13 @@ final class RowKey {
 
   int getLength() {
     return length;
+  }
+
+  /** Returns a key of up to 8 bytes before its last terminator as one number, or NOT_PACKED. */
+  long packKey() {
+    return length <= Long.BYTES || (length == Long.BYTES + 1 && bytes[Long.BYTES] == VALUE_END)
+        ? (long) LONGS.get(bytes, 0)
+        : NOT_PACKED;
   }
 
   /** Different seeds give independent hashes. */
