@@ -2,6 +2,7 @@ package io.crosswind.testbed.cli;
 
 import io.crosswind.testbed.benchmark.BenchmarkCommand;
 import io.crosswind.testbed.benchmark.ExportCommand;
+import io.crosswind.testbed.differential.DifferentialCommand;
 import io.crosswind.testbed.experiment.ExperimentCommand;
 import io.crosswind.testbed.faults.FaultsCommand;
 import io.crosswind.testbed.multihost.DurabilityCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       ControlCommand.class,
       FaultsCommand.class,
       VerifyCommand.class,
+      DifferentialCommand.class,
       ExportCommand.class,
       BenchmarkCommand.class,
       ServeSourcesCommand.class,

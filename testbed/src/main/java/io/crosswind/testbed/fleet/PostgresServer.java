@@ -123,8 +123,12 @@ public final class PostgresServer {
 
   /** Opens a superuser connection whose traffic crosses no link. */
   public Connection openAdminConnection() throws SQLException {
+    return openAdminConnection(DATABASE);
+  }
+
+  public Connection openAdminConnection(String database) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable".formatted(hostPort, DATABASE),
+        "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable".formatted(hostPort, database),
         ADMIN_USER,
         installation.getAdminPassword());
   }

@@ -1,0 +1,72 @@
+package io.crosswind.testbed.differential;
+
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.Layout;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code differential} command. */
+@Command(
+    name = "differential",
+    description = "Compares random queries with one PostgreSQL. Exits 1 on a difference.",
+    showDefaultValues = true)
+public final class DifferentialCommand implements Callable<Integer> {
+  @Option(names = "--seed", description = "Seed of the first schema; the next ones count up.")
+  private long firstSeed = 1;
+
+  @Option(names = "--schemas", description = "Number of schemas, each on a new cluster.")
+  private int schemaCount = 1;
+
+  @Option(names = "--queries", description = "Number of queries for each schema.")
+  private int queryCount = 1000;
+
+  @Option(names = "--variant", split = ",", description = "${COMPLETION-CANDIDATES}")
+  private List<PlanVariant> variants = List.of(PlanVariant.values());
+
+  @Option(names = "--plans", description = "Number of the variants that each query runs under.")
+  private int planCount = PlanVariant.values().length;
+
+  @Option(names = "--layout", description = "${COMPLETION-CANDIDATES}")
+  private Layout layout = Layout.REGIONAL;
+
+  @Option(names = "--connections", description = "Number of queries that run at once.")
+  private int connectionCount = 8;
+
+  @Option(names = "--max-differences", description = "Stop after this many differences.")
+  private int maxDifferenceCount = 20;
+
+  @Option(names = "--keep-running", description = "Leave the last cluster up until interrupted.")
+  private boolean keepsRunning;
+
+  @Option(names = "--output", description = "Directory for logs and each server's script.")
+  private Path outputDirectory = Path.of("target", "differential");
+
+  @Override
+  public Integer call() throws InterruptedException {
+    var run =
+        new DifferentialRun(
+            variants,
+            planCount,
+            maxDifferenceCount,
+            difference -> System.out.println(difference.formatScript()));
+    long endSeed = firstSeed + schemaCount;
+    for (long seed = firstSeed; seed < endSeed && !run.hasTooManyDifferences(); seed++) {
+      List<TestTable> tables = new SchemaGenerator(seed).generateTables();
+      try (Fleet fleet =
+          TestCluster.startFleet(tables, layout, outputDirectory.resolve("seed-" + seed))) {
+        run.checkQueries(fleet, tables, seed, queryCount, connectionCount);
+        System.out.printf("-- through seed %d: %s%n", seed, run.formatSummary());
+        if (keepsRunning && (seed == endSeed - 1 || run.hasTooManyDifferences())) {
+          System.out.printf(
+              "-- node: %s%n-- reference: %s%n",
+              fleet.getNodes().getFirst().getSqlUrl(), fleet.getReference().getAdminUrl());
+          Thread.currentThread().join();
+        }
+      }
+    }
+    return run.getDifferenceCount() == 0 ? 0 : 1;
+  }
+}

@@ -1,0 +1,129 @@
+package io.crosswind.testbed.differential;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.crosswind.testbed.client.Answer;
+import io.crosswind.testbed.client.QueryOutcome;
+import io.crosswind.testbed.differential.QueryChecker.Difference;
+import io.crosswind.testbed.fleet.CrosswindNode;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.process.Parallel;
+import io.crosswind.testbed.process.TestbedException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Checks generated queries on a running cluster, on several connections at once. */
+final class DifferentialRun {
+  private static final long QUERY_SEEDS_PER_SCHEMA = 1_000_000_007L;
+
+  private final List<PlanVariant> variants;
+  private final int planCount;
+  private final int maxDifferenceCount;
+  private final Consumer<Difference> listener;
+  private final AtomicInteger comparedCount = new AtomicInteger();
+  private final AtomicInteger nonEmptyCount = new AtomicInteger();
+  private final AtomicInteger executionCount = new AtomicInteger();
+  private final AtomicInteger differenceCount = new AtomicInteger();
+  private final Multiset<String> skippedStates = ConcurrentHashMultiset.create();
+
+  /** Each query runs under {@code planCount} of the {@code variants}, chosen at random. */
+  DifferentialRun(
+      List<PlanVariant> variants,
+      int planCount,
+      int maxDifferenceCount,
+      Consumer<Difference> listener) {
+    this.variants = variants;
+    this.planCount = Math.min(planCount, variants.size());
+    this.maxDifferenceCount = maxDifferenceCount;
+    this.listener = listener;
+  }
+
+  void checkQueries(
+      Fleet fleet, List<TestTable> tables, long schemaSeed, int queryCount, int connectionCount) {
+    var nextIndex = new AtomicInteger();
+    Parallel.runForEach(
+        IntStream.range(0, connectionCount).boxed().toList(),
+        connection -> {
+          CrosswindNode node = fleet.getNodes().get(connection % fleet.getNodes().size());
+          try (var checker = new QueryChecker(fleet.getReference(), node)) {
+            for (int index = nextIndex.getAndIncrement();
+                index < queryCount && !hasTooManyDifferences();
+                index = nextIndex.getAndIncrement()) {
+              checkQuery(checker, tables, schemaSeed * QUERY_SEEDS_PER_SCHEMA + index);
+            }
+          } catch (SQLException failure) {
+            throw new TestbedException("cannot close a connection", failure);
+          }
+        });
+  }
+
+  boolean hasTooManyDifferences() {
+    return differenceCount.get() >= maxDifferenceCount;
+  }
+
+  int getComparedCount() {
+    return comparedCount.get();
+  }
+
+  int getDifferenceCount() {
+    return differenceCount.get();
+  }
+
+  String formatSummary() {
+    return "%d queries (%d with rows) in %d executions, %d differences; skipped reference errors: %s"
+        .formatted(
+            comparedCount.get(),
+            nonEmptyCount.get(),
+            executionCount.get(),
+            differenceCount.get(),
+            skippedStates);
+  }
+
+  private void checkQuery(QueryChecker checker, List<TestTable> tables, long seed) {
+    Fragment query = QueryGenerator.generateQuery(tables, seed);
+    String sql = query.toString();
+    var choices = new Choices(~seed);
+    Map<String, String> sessionSettings = createSessionSettings(choices);
+    QueryOutcome expected = checker.executeOnReference(sql, sessionSettings);
+    // Whether a query fails in planning or at run time may depend on the plan.
+    if (expected instanceof QueryOutcome.Failed failed) {
+      skippedStates.add(failed.sqlState());
+      return;
+    }
+    comparedCount.incrementAndGet();
+    if (expected instanceof QueryOutcome.Succeeded(Answer answer, _) && !answer.rows().isEmpty()) {
+      nonEmptyCount.incrementAndGet();
+    }
+    for (PlanVariant variant : choices.shuffleItems(variants).subList(0, planCount)) {
+      Map<String, String> planSettings = variant.createSettings(choices);
+      executionCount.incrementAndGet();
+      Optional<Difference> difference =
+          checker.findDifference(sql, expected, sessionSettings, planSettings);
+      if (difference.isPresent()) {
+        differenceCount.incrementAndGet();
+        listener.accept(
+            checker.shrinkDifference(query, difference.get(), sessionSettings, planSettings));
+        return;
+      }
+    }
+  }
+
+  private static Map<String, String> createSessionSettings(Choices choices) {
+    Map<String, String> settings = new TreeMap<>();
+    settings.put("TimeZone", choices.pickText("UTC", "America/New_York", "Asia/Kolkata"));
+    if (choices.drawChance(4)) {
+      settings.put("extra_float_digits", "0");
+    }
+    if (choices.drawChance(4)) {
+      settings.put("IntervalStyle", choices.pickText("iso_8601", "sql_standard"));
+      settings.put("bytea_output", "escape");
+    }
+    return settings;
+  }
+}

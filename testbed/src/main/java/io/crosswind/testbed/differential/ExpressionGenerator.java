@@ -1,0 +1,198 @@
+package io.crosswind.testbed.differential;
+
+import static io.crosswind.testbed.differential.Fragment.fill;
+
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Generates scalar expressions and predicates that cannot fail at run time. */
+final class ExpressionGenerator {
+  private static final Pattern ARGUMENT = Pattern.compile("\\{([A-Z]+)}");
+  private static final Fragment TRUE = Fragment.of("true");
+
+  private final Choices choices;
+  private final Subqueries subqueries;
+
+  /** Generates the queries inside expressions. */
+  interface Subqueries {
+    Fragment generateSubquery(Scope scope, List<ValueKind> kinds, boolean isSingleRow);
+  }
+
+  ExpressionGenerator(Choices choices, Subqueries subqueries) {
+    this.choices = choices;
+    this.subqueries = subqueries;
+  }
+
+  /** Returns the kind of a random column, so that expressions of that kind read data. */
+  ValueKind pickKind(Scope scope) {
+    return scope.columns().isEmpty() || choices.drawChance(5)
+        ? choices.pickItem(List.of(ValueKind.values()))
+        : choices.pickItem(scope.columns()).kind();
+  }
+
+  Fragment generateValue(Scope scope, ValueKind kind) {
+    Fragment leaf = generateLeaf(scope, kind);
+    if (choices.drawChance(72)) {
+      return leaf;
+    }
+    int form = choices.drawInt(0, 9);
+    if (form == 0 && scope.subqueryDepth() > 0) {
+      return generateScalarSubquery(scope, kind).withReductions(leaf);
+    }
+    if (form <= 5 && !kind.getFunctions().isEmpty()) {
+      return generateFunction(scope, kind).withReductions(leaf);
+    }
+    Fragment other = choices.drawChance(50) ? generateLiteral(kind) : generateValue(scope, kind);
+    Fragment value =
+        form == 6
+            ? fill("CASE WHEN {} THEN {} ELSE {} END", generatePredicate(scope), leaf, other)
+            : fill(
+                choices.pickText("coalesce", "coalesce", "nullif", "least") + "({}, {})",
+                leaf,
+                other);
+    return value.withReductions(leaf, other);
+  }
+
+  Fragment generatePredicate(Scope scope) {
+    int form = choices.drawInt(0, 99);
+    if (form < 20) {
+      Fragment left = generatePredicate(scope);
+      Fragment right = generatePredicate(scope);
+      return fill("({} {} {})", left, choices.pickText("AND", "OR", "OR"), right)
+          .withReductions(left, right);
+    }
+    if (form < 24) {
+      Fragment operand = generatePredicate(scope);
+      return fill("(NOT {})", operand).withReductions(operand);
+    }
+    if (form < 46 && scope.subqueryDepth() > 0) {
+      return generateSubqueryPredicate(scope).withReductions(TRUE);
+    }
+    if (form >= 94) {
+      return generateFunction(scope, ValueKind.BOOL).withReductions(TRUE);
+    }
+    return generateComparison(scope).withReductions(TRUE);
+  }
+
+  /** Returns a join or correlation condition between two sets of columns. */
+  Fragment generateEquality(
+      List<Scope.Variable> left, List<Scope.Variable> right, boolean isStrict) {
+    for (Scope.Variable first : choices.shuffleItems(right)) {
+      List<ValueKind> kinds =
+          choices.drawChance(25) ? first.kind().listComparableKinds() : List.of(first.kind());
+      List<Scope.Variable> matches =
+          left.stream().filter(column -> kinds.contains(column.kind())).toList();
+      if (!matches.isEmpty()) {
+        Scope.Variable second = choices.pickItem(matches);
+        String operator =
+            isStrict || choices.drawChance(90)
+                ? "="
+                : choices.pickText("IS NOT DISTINCT FROM", "IS NOT DISTINCT FROM", "<", "<>");
+        return fill("({} {} {})", generateKey(second, left), operator, generateKey(first, right));
+      }
+    }
+    return TRUE;
+  }
+
+  Fragment generateLiteral(ValueKind kind) {
+    ColumnType type = choices.pickItem(ColumnType.listTypes(kind));
+    if (type.typeName().equals("small_count")) {
+      type = ColumnType.INTEGER;
+    }
+    return Fragment.of(
+        type.formatLiteral(choices.drawChance(4) ? null : choices.pickItem(type.values())));
+  }
+
+  Fragment generateLeaf(Scope scope, ValueKind kind) {
+    List<Scope.Variable> columns =
+        !scope.outerColumns().isEmpty() && choices.drawChance(12)
+            ? scope.outerColumns()
+            : scope.columns();
+    List<Scope.Variable> matches =
+        columns.stream().filter(column -> column.kind() == kind).toList();
+    return matches.isEmpty() ? generateLiteral(kind) : Fragment.of(choices.pickItem(matches).sql());
+  }
+
+  private Fragment generateKey(Scope.Variable column, List<Scope.Variable> columns) {
+    Fragment plain = Fragment.of(column.sql());
+    if (choices.drawChance(88)) {
+      return plain;
+    }
+    Fragment key =
+        choices.drawChance(50)
+            ? fill("coalesce({}, {})", plain, generateLiteral(column.kind()))
+            : generateValue(new Scope(columns, List.of(), 0), column.kind());
+    return key.withReductions(plain);
+  }
+
+  private Fragment generateFunction(Scope scope, ValueKind kind) {
+    String template = choices.pickItem(kind.getFunctions());
+    Object[] arguments =
+        ARGUMENT
+            .matcher(template)
+            .results()
+            .map(match -> generateValue(scope, ValueKind.valueOf(match.group(1))))
+            .toArray();
+    return fill(ARGUMENT.matcher(template).replaceAll("{}"), arguments);
+  }
+
+  private Fragment generateComparison(Scope scope) {
+    ValueKind kind = pickKind(scope);
+    Fragment value = generateValue(scope, kind);
+    ValueKind otherKind = pickComparableKind(kind);
+    Fragment literal = generateLiteral(otherKind);
+    return switch (choices.drawInt(0, 9)) {
+      case 0, 1 -> fill("({} IS {}NULL)", value, choices.pickText("", "NOT ", "NOT "));
+      case 2, 3 ->
+          fill(
+              "({} {}IN ({}, {}{}))",
+              value,
+              choices.pickText("", "", "NOT "),
+              literal,
+              generateLiteral(otherKind),
+              fill(", {}", generateLiteral(otherKind)).makeOptional());
+      case 4 ->
+          fill("({} BETWEEN SYMMETRIC {} AND {})", value, literal, generateLiteral(otherKind));
+      case 5 -> fill("({} {} {})", value, pickOperator(), generateValue(scope, otherKind));
+      case 6 -> fill("({} IS DISTINCT FROM {})", value, literal);
+      default -> fill("({} {} {})", value, pickOperator(), literal);
+    };
+  }
+
+  private Fragment generateSubqueryPredicate(Scope scope) {
+    ValueKind kind = pickKind(scope);
+    ValueKind otherKind = pickComparableKind(kind);
+    Fragment value = generateValue(scope.restrictToOwnColumns(), kind);
+    String negation = choices.pickText("", "", "NOT ");
+    int form = choices.drawInt(0, 9);
+    if (form < 3) {
+      Fragment query = subqueries.generateSubquery(scope.enterSubquery(true), List.of(kind), false);
+      return fill("({}EXISTS ({}))", negation, query);
+    }
+    if (form < 5) {
+      return fill("({} {} {})", value, pickOperator(), generateScalarSubquery(scope, otherKind));
+    }
+    Scope inner = scope.enterSubquery(choices.drawChance(25));
+    if (form == 5) {
+      ValueKind secondKind = pickKind(scope);
+      Fragment query = subqueries.generateSubquery(inner, List.of(otherKind, secondKind), false);
+      return fill("(({}, {}) {}IN ({}))", value, generateLeaf(scope, secondKind), negation, query);
+    }
+    String test = form == 6 ? pickOperator() + choices.pickText(" ANY", " ALL") : negation + "IN";
+    return fill(
+        "({} {} ({}))", value, test, subqueries.generateSubquery(inner, List.of(otherKind), false));
+  }
+
+  private Fragment generateScalarSubquery(Scope scope, ValueKind kind) {
+    Scope inner = scope.enterSubquery(choices.drawChance(55));
+    return fill("({})", subqueries.generateSubquery(inner, List.of(kind), true));
+  }
+
+  private ValueKind pickComparableKind(ValueKind kind) {
+    return choices.drawChance(20) ? choices.pickItem(kind.listComparableKinds()) : kind;
+  }
+
+  private String pickOperator() {
+    return choices.pickText("=", "=", "<>", "<", "<=", ">", ">=");
+  }
+}

@@ -1,0 +1,46 @@
+package io.crosswind.testbed.differential;
+
+import com.google.common.collect.ImmutableList;
+import java.util.Map;
+
+/** A way to make Crosswind run a query with another plan. */
+enum PlanVariant {
+  CHOSEN,
+  RANDOM,
+  FORCED_SWITCHES,
+  SOME_REWRITES_OFF,
+  FALLBACK;
+
+  private static final String DISABLED_REWRITES = "crosswind.disabled_rewrites";
+  private static final String RANDOM_PLAN_SEED = "crosswind.random_plan_seed";
+  private static final ImmutableList<String> REWRITES =
+      ImmutableList.of(
+          "filter_pushdown",
+          "partition_pruning",
+          "subquery_flattening",
+          "filter_propagation",
+          "join_pushdown",
+          "subtree_pushdown",
+          "semi_join_reduction",
+          "partial_aggregation",
+          "join_shipping",
+          "top_n_pushdown",
+          "java_operators",
+          "chunking");
+
+  Map<String, String> createSettings(Choices choices) {
+    String seed = Integer.toString(choices.drawInt(1, 1_000_000));
+    return switch (this) {
+      case CHOSEN -> Map.of();
+      case RANDOM -> Map.of(RANDOM_PLAN_SEED, seed);
+      case FORCED_SWITCHES -> Map.of(RANDOM_PLAN_SEED, seed, "crosswind.force_switches", "on");
+      case SOME_REWRITES_OFF ->
+          Map.of(
+              RANDOM_PLAN_SEED,
+              seed,
+              DISABLED_REWRITES,
+              String.join(",", choices.shuffleItems(REWRITES).subList(0, choices.drawInt(1, 3))));
+      case FALLBACK -> Map.of(DISABLED_REWRITES, "all");
+    };
+  }
+}

@@ -1,0 +1,91 @@
+package io.crosswind.testbed.differential;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.testbed.client.AnswerComparator;
+import io.crosswind.testbed.client.QueryOutcome;
+import io.crosswind.testbed.fleet.CrosswindNode;
+import io.crosswind.testbed.fleet.PostgresServer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Runs a query on the reference and on a node, and shrinks it if the outcomes differ. */
+final class QueryChecker implements AutoCloseable {
+  private static final Duration REFERENCE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_SHRINK_ATTEMPT_COUNT = 300;
+
+  private final SettingsSession reference;
+  private final SettingsSession node;
+
+  /**
+   * A query whose outcome differs from the reference's.
+   *
+   * @param kind the SQLSTATE that the node returned, or {@code rows}
+   */
+  record Difference(String sql, Map<String, String> settings, String kind, String description) {
+    /** Returns a psql script that reproduces it. */
+    String formatScript() {
+      var script = new StringBuilder("-- " + description.replace('\n', ' ') + "\n");
+      settings.forEach((name, value) -> script.append("SET %s = '%s'; ".formatted(name, value)));
+      return script + "\n" + sql + ";\n";
+    }
+  }
+
+  QueryChecker(PostgresServer referenceServer, CrosswindNode crosswindNode) {
+    reference = new SettingsSession(referenceServer::openAdminConnection, REFERENCE_TIMEOUT);
+    node = new SettingsSession(crosswindNode::openConnection, NODE_TIMEOUT);
+  }
+
+  QueryOutcome executeOnReference(String sql, Map<String, String> sessionSettings) {
+    return reference.executeQuery(sql, sessionSettings);
+  }
+
+  Optional<Difference> findDifference(
+      String sql,
+      QueryOutcome expected,
+      Map<String, String> sessionSettings,
+      Map<String, String> planSettings) {
+    Map<String, String> settings = new TreeMap<>(sessionSettings);
+    settings.putAll(planSettings);
+    QueryOutcome actual = node.executeQuery(sql, settings);
+    String kind = actual instanceof QueryOutcome.Failed failed ? failed.sqlState() : "rows";
+    return AnswerComparator.EXACT
+        .findDifference(sql, expected, actual)
+        .map(description -> new Difference(sql, settings, kind, description));
+  }
+
+  /** Returns the smallest form of {@code query} that still shows the same kind of difference. */
+  Difference shrinkDifference(
+      Fragment query,
+      Difference original,
+      Map<String, String> sessionSettings,
+      Map<String, String> planSettings) {
+    var smallest = new AtomicReference<>(original);
+    query.shrinkWhile(
+        sql -> {
+          QueryOutcome expected = executeOnReference(sql, sessionSettings);
+          if (expected instanceof QueryOutcome.Failed) {
+            return false;
+          }
+          Optional<Difference> difference =
+              findDifference(sql, expected, sessionSettings, planSettings)
+                  .filter(found -> found.kind().equals(original.kind()));
+          difference.ifPresent(smallest::set);
+          return difference.isPresent();
+        },
+        MAX_SHRINK_ATTEMPT_COUNT);
+    return requireNonNull(smallest.get());
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (reference) {
+      node.close();
+    }
+  }
+}

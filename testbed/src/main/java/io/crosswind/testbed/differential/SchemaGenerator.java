@@ -1,0 +1,88 @@
+package io.crosswind.testbed.differential;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Generates small tables with many duplicate and NULL keys, and spreads them over sources. */
+final class SchemaGenerator {
+  private static final int TABLE_COUNT = 14;
+
+  private final Choices choices;
+
+  SchemaGenerator(long seed) {
+    choices = new Choices(seed);
+  }
+
+  List<TestTable> generateTables() {
+    // Few types in one schema make joins on each of them likely.
+    List<ColumnType> types = choices.shuffleItems(ColumnType.ALL).subList(0, 12);
+    return IntStream.range(0, TABLE_COUNT)
+        .mapToObj(index -> generateTable(index == 0 ? "Odd \"T\".0" : "t" + index, types))
+        .toList();
+  }
+
+  private TestTable generateTable(String name, List<ColumnType> types) {
+    List<TestTable.Column> columns = new ArrayList<>();
+    columns.add(new TestTable.Column("id", ColumnType.INTEGER));
+    columns.add(new TestTable.Column("k", choices.pickItem(ColumnType.listTypes(ValueKind.INT))));
+    columns.add(new TestTable.Column("g", ColumnType.INTEGER));
+    columns.add(new TestTable.Column("region", ColumnType.REGION));
+    for (ColumnType type : choices.shuffleItems(types).subList(0, choices.drawInt(2, 6))) {
+      columns.add(
+          new TestTable.Column(choices.drawChance(10) ? "My " + type.name() : type.name(), type));
+    }
+    int partitionCount = choices.drawChance(45) ? 1 : choices.drawInt(2, 4);
+    List<String> sources =
+        choices.shuffleItems(
+            choices.drawChance(25) ? TestCluster.ALL_SOURCES : TestCluster.PLAIN_SOURCES);
+    int declaredColumn = partitionCount > 1 && choices.drawChance(60) ? choices.drawInt(2, 3) : -1;
+    boolean hasPrimaryKey = choices.drawChance(60);
+    boolean reusesIds = choices.drawChance(50);
+    int maxRowCount = choices.pickItem(List.of(3, 12, 24, 24, 48)) / partitionCount + 1;
+    int firstId = 0;
+    List<TestTable.Partition> partitions = new ArrayList<>();
+    for (int index = 0; index < partitionCount; index++) {
+      List<String> declaredValues = new ArrayList<>();
+      if (declaredColumn >= 0) {
+        List<String> values = columns.get(declaredColumn).type().values();
+        for (int value = index; value < values.size(); value += partitionCount) {
+          declaredValues.add(values.get(value));
+        }
+      }
+      int rowCount = choices.drawChance(8) ? 0 : choices.drawInt(maxRowCount / 2, maxRowCount);
+      List<List<@Nullable String>> rows = new ArrayList<>();
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        List<@Nullable String> row = generateRow(columns);
+        if (hasPrimaryKey) {
+          row.set(0, Integer.toString(firstId + rowIndex));
+        }
+        if (declaredColumn >= 0) {
+          row.set(declaredColumn, choices.pickItem(declaredValues));
+        }
+        rows.add(row);
+      }
+      firstId += reusesIds ? 0 : rowCount;
+      partitions.add(
+          new TestTable.Partition(
+              sources.get(index),
+              declaredValues,
+              choices.drawChance(40)
+                  ? TestTable.Storage.ANALYZED
+                  : choices.pickItem(List.of(TestTable.Storage.values())),
+              choices.drawChance(30) ? choices.shuffleItems(columns) : columns,
+              rows));
+    }
+    String partitionColumn = declaredColumn < 0 ? null : columns.get(declaredColumn).name();
+    return new TestTable(name, columns, hasPrimaryKey, partitionColumn, partitions);
+  }
+
+  private List<@Nullable String> generateRow(List<TestTable.Column> columns) {
+    List<@Nullable String> row = new ArrayList<>();
+    for (TestTable.Column column : columns) {
+      row.add(choices.drawChance(12) ? null : choices.pickItem(column.type().values()));
+    }
+    return row;
+  }
+}

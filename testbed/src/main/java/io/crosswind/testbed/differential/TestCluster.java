@@ -1,0 +1,109 @@
+package io.crosswind.testbed.differential;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import io.crosswind.testbed.fleet.ClusterSpec;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.FleetSpec;
+import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.PostgresServer;
+import io.crosswind.testbed.fleet.SourceSpec;
+import io.crosswind.testbed.process.Parallel;
+import io.crosswind.testbed.process.TestbedException;
+import io.crosswind.testbed.wan.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Starts sources that differ in time zone, collation and encoding, and loads tables into them. */
+final class TestCluster {
+  /** These have the locale of the reference. */
+  static final ImmutableList<String> PLAIN_SOURCES = ImmutableList.of("s0", "s1", "s2", "s3");
+
+  static final String C_LOCALE_SOURCE = "s_c";
+  static final String LATIN1_SOURCE = "s_latin1";
+  static final ImmutableList<String> ALL_SOURCES =
+      ImmutableList.<String>builder()
+          .addAll(PLAIN_SOURCES)
+          .add(C_LOCALE_SOURCE, LATIN1_SOURCE)
+          .build();
+
+  /** Compiling a generated query takes far longer than running it. */
+  static final ImmutableMap<String, String> POSTGRES_SETTINGS = ImmutableMap.of("jit", "off");
+
+  private TestCluster() {}
+
+  /** Also writes each server's script to {@code logDirectory}, for reproducing a difference. */
+  static Fleet startFleet(List<TestTable> tables, Layout layout, Path logDirectory) {
+    List<String> regions = Topology.createFiveRegions().regions();
+    List<SourceSpec> sources =
+        IntStream.range(0, ALL_SOURCES.size())
+            .mapToObj(index -> new SourceSpec(ALL_SOURCES.get(index), regions.get(index % 3)))
+            .toList();
+    Fleet fleet =
+        Fleet.start(
+            FleetSpec.builder(sources)
+                .setPostgresSettings(POSTGRES_SETTINGS)
+                .setLogDirectory(logDirectory)
+                .build());
+    try {
+      recreateDatabase(fleet.getServer(C_LOCALE_SOURCE), "LOCALE_PROVIDER libc LOCALE 'C'");
+      recreateDatabase(fleet.getServer(LATIN1_SOURCE), "ENCODING 'LATIN1' LOCALE 'C'");
+      runScript(fleet, fleet.getReference(), tables.stream().map(TestTable::formatReferenceScript));
+      Parallel.runForEach(ALL_SOURCES, source -> loadSource(fleet, source, tables));
+      fleet.startCluster(
+          new ClusterSpec(layout, tables.stream().map(TestTable::toPlacement).toList()));
+      return fleet;
+    } catch (RuntimeException failure) {
+      fleet.close();
+      throw failure;
+    }
+  }
+
+  private static void loadSource(Fleet fleet, String source, List<TestTable> tables) {
+    String defaults =
+        """
+        ALTER DATABASE %1$s SET timezone = 'Australia/Lord_Howe';
+        ALTER DATABASE %1$s SET intervalstyle = 'sql_standard';
+        ALTER DATABASE %1$s SET extra_float_digits = -3;
+        ALTER ROLE %2$s SET datestyle = 'SQL, DMY';
+        """
+            .formatted(PostgresServer.DATABASE, PostgresServer.READER_USER);
+    Stream<String> scripts =
+        tables.stream()
+            .flatMap(table ->
+                table.partitions().stream()
+                    .filter(partition -> partition.source().equals(source))
+                    .map(table::formatSourceScript));
+    runScript(fleet, fleet.getServer(source), Stream.concat(scripts, Stream.of(defaults)));
+  }
+
+  private static void runScript(Fleet fleet, PostgresServer server, Stream<String> statements) {
+    String script = ColumnType.DEFINITIONS + statements.collect(joining());
+    try {
+      Files.writeString(fleet.getLogDirectory().resolve(server.getName() + ".sql"), script);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    server.executeSql(script);
+  }
+
+  private static void recreateDatabase(PostgresServer server, String options) {
+    String database = PostgresServer.DATABASE;
+    try (Connection connection = server.openAdminConnection("template1");
+        var statement = connection.createStatement()) {
+      statement.execute("DROP DATABASE " + database + " WITH (FORCE)");
+      statement.execute("CREATE DATABASE " + database + " TEMPLATE template0 " + options);
+    } catch (SQLException failure) {
+      throw new TestbedException("cannot recreate the database of " + server.getName(), failure);
+    }
+  }
+}

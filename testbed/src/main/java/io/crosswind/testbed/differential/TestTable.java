@@ -1,0 +1,129 @@
+package io.crosswind.testbed.differential;
+
+import static java.util.stream.Collectors.joining;
+
+import io.crosswind.testbed.fleet.TablePlacement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A logical table with its rows and their placement.
+ *
+ * @param name unquoted
+ * @param hasPrimaryKey whether the first column is a key within each partition
+ * @param partitionColumn the unquoted column whose values the partitions declare, if any
+ */
+record TestTable(
+    String name,
+    List<Column> columns,
+    boolean hasPrimaryKey,
+    @Nullable String partitionColumn,
+    List<Partition> partitions) {
+  /** {@code name} is unquoted. */
+  record Column(String name, ColumnType type) {}
+
+  /**
+   * One source's rows.
+   *
+   * @param columnOrder the table's columns in the order of the source
+   * @param rows values in the order of the logical table's columns
+   */
+  record Partition(
+      String source,
+      List<String> declaredValues,
+      Storage storage,
+      List<Column> columnOrder,
+      List<List<@Nullable String>> rows) {}
+
+  /** What kind of relation a source has, and what its statistics say. */
+  enum Storage {
+    ANALYZED,
+    UNANALYZED,
+    /** Indexed, with statistics that claim a million rows. */
+    OVERESTIMATED,
+    VIEW,
+    PARTITIONED
+  }
+
+  static String quoteName(String name) {
+    return name.matches("[a-z][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns whether GROUP BY may rely on the first column. */
+  boolean hasGlobalKey() {
+    return hasPrimaryKey
+        && partitions.size() == 1
+        && partitions.getFirst().storage() != Storage.VIEW;
+  }
+
+  TablePlacement toPlacement() {
+    if (partitions.size() == 1) {
+      return new TablePlacement.Single(name, partitions.getFirst().source());
+    }
+    return new TablePlacement.Partitioned(
+        name,
+        partitionColumn,
+        partitions.stream()
+            .map(part -> new TablePlacement.Partition(part.source(), part.declaredValues()))
+            .toList());
+  }
+
+  String formatReferenceScript() {
+    String table = quoteName(name);
+    return formatCreate(table, partitions.getFirst().columnOrder(), hasGlobalKey())
+        + ";\n"
+        + partitions.stream().map(part -> formatInsert(table, part)).collect(joining())
+        + "ANALYZE %s;\n".formatted(table);
+  }
+
+  String formatSourceScript(Partition partition) {
+    String table = quoteName(name);
+    String storedTable = quoteName(name + "_stored");
+    String create = formatCreate(table, partition.columnOrder(), hasPrimaryKey);
+    String fill = " WITH (autovacuum_enabled = false);\n" + formatInsert(table, partition);
+    String analyze = "ANALYZE %s;\n".formatted(table);
+    return switch (partition.storage()) {
+      case UNANALYZED -> create + fill;
+      case ANALYZED -> create + fill + analyze;
+      case OVERESTIMATED ->
+          create
+              + fill
+              + "CREATE INDEX ON %s (%s);\n".formatted(table, quoteName(columns.get(1).name()))
+              + analyze
+              + "UPDATE pg_class SET reltuples = 1e6 WHERE oid = %s::regclass;\n"
+                  .formatted(ColumnType.quoteValue(table));
+      case VIEW ->
+          create
+              + fill
+              + "ALTER TABLE %1$s RENAME TO %2$s;\nCREATE VIEW %1$s AS TABLE %2$s;\n"
+                  .formatted(table, storedTable);
+      case PARTITIONED ->
+          "%s PARTITION BY RANGE (%s);\nCREATE TABLE %s PARTITION OF %s DEFAULT"
+                  .formatted(create, quoteName(columns.getFirst().name()), storedTable, table)
+              + fill
+              + analyze;
+    };
+  }
+
+  private String formatCreate(String table, List<Column> columnOrder, boolean hasKey) {
+    return columnOrder.stream()
+        .map(column ->
+            "%s %s%s%s"
+                .formatted(
+                    quoteName(column.name()),
+                    column.type().typeName(),
+                    column.type().collation(),
+                    hasKey && column.equals(columns.getFirst()) ? " PRIMARY KEY" : ""))
+        .collect(joining(", ", "CREATE TABLE " + table + " (", ")"));
+  }
+
+  private String formatInsert(String table, Partition partition) {
+    if (partition.rows().isEmpty()) {
+      return "";
+    }
+    String names = columns.stream().map(column -> quoteName(column.name())).collect(joining(", "));
+    return partition.rows().stream()
+        .map(row -> row.stream().map(ColumnType::quoteValue).collect(joining(", ", "(", ")")))
+        .collect(joining(",\n  ", "INSERT INTO %s (%s) VALUES\n  ".formatted(table, names), ";\n"));
+  }
+}
