@@ -21,6 +21,8 @@ import picocli.CommandLine.Command;
       CheckCommand.class,
       InitCommand.class,
       CreateCertificatesCommand.class,
+      AddUserCommand.class,
+      RemoveUserCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -1,4 +1,6 @@
 package io.crosswind.server.security;
+import java.util.function.Consumer;
+import java.nio.channels.FileChannel;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,7 +28,7 @@ public final class UsersFile {
   private UsersFile() {}
 
   /** Returns the accounts by name, in the file's order. Throws ConfigException. */
-  public static Map<String, Account> readAccounts(Path file) {
+  static Map<String, Account> readAccounts(Path file) {
     YamlValue root = YamlValue.readFile(file);
     root.checkKeys("version", "users");
     root.findValue("version").ifPresent(version -> version.asInt(1, FORMAT_VERSION));
@@ -45,8 +47,19 @@ public final class UsersFile {
     return accounts;
   }
 
+  /** Applies {@code change} to the accounts, which it may modify. Concurrent processes take turns. */
+  public static void updateAccounts(Path file, Consumer<Map<String, Account>> change) throws IOException {
+    Path lockFile = file.resolveSibling("." + file.getFileName() + ".lock");
+    try (var channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = channel.lock()) {
+      Map<String, Account> accounts = Files.exists(file) && Files.size(file) > 0 ? readAccounts(file) : new LinkedHashMap<>();
+      change.accept(accounts);
+      writeAccounts(file, accounts.values());
+    }
+  }
+
   /** Replaces the file atomically. A new file is readable by its owner only. */
-  public static void writeAccounts(Path file, Collection<Account> accounts) throws IOException {
+  private static void writeAccounts(Path file, Collection<Account> accounts) throws IOException {
     ObjectNode root = YAML.createObjectNode().put("version", FORMAT_VERSION);
     ArrayNode entries = root.putArray("users");
     for (Account account : accounts) {

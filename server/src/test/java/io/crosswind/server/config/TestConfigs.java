@@ -21,7 +21,7 @@ public final class TestConfigs {
     for (int index = 0; index < nodeCount; index++) {
       text.append(
           "  - {id: n%d, region: r%d, host: 127.0.0.1, sql_port: %d, http_port: %d, cluster_port: %d}\n"
-              .formatted(index, index, 100 + index, 200 + index, findFreePort()));
+              .formatted(index, index, findFreePort(), findFreePort(), findFreePort()));
     }
     return ConfigLoader.loadConfig(
         Files.writeString(directory.resolve("crosswind.yaml"), text + sections));

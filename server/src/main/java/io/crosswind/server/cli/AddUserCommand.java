@@ -1,0 +1,100 @@
+package io.crosswind.server.cli;
+
+import io.crosswind.server.security.Account;
+import java.util.Arrays;
+import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.security.Grant;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.crosswind.server.security.ScramVerifier;
+import java.nio.charset.StandardCharsets;
+import io.crosswind.server.security.User;
+import io.crosswind.server.security.UsersFile;
+
+import java.io.BufferedReader;
+import java.io.Console;
+import java.io.InputStreamReader;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "add-user",
+    description =
+        "Adds a user to security.users_file, or replaces one. Prompts for the password, or reads it from standard input.")
+final class AddUserCommand implements Callable<Integer> {
+  @Mixin private UserOptions options = new UserOptions();
+
+  @Option(
+      names = "--grant",
+      split = ",",
+      paramLabel = "TABLE",
+      description = "A table that the user may read: TABLE, SOURCE.TABLE, SOURCE.*, public.* or *.")
+  private List<String> grants = List.of();
+
+  @Option(names = "--admin", description = "Reads every table, and sees and cancels every user's queries.")
+  private boolean isAdmin;
+
+  @Option(names = "--keep-password", description = "Replaces only the rights of an existing user.")
+  private boolean keepsPassword;
+
+  @Override
+  public Integer call() throws IOException {
+    Path usersFile = options.getUsersFile();
+    User user = createUser();
+    Optional<ScramVerifier> newVerifier =
+        keepsPassword ? Optional.empty() : Optional.of(ScramVerifier.fromPassword(readPassword()));
+    UsersFile.updateAccounts(
+        usersFile,
+        accounts -> {
+          ScramVerifier verifier =
+              newVerifier
+                  .or(() -> Optional.ofNullable(accounts.get(user.name())).map(Account::verifier))
+                  .orElseThrow(options::createUnknownUserError);
+          accounts.put(user.name(), new Account(user, verifier));
+        });
+    System.out.printf(
+        "%s: user \"%s\" %s. Copy the file to every node; no restart is needed.%n",
+        usersFile, user.name(), describeRights(user));
+    return 0;
+  }
+
+  private User createUser() {
+    try {
+      return new User(options.name, isAdmin, grants.stream().map(String::strip).map(Grant::parse).toList());
+    } catch (IllegalArgumentException failure) {
+      throw new ConfigException(String.valueOf(failure.getMessage()), failure);
+    }
+  }
+
+  private static String describeRights(User user) {
+    if (user.isAdmin()) {
+      return "is an administrator";
+    }
+    return user.grants().isEmpty() ? "may read no table (see --grant)" : "may read " + user.grants();
+  }
+
+  @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.
+  private static String readPassword() throws IOException {
+    Console console = System.console();
+    String password;
+    if (console == null) {
+      var input = new InputStreamReader(System.in, StandardCharsets.UTF_8.newDecoder());
+      password = Objects.requireNonNullElse(new BufferedReader(input).readLine(), "").replaceFirst("^\uFEFF", "");
+    } else {
+      char[] characters = console.readPassword("Password: ");
+      if (characters == null || !Arrays.equals(characters, console.readPassword("Repeat the password: "))) {
+        throw new ConfigException("the passwords differ");
+      }
+      password = new String(characters);
+    }
+    if (password.isEmpty()) {
+      throw new ConfigException("the password must not be empty");
+    }
+    return password;
+  }
+}

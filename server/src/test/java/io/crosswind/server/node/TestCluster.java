@@ -1,0 +1,220 @@
+package io.crosswind.server.node;
+import java.io.StringReader;
+import java.util.Properties;
+
+import java.util.ArrayList;
+import io.crosswind.server.config.ClusterConfig;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.crosswind.server.config.NodeConfig;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import java.io.UncheckedIOException;
+
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.postgres.TestPostgres;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+
+/**
+ * Nodes in this JVM, in front of one PostgreSQL server with the sources {@code crm} and {@code
+ * sales}. The tests of the client interfaces share two clusters, which stop with the JVM.
+ */
+public final class TestCluster {
+  /** Needs SASLprep, UTF-8 and care with the separator of HTTP Basic authentication. */
+  public static final String PASSWORD = "pä:ss\u00A0word";
+
+  private static final String CUSTOMERS =
+      """
+      CREATE TYPE tier AS ENUM ('gold', 'silver');
+      CREATE TABLE customers (id integer PRIMARY KEY, name text NOT NULL, tier tier, joined_on date);
+      INSERT INTO customers SELECT id, 'customer ' || id, CASE WHEN id % 3 = 0 THEN 'gold'::tier END,
+        DATE '2024-01-01' + id FROM generate_series(1, 20) id;
+      CREATE TABLE salaries (employee text PRIMARY KEY, amount numeric);
+      INSERT INTO salaries VALUES ('a', 1);
+      """;
+  private static final String ORDERS =
+      """
+      CREATE TABLE orders (id bigint PRIMARY KEY, customer_id integer, amount numeric(10, 2), ordered_at timestamptz);
+      INSERT INTO orders SELECT id, id % 20 + 1, id / 4.0, TIMESTAMPTZ '2024-03-01 00:00+00' + id * INTERVAL '1 hour'
+        FROM generate_series(1, 40000) id;
+      CREATE VIEW slow_rows AS SELECT 1 AS id FROM pg_sleep(600);
+      ANALYZE;
+      """;
+  private static final String SECTIONS =
+      """
+      sources:
+        - {name: crm, region: r0, url: 'postgresql://reader@127.0.0.1:%1$d/crm'}
+        - {name: sales, region: r1, url: 'postgresql://reader@127.0.0.1:%1$d/sales'}
+      tables:
+        - {name: customers, source: crm}
+        - {name: salaries, source: crm}
+        - {name: orders, source: sales}
+      views:
+        - {name: payroll, sql: 'SELECT sum(amount) AS total FROM salaries'}
+      """;
+  private static final Supplier<TestCluster> OPEN = Suppliers.memoize(() -> startCluster(1, false));
+  private static final Supplier<TestCluster> SECURED = Suppliers.memoize(() -> startCluster(2, true));
+
+  private final Path directory;
+  private final TestPostgres source;
+  private final ClusterConfig config;
+
+  private TestCluster(int nodeCount, boolean isSecured) throws IOException {
+    directory = Files.createTempDirectory("crosswind-clients");
+    directory.toFile().setExecutable(true, false);
+    source = new TestPostgres(directory.resolve("source"));
+    source.executeScript("postgres", "CREATE DATABASE crm");
+    source.executeScript("postgres", "CREATE DATABASE sales");
+    source.executeScript("crm", CUSTOMERS);
+    source.executeScript("sales", ORDERS);
+    source.executeScript("postgres", CUSTOMERS + ORDERS);
+    String security = isSecured ? "security: {certificate_dir: certificates, users_file: users.yaml}\n" : "";
+    config = TestConfigs.createConfig(directory, nodeCount, SECTIONS.formatted(source.getPort()) + security);
+    if (isSecured) {
+      runCommand("", "create-certificates");
+      runCommand(PASSWORD, "add-user", "root", "--admin");
+      runCommand(PASSWORD, "add-user", "analyst", "--grant", "customers,sales.*", "--grant", "orders");
+    }
+    List<Node> nodes = new ArrayList<>();
+    for (NodeConfig node : config.nodes()) {
+      nodes.add(Node.start(config, node.id(), Files.createDirectory(directory.resolve(node.id()))));
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCluster(nodes)));
+    for (int index = 0; index < nodeCount; index++) {
+      int nodeIndex = index;
+      TestPostgres.waitUntil(() -> canQuerySources(nodeIndex));
+    }
+  }
+
+  /** Returns one node without passwords or TLS. */
+  public static TestCluster getOpen() {
+    return OPEN.get();
+  }
+
+  /** Returns two nodes with TLS, the administrator {@code root} and the user {@code analyst}. */
+  public static TestCluster getSecured() {
+    return SECURED.get();
+  }
+
+  /** Returns the source server, whose database {@code postgres} holds all tables as a reference. */
+  public TestPostgres getSource() {
+    return source;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public NodeConfig getNode(int nodeIndex) {
+    return config.nodes().get(nodeIndex);
+  }
+
+  public Path getAuthorityFile() {
+    return directory.resolve("certificates/ca.crt");
+  }
+
+  public boolean isSecured() {
+    return config.security().usersFile() != null;
+  }
+
+  /** {@code options} are pgjdbc's, each as {@code name=value}. */
+  public Connection connect(int nodeIndex, String user, String... options) throws SQLException {
+    var properties = new Properties();
+    properties.putAll(Map.of("user", user, "password", PASSWORD));
+    if (isSecured()) {
+      properties.putAll(Map.of("sslmode", "verify-full", "sslrootcert", getAuthorityFile().toString()));
+    }
+    properties.load(new StringReader(String.join("\n", options)));
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/crosswind".formatted(getNode(nodeIndex).sqlPort()), properties);
+  }
+
+  /** Returns the number of statements that are reading {@code sales.slow_rows} at the source. */
+  public long countSlowStatements() {
+    return source.queryLong("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+  }
+
+  /** Runs {@code crosswind} on this cluster's configuration, and returns its output. */
+  public String runCommand(String input, String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "io.crosswind.server.cli.Main"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--config", directory.resolve("crosswind.yaml").toString()));
+    return runProcess(new ProcessBuilder(command), input + "\n");
+  }
+
+  /** Returns the standard output and error of a process, followed by a non-zero exit code. */
+  public static String runProcess(ProcessBuilder builder, String input) {
+    try {
+      Process process = builder.redirectErrorStream(true).start();
+      try (OutputStream standardInput = process.getOutputStream()) {
+        standardInput.write(input.getBytes(StandardCharsets.UTF_8));
+      }
+      String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      int exitCode = process.onExit().join().exitValue();
+      return exitCode == 0 ? output : output + "exit code " + exitCode;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Returns each row as its values joined by {@code |}. */
+  public static List<String> queryRows(Connection connection, String sql) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      return readRows(statement.executeQuery(sql));
+    }
+  }
+
+  /** Reads the named columns, or all if none is named. */
+  public static List<String> readRows(ResultSet results, String... columnNames) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    while (results.next()) {
+      List<String> values = new ArrayList<>();
+      for (String name : columnNames) {
+        values.add(results.getString(name));
+      }
+      for (int column = 1; columnNames.length == 0 && column <= results.getMetaData().getColumnCount(); column++) {
+        values.add(results.getString(column));
+      }
+      rows.add(String.join("|", values));
+    }
+    return rows;
+  }
+
+  private static TestCluster startCluster(int nodeCount, boolean isSecured) {
+    try {
+      return new TestCluster(nodeCount, isSecured);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private boolean canQuerySources(int nodeIndex) {
+    try (Connection connection = connect(nodeIndex, "root")) {
+      return !queryRows(connection, "SELECT FROM customers c JOIN orders o USING (id)").isEmpty();
+    } catch (SQLException notReady) {
+      return false;
+    }
+  }
+
+  private void stopCluster(List<Node> nodes) {
+    nodes.forEach(Node::close);
+    source.close();
+    try {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.crosswind.server.pgwire;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Map;
+import java.nio.file.Path;
+import io.crosswind.server.local.PostgresInstallation;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import java.io.UncheckedIOException;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs psql and the Python drivers, which scripts/setup-tests installs, against secured nodes. */
+class CommandLineClientsTest {
+  private static final String PYTHON = Path.of(System.getProperty("crosswind.home"), ".tools/python/bin/python3").toString();
+
+  private final TestCluster cluster = TestCluster.getSecured();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"root", "analyst"})
+  void runsPsqlMetaCommands(String user) {
+    String script =
+        """
+        \\set ON_ERROR_STOP on
+        \\dt
+        \\dt+ sales.*
+        \\d orders
+        \\d+ customers
+        \\d crosswind.queries
+        \\dn+
+        \\dT+ *.tier
+        \\dv
+        \\di
+        \\df lower
+        \\dp
+        \\du
+        \\l
+        \\set FETCH_COUNT 7
+        SELECT name FROM customers ORDER BY id;
+        \\copy (SELECT id, amount FROM orders WHERE id < 3 ORDER BY id) TO pstdout CSV HEADER
+        EXPLAIN ANALYZE SELECT count(*) FROM orders;
+        """;
+    assertThat(TestCluster.runProcess(createClient(user, findPsql(), "-X"), script))
+        .doesNotContain("exit code")
+        .contains("Table \"public.orders\"", "numeric(10,2)", "customer 20", "id,amount\n1,0.25\n2,0.50\n", "QUERY PLAN", "estimated_ms=");
+  }
+
+  @Test
+  void cancelsPsqlQueryOnInterrupt() throws Exception {
+    Process psql = createClient("analyst", findPsql(), "-X", "-c", "TABLE sales.slow_rows").start();
+    TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
+    new ProcessBuilder("sh", "-c", "kill -INT " + psql.pid()).start().waitFor();
+    assertThat(psql.getErrorStream()).asString(StandardCharsets.UTF_8).contains("canceling statement due to user request");
+    TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
+  }
+
+  @Test
+  void runsPsycopg() {
+    String script =
+        """
+        import datetime, decimal, psycopg
+        with psycopg.connect() as connection:
+            sql = "SELECT amount, %s, %s FROM orders WHERE id = ANY(%s)"
+            values = [datetime.date(2024, 2, 29), decimal.Decimal("1.50"), [2]]
+            for is_binary in (False, True):
+                print(connection.execute(sql, values, prepare=True, binary=is_binary).fetchall())
+            with connection.transaction(), connection.cursor("named") as cursor:
+                print(sum(1 for _ in cursor.execute("SELECT id FROM orders WHERE id <= %s", [250])))
+            with connection.cursor().copy("COPY (SELECT max(id) FROM orders) TO STDOUT BINARY") as copy:
+                copy.set_types(["int8"])
+                print(list(copy.rows()))
+        """;
+    String row = "[(Decimal('0.50'), datetime.date(2024, 2, 29), Decimal('1.50'))]\n";
+    assertThat(TestCluster.runProcess(createClient("analyst", PYTHON, "-"), script)).isEqualTo(row + row + "250\n[(40000,)]\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"root", "analyst"})
+  void runsSqlAlchemyWithPandas(String user) {
+    String script =
+        """
+        import pandas, sqlalchemy
+        engine = sqlalchemy.create_engine("postgresql+psycopg2://")
+        print(sqlalchemy.inspect(engine).get_pk_constraint("orders")["constrained_columns"])
+        print(pandas.read_sql_table("customers", engine).tier.value_counts().to_dict())
+        with engine.connect().execution_options(stream_results=True) as connection:
+            frames = pandas.read_sql(sqlalchemy.text("SELECT id FROM orders"), connection, chunksize=9000)
+            print(sum(frame.id.sum() for frame in frames))
+        """;
+    assertThat(TestCluster.runProcess(createClient(user, PYTHON, "-W", "ignore", "-"), script))
+        .isEqualTo("['id']\n{'gold': 6}\n800020000\n");
+  }
+
+  private static String findPsql() {
+    return PostgresInstallation.findBinaryDirectory().resolve("psql").toString();
+  }
+
+  private ProcessBuilder createClient(String user, String... command) {
+    var builder = new ProcessBuilder(command);
+    try {
+      // A file carries the non-ASCII password whatever the JVM's locale is.
+      Path passwordFile = Files.createTempFile(cluster.getDirectory(), "pgpass", "");
+      Files.writeString(passwordFile, "*:*:*:*:" + TestCluster.PASSWORD.replace(":", "\\:"));
+      builder.environment().put("PGPASSFILE", passwordFile.toString());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "PGHOST", "127.0.0.1",
+                "PGPORT", Integer.toString(cluster.getNode(0).sqlPort()),
+                "PGDATABASE", "crosswind",
+                "PGUSER", user,
+                "PGSSLMODE", "verify-full",
+                "PGSSLROOTCERT", cluster.getAuthorityFile().toString(),
+                "PGCHANNELBINDING", "require"));
+    return builder;
+  }
+}
