@@ -11,7 +11,8 @@ demo: build
 	bin/crosswind-testbed demo
 
 # Maven does not recompile when only the profile changes, and the linters run in the compiler.
-test: setup
+test:
+	scripts/setup --tests
 	rm -rf */target/maven-status
 	scripts/mvn spotless:check -Plint verify
 

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import java.io.UncheckedIOException;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.server.node.TestCluster;
@@ -16,9 +17,8 @@ import io.crosswind.server.postgres.TestPostgres;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs psql and the Python drivers, which scripts/setup-tests installs, against secured nodes. */
+/** Runs psql and the Python drivers, which scripts/setup installs, against secured nodes. */
 class CommandLineClientsTest {
-  private static final String PYTHON = Path.of(System.getProperty("crosswind.home"), ".tools/python/bin/python3").toString();
 
   private final TestCluster cluster = TestCluster.getSecured();
 
@@ -77,7 +77,7 @@ class CommandLineClientsTest {
                 print(list(copy.rows()))
         """;
     String row = "[(Decimal('0.50'), datetime.date(2024, 2, 29), Decimal('1.50'))]\n";
-    assertThat(TestCluster.runProcess(createClient("analyst", PYTHON, "-"), script)).isEqualTo(row + row + "250\n[(40000,)]\n");
+    assertThat(TestCluster.runProcess(createClient("analyst", findPython(), "-"), script)).isEqualTo(row + row + "250\n[(40000,)]\n");
   }
 
   @ParameterizedTest
@@ -93,8 +93,14 @@ class CommandLineClientsTest {
             frames = pandas.read_sql(sqlalchemy.text("SELECT id FROM orders"), connection, chunksize=9000)
             print(sum(frame.id.sum() for frame in frames))
         """;
-    assertThat(TestCluster.runProcess(createClient(user, PYTHON, "-W", "ignore", "-"), script))
+    assertThat(TestCluster.runProcess(createClient(user, findPython(), "-W", "ignore", "-"), script))
         .isEqualTo("['id']\n{'gold': 6}\n800020000\n");
+  }
+
+  private static String findPython() {
+    Path python = Path.of(System.getProperty("crosswind.home"), ".tools/python/bin/python3");
+    assumeTrue(Files.exists(python), "run scripts/setup --tests to install the Python drivers");
+    return python.toString();
   }
 
   private static String findPsql() {
