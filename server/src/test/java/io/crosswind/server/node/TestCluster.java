@@ -134,7 +134,10 @@ public final class TestCluster {
     if (isSecured()) {
       properties.putAll(Map.of("sslmode", "verify-full", "sslrootcert", getAuthorityFile().toString()));
     }
-    properties.load(new StringReader(String.join("\n", options)));
+    for (String option : options) {
+ String[] nameAndValue = option.split("=", 2);
+ properties.put(nameAndValue[0], nameAndValue[1]);
+}
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:%d/crosswind".formatted(getNode(nodeIndex).sqlPort()), properties);
   }
