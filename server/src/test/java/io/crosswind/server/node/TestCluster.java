@@ -50,18 +50,6 @@ public final class TestCluster {
       CREATE VIEW slow_rows AS SELECT 1 AS id FROM pg_sleep(600);
       ANALYZE;
       """;
-  private static final String SECTIONS =
-      """
-      sources:
-        - {name: crm, region: r0, url: 'postgresql://reader@127.0.0.1:%1$d/crm'}
-        - {name: sales, region: r1, url: 'postgresql://reader@127.0.0.1:%1$d/sales'}
-      tables:
-        - {name: customers, source: crm}
-        - {name: salaries, source: crm}
-        - {name: orders, source: sales}
-      views:
-        - {name: payroll, sql: 'SELECT sum(amount) AS total FROM salaries'}
-      """;
   private static final Supplier<TestCluster> OPEN = Suppliers.memoize(() -> startCluster(1, false));
   private static final Supplier<TestCluster> SECURED = Suppliers.memoize(() -> startCluster(2, true));
 
@@ -79,7 +67,7 @@ public final class TestCluster {
     source.executeScript("sales", ORDERS);
     source.executeScript("postgres", CUSTOMERS + ORDERS);
     String security = isSecured ? "security: {certificate_dir: certificates, users_file: users.yaml}\n" : "";
-    config = TestConfigs.createConfig(directory, nodeCount, SECTIONS.formatted(source.getPort()) + security);
+    config = TestConfigs.createConfig(directory, nodeCount, formatSections(source.getPort()) + security);
     if (isSecured) {
       runCommand("", "create-certificates");
       runCommand(PASSWORD, "add-user", "root", "--admin");
@@ -202,6 +190,20 @@ public final class TestCluster {
       throw new UncheckedIOException(failure);
     }
   }
+
+  private static String formatSections(int sourcePort) {
+ return """
+      sources:
+        - {name: crm, region: r0, url: 'postgresql://reader@127.0.0.1:%1$d/crm'}
+        - {name: sales, region: r1, url: 'postgresql://reader@127.0.0.1:%1$d/sales'}
+      tables:
+        - {name: customers, source: crm}
+        - {name: salaries, source: crm}
+        - {name: orders, source: sales}
+      views:
+        - {name: payroll, sql: 'SELECT sum(amount) AS total FROM salaries'}
+      """.formatted(sourcePort);
+}
 
   private boolean canQuerySources(int nodeIndex) {
     try (Connection connection = connect(nodeIndex, "root")) {
