@@ -70,9 +70,7 @@ final class QueryEndpoints {
     List<ObjectNode> queries =
         dispatcher.listReports(RequestGuard.getClient(context)).stream()
             .limit(readCount(context, "limit", DEFAULT_LIST_LENGTH))
-            .map(report ->
-                ApiJson.formatReport(report)
-                    .<ObjectNode>without(List.of("stages", "snapshots", "switches")))
+            .map(ApiJson::formatSummary)
             .toList();
     context.json(Map.of("queries", queries));
   }

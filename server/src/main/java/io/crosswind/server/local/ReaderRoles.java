@@ -49,7 +49,8 @@ final class ReaderRoles {
       script.append("CREATE ROLE %s ROLE %s;".formatted(role, LocalServer.READER_LOGIN));
     }
     for (TableName name : relations) {
-      script.append("GRANT SELECT ON %s TO %s;".formatted(SqlText.quoteTableName(name), role));
+      // information_schema hides the constraints of a table from a role that has only SELECT.
+ script.append("GRANT SELECT, REFERENCES ON %s TO %s;".formatted(SqlText.quoteTableName(name), role));
     }
     server.executeScriptAsOwner(script.toString());
     return role;

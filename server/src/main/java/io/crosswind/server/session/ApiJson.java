@@ -1,4 +1,5 @@
 package io.crosswind.server.session;
+import java.util.List;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -12,7 +13,8 @@ import java.util.Optional;
 
 /** The JSON form of reports, shared by the HTTP API and the system tables. */
 public final class ApiJson {
-  private static final ObjectMapper MAPPER =
+  private static final int MAX_LISTED_SQL_LENGTH = 4096;
+ private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private ApiJson() {}
@@ -27,7 +29,14 @@ public final class ApiJson {
     return json.set("error", error == null ? null : formatError(error));
   }
 
-  public static ObjectNode formatError(QueryError error) {
+  /** Returns a report for a list: without its details, and with at most the start of long SQL. */
+ public static ObjectNode formatSummary(QueryReport report) {
+   String sql = report.sql();
+   int length = sql.offsetByCodePoints(0, Math.min(sql.codePointCount(0, sql.length()), MAX_LISTED_SQL_LENGTH));
+   return formatReport(report).put("sql", sql.substring(0, length)).without(List.of("stages", "snapshots", "switches"));
+ }
+
+ public static ObjectNode formatError(QueryError error) {
     ObjectNode json =
         MAPPER.createObjectNode().put("sqlstate", error.sqlState()).put("message", error.message());
     Optional.ofNullable(error.detail()).ifPresent(detail -> json.put("detail", detail));

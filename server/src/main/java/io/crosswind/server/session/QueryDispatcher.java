@@ -1,4 +1,6 @@
 package io.crosswind.server.session;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
@@ -93,9 +95,12 @@ public final class QueryDispatcher {
           "the query has %d parameters, got %d values"
               .formatted(query.parameterTypeOids().size(), parameterValues.size()));
     }
-    QueryRequest request = session.createRequest(client, query, parameterValues, receivedNanos);
+    QueryRequest request = authorizeRequest(client, session.createRequest(client, query, parameterValues, receivedNanos));
+ if (query.tables().isEmpty() && !query.columns().isEmpty() && CatalogRewriter.mayReadCatalog(query)) {
+   request = materializeCatalogQuery(request);
+ }
     QueryReport report =
-        queryService.submitQuery(authorizeRequest(client, request), idempotencyKey);
+        queryService.submitQuery(request, idempotencyKey);
     recordQuery("query", client, query, report.id());
     return report;
   }
@@ -221,33 +226,45 @@ public final class QueryDispatcher {
     return queryService.explainQuery(authorized, isAnalyze, cancellation);
   }
 
-  /** Checks the grants as they are now, and substitutes the system tables. */
+  /** Checks the grants as they are now, and rewrites references to the catalog. */
   private QueryRequest authorizeRequest(Client client, QueryRequest request) {
     AnalyzedQuery query = request.query();
     accessControl.checkGrants(client, query);
-    Optional<SystemTables.Expansion> expansion =
-        systemTables.expandQuery(query, accessControl.getUser(client));
-    if (expansion.isEmpty()) {
+    User user = accessControl.getUser(client);
+    var rewriter = new CatalogRewriter(query, user);
+    Optional<String> rewrittenSql = rewriter.rewriteSql();
+    if (rewrittenSql.isEmpty()) {
       return request;
     }
-    AnalyzedQuery expanded =
-        database.analyzeQuery(
-            expansion.get().sql(),
-            expansion.get().parameterTypeOids(),
-            request.settings(),
-            request.user());
     List<@Nullable String> parameterValues = new ArrayList<>(request.parameterValues());
-    parameterValues.addAll(expansion.get().addedValues());
+    rewriter.getSystemTableNames().forEach(table -> parameterValues.add(systemTables.formatRows(table, user)));
+    return replaceQuery(request, rewrittenSql.get(), rewriter.listParameterTypeOids(), parameterValues);
+  }
+
+  /**
+   * Replaces a catalog query with one that returns its rows from parameters. A stage could not run
+   * it, because stages do not run under the user's role.
+   */
+  private QueryRequest materializeCatalogQuery(QueryRequest request) {
+    List<String> arrays = evaluator.readColumnArrays(request);
+    String columns = IntStream.rangeClosed(1, arrays.size()).mapToObj("unnest($%d::text[])"::formatted).collect(Collectors.joining(", "));
+    return replaceQuery(request, "SELECT " + columns, List.of(), new ArrayList<>(arrays));
+  }
+
+  /** Returns a request that runs {@code sql}, but reports the client's text and columns. */
+  private QueryRequest replaceQuery(QueryRequest request, String sql, List<Integer> parameterTypeOids, List<@Nullable String> parameterValues) {
+    AnalyzedQuery query = request.query();
+    AnalyzedQuery replacement = database.analyzeQuery(sql, parameterTypeOids, request.settings(), request.user());
     return new QueryRequest(
         request.user(),
         new AnalyzedQuery(
             query.sql(),
-            expanded.canonicalSql(),
+            replacement.canonicalSql(),
             query.columns(),
-            expanded.parameterTypeOids(),
-            expanded.parameterTypes(),
-            expanded.tables(),
-            expanded.catalog()),
+            replacement.parameterTypeOids(),
+            replacement.parameterTypes(),
+            replacement.tables(),
+            replacement.catalog()),
         parameterValues,
         request.settings(),
         request.options(),

@@ -80,7 +80,21 @@ class AccessControlTest {
   }
 
   @Test
-  void showsUsersOnlyTheirOwnQueries() throws Exception {
+ void appliesGrantsToCatalogQueryOverHttp() throws Exception {
+   try (var analyst = new ApiClient(cluster, 0, "analyst", PASSWORD)) {
+     String path = analyst.waitForQuery(analyst.postSql("SELECT table_name, NULL::int FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1"));
+     assertThat(analyst.getPath(path + "/results").parseJson().get("rows")).hasToString("[[\"customers\",null],[\"orders\",null]]");
+   }
+ }
+
+ @Test
+ void hidesOtherSessionsInPrivatePostgres() throws SQLException {
+   try (Connection connection = cluster.connect(0, "analyst")) {
+     assertThat(queryRows(connection, "SELECT query FROM pg_stat_activity WHERE query ILIKE '%select%'")).isEmpty();
+   }
+ }
+
+ @Test void showsUsersOnlyTheirOwnQueries() throws Exception {
     try (var root = new ApiClient(cluster, 0, "root", PASSWORD);
         var analyst = new ApiClient(cluster, 1, "analyst", PASSWORD);
         Connection connection = cluster.connect(0, "analyst")) {
