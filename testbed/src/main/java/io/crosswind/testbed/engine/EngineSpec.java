@@ -1,4 +1,5 @@
 package io.crosswind.testbed.engine;
+import java.util.Optional;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -19,11 +20,11 @@ import java.util.TreeMap;
 /** An engine to start, written as {@code KIND[:KEY=VALUE]...}; {@link #SYNTAX} lists the forms. */
 public record EngineSpec(String kind, Map<String, String> options) {
   public static final String SYNTAX =
-      "regional, central or single_node, each with optional :home=CHECKOUT, :live_costs=false and"
+      "regional, central or single_node, each with optional :home=CHECKOUT, :secure=true, :live_costs=false and"
           + " :reoptimization=false; trino:home=DIRECTORY with optional catalog properties as :KEY=VALUE; postgres_fdw. Each accepts :name=LABEL";
 
   private static final Set<String> CROSSWIND_KEYS =
-      Set.of("name", "home", "live_costs", "reoptimization");
+      Set.of("name", "home", "live_costs", "reoptimization", "secure");
   private static final Map<String, Set<String>> KEYS_BY_KIND =
       Map.of(
           "regional", CROSSWIND_KEYS,
@@ -51,7 +52,7 @@ public record EngineSpec(String kind, Map<String, String> options) {
 
   /** Returns the {@code name} option, or else the kind followed by each planner switch. */
   public String getLabel() {
-    var label = new StringBuilder(kind);
+    var label = new StringBuilder(kind).append(isSecure() ? "-secure" : "");
     getPlannerSwitches().forEach((key, value) -> label.append('-').append(key + "=" + value));
     return options.getOrDefault("name", label.toString());
   }
@@ -70,7 +71,8 @@ public record EngineSpec(String kind, Map<String, String> options) {
         if (home != null) {
           cluster = cluster.withLauncher(Path.of(home, "bin", "crosswind"));
         }
-        if (!getPlannerSwitches().isEmpty()) {
+        if (isSecure()) { cluster = cluster.withSecurity(); }
+if (!getPlannerSwitches().isEmpty()) {
           cluster = cluster.withConfiguration("planner", getPlannerSwitches());
         }
         yield new CrosswindEngine(deployment.fleet(), cluster);
@@ -78,14 +80,18 @@ public record EngineSpec(String kind, Map<String, String> options) {
     };
   }
 
-  private Map<String, Boolean> getPlannerSwitches() {
+  private boolean isSecure() { return findSwitch("secure").orElse(false); }
+
+private Optional<Boolean> findSwitch(String key) {
+ String value = options.get(key);
+ checkArgument(value == null || value.matches("true|false"), "%s must be true or false, got %s", key, value);
+ return Optional.ofNullable(value).map(Boolean::valueOf);
+}
+
+private Map<String, Boolean> getPlannerSwitches() {
     var switches = new TreeMap<String, Boolean>();
     for (String key : List.of("live_costs", "reoptimization")) {
-      String value = options.get(key);
-      if (value != null) {
-        checkArgument(value.matches("true|false"), "%s must be true or false, got %s", key, value);
-        switches.put(key, Boolean.valueOf(value));
-      }
+      findSwitch(key).ifPresent(value -> switches.put(key, value));
     }
     return switches;
   }

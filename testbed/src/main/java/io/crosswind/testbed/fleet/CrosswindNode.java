@@ -1,4 +1,5 @@
 package io.crosswind.testbed.fleet;
+import javax.net.ssl.HttpsURLConnection;
 
 import io.crosswind.testbed.process.Commands;
 import io.crosswind.testbed.process.ManagedProcess;
@@ -32,7 +33,8 @@ public final class CrosswindNode {
   private final int hostHttpPort;
   private List<String> command = List.of();
   private Map<String, String> environment = Map.of();
-  private volatile @Nullable ManagedProcess process;
+  private volatile @Nullable ClusterSecurity security;
+private volatile @Nullable ManagedProcess process;
 
   CrosswindNode(FleetContext context, Site site) {
     this.context = context;
@@ -54,7 +56,7 @@ public final class CrosswindNode {
     return entry;
   }
 
-  synchronized void configure(ClusterSpec spec, Path configurationFile) {
+  synchronized void configure(ClusterSpec spec, Path configurationFile, @Nullable ClusterSecurity newSecurity) { security = newSecurity;
     var arguments = new ArrayList<String>();
     if (!context.spec().nodeCores().isEmpty()) {
       arguments.addAll(List.of("taskset", "-c", CoreList.format(context.spec().nodeCores())));
@@ -94,7 +96,7 @@ public final class CrosswindNode {
   }
 
   public String getJdbcUrl() {
-    return "jdbc:postgresql://127.0.0.1:" + hostSqlPort + "/crosswind?user=analyst&sslmode=disable";
+    return "jdbc:postgresql://127.0.0.1:" + hostSqlPort + "/crosswind?user=analyst&" + (security == null ? "sslmode=disable" : security.formatJdbcOptions());
   }
 
   public Connection openConnection() throws SQLException {
@@ -103,7 +105,7 @@ public final class CrosswindNode {
 
   /** Returns the HTTP root on the host's 127.0.0.1. Connections come from the home region. */
   public URI getHttpUri() {
-    return URI.create("http://127.0.0.1:" + hostHttpPort + "/");
+    return URI.create((security == null ? "http" : "https") + "://127.0.0.1:" + hostHttpPort + "/");
   }
 
   public long getProcessId() {
@@ -142,7 +144,8 @@ public final class CrosswindNode {
       var connection =
           (HttpURLConnection)
               getHttpUri().resolve("/v1/health").toURL().openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(HEALTH_REQUEST_TIMEOUT_MILLIS);
+      if (security != null) { ((HttpsURLConnection) connection).setSSLSocketFactory(security.createSocketFactory()); }
+connection.setConnectTimeout(HEALTH_REQUEST_TIMEOUT_MILLIS);
       connection.setReadTimeout(HEALTH_REQUEST_TIMEOUT_MILLIS);
       try {
         return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
