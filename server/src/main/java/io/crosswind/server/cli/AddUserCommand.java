@@ -1,22 +1,21 @@
 package io.crosswind.server.cli;
 
-import io.crosswind.server.security.Account;
-import java.util.Arrays;
 import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.security.Account;
 import io.crosswind.server.security.Grant;
+import io.crosswind.server.security.ScramVerifier;
+import io.crosswind.server.security.User;
+import io.crosswind.server.security.UsersFile;
+import java.io.BufferedReader;
+import java.io.Console;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
-import io.crosswind.server.security.ScramVerifier;
-import java.nio.charset.StandardCharsets;
-import io.crosswind.server.security.User;
-import io.crosswind.server.security.UsersFile;
-
-import java.io.BufferedReader;
-import java.io.Console;
-import java.io.InputStreamReader;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +35,9 @@ final class AddUserCommand implements Callable<Integer> {
       description = "A table that the user may read: TABLE, SOURCE.TABLE, SOURCE.*, public.* or *.")
   private List<String> grants = List.of();
 
-  @Option(names = "--admin", description = "Reads every table, and sees and cancels every user's queries.")
+  @Option(
+      names = "--admin",
+      description = "Reads every table, and sees and cancels every user's queries.")
   private boolean isAdmin;
 
   @Option(names = "--keep-password", description = "Replaces only the rights of an existing user.")
@@ -65,7 +66,8 @@ final class AddUserCommand implements Callable<Integer> {
 
   private User createUser() {
     try {
-      return new User(options.name, isAdmin, grants.stream().map(String::strip).map(Grant::parse).toList());
+      return new User(
+          options.name, isAdmin, grants.stream().map(String::strip).map(Grant::parse).toList());
     } catch (IllegalArgumentException failure) {
       throw new ConfigException(String.valueOf(failure.getMessage()), failure);
     }
@@ -75,7 +77,9 @@ final class AddUserCommand implements Callable<Integer> {
     if (user.isAdmin()) {
       return "is an administrator";
     }
-    return user.grants().isEmpty() ? "may read no table (see --grant)" : "may read " + user.grants();
+    return user.grants().isEmpty()
+        ? "may read no table (see --grant)"
+        : "may read " + user.grants();
   }
 
   @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.
@@ -84,10 +88,13 @@ final class AddUserCommand implements Callable<Integer> {
     String password;
     if (console == null) {
       var input = new InputStreamReader(System.in, StandardCharsets.UTF_8.newDecoder());
-      password = Objects.requireNonNullElse(new BufferedReader(input).readLine(), "").replaceFirst("^\uFEFF", "");
+      password =
+          Objects.requireNonNullElse(new BufferedReader(input).readLine(), "")
+              .replaceFirst("^\uFEFF", "");
     } else {
       char[] characters = console.readPassword("Password: ");
-      if (characters == null || !Arrays.equals(characters, console.readPassword("Repeat the password: "))) {
+      if (characters == null
+          || !Arrays.equals(characters, console.readPassword("Repeat the password: "))) {
         throw new ConfigException("the passwords differ");
       }
       password = new String(characters);

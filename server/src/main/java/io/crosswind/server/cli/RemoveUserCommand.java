@@ -1,9 +1,8 @@
 package io.crosswind.server.cli;
 
+import io.crosswind.server.security.UsersFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import io.crosswind.server.security.UsersFile;
-
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +22,8 @@ final class RemoveUserCommand implements Callable<Integer> {
           }
         });
     System.out.printf(
-        "%s: user \"%s\" is removed. Copy the file to every node; no restart is needed.%n", usersFile, options.name);
+        "%s: user \"%s\" is removed. Copy the file to every node; no restart is needed.%n",
+        usersFile, options.name);
     return 0;
   }
 }

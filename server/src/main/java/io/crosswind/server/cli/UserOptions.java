@@ -3,7 +3,6 @@ package io.crosswind.server.cli;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.config.ConfigLoader;
 import java.nio.file.Path;
-
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -12,7 +11,11 @@ final class UserOptions {
   @Parameters(paramLabel = "NAME", description = "The user's name.")
   String name = "";
 
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "The configuration file.")
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The configuration file.")
   private Path configFile = Path.of("");
 
   Path getUsersFile() {

@@ -50,7 +50,8 @@ final class ReaderRoles {
     }
     for (TableName name : relations) {
       // information_schema hides the constraints of a table from a role that has only SELECT.
- script.append("GRANT SELECT, REFERENCES ON %s TO %s;".formatted(SqlText.quoteTableName(name), role));
+      script.append(
+          "GRANT SELECT, REFERENCES ON %s TO %s;".formatted(SqlText.quoteTableName(name), role));
     }
     server.executeScriptAsOwner(script.toString());
     return role;

@@ -1,6 +1,4 @@
 package io.crosswind.server.security;
-import java.util.function.Consumer;
-import java.nio.channels.FileChannel;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +6,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.crosswind.server.config.YamlValue;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,6 +15,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Reads and writes the YAML file that lists the users. */
 public final class UsersFile {
@@ -47,12 +47,17 @@ public final class UsersFile {
     return accounts;
   }
 
-  /** Applies {@code change} to the accounts, which it may modify. Concurrent processes take turns. */
-  public static void updateAccounts(Path file, Consumer<Map<String, Account>> change) throws IOException {
+  /**
+   * Applies {@code change} to the accounts, which it may modify. Concurrent processes take turns.
+   */
+  public static void updateAccounts(Path file, Consumer<Map<String, Account>> change)
+      throws IOException {
     Path lockFile = file.resolveSibling("." + file.getFileName() + ".lock");
-    try (var channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try (var channel =
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         var _ = channel.lock()) {
-      Map<String, Account> accounts = Files.exists(file) && Files.size(file) > 0 ? readAccounts(file) : new LinkedHashMap<>();
+      Map<String, Account> accounts =
+          Files.exists(file) && Files.size(file) > 0 ? readAccounts(file) : new LinkedHashMap<>();
       change.accept(accounts);
       writeAccounts(file, accounts.values());
     }

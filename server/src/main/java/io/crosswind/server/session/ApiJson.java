@@ -1,5 +1,4 @@
 package io.crosswind.server.session;
-import java.util.List;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -9,12 +8,13 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.telemetry.ClusterStatus;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /** The JSON form of reports, shared by the HTTP API and the system tables. */
 public final class ApiJson {
   private static final int MAX_LISTED_SQL_LENGTH = 4096;
- private static final ObjectMapper MAPPER =
+  private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private ApiJson() {}
@@ -30,13 +30,17 @@ public final class ApiJson {
   }
 
   /** Returns a report for a list: without its details, and with at most the start of long SQL. */
- public static ObjectNode formatSummary(QueryReport report) {
-   String sql = report.sql();
-   int length = sql.offsetByCodePoints(0, Math.min(sql.codePointCount(0, sql.length()), MAX_LISTED_SQL_LENGTH));
-   return formatReport(report).put("sql", sql.substring(0, length)).without(List.of("stages", "snapshots", "switches"));
- }
+  public static ObjectNode formatSummary(QueryReport report) {
+    String sql = report.sql();
+    int length =
+        sql.offsetByCodePoints(
+            0, Math.min(sql.codePointCount(0, sql.length()), MAX_LISTED_SQL_LENGTH));
+    return formatReport(report)
+        .put("sql", sql.substring(0, length))
+        .without(List.of("stages", "snapshots", "switches"));
+  }
 
- public static ObjectNode formatError(QueryError error) {
+  public static ObjectNode formatError(QueryError error) {
     ObjectNode json =
         MAPPER.createObjectNode().put("sqlstate", error.sqlState()).put("message", error.message());
     Optional.ofNullable(error.detail()).ifPresent(detail -> json.put("detail", detail));

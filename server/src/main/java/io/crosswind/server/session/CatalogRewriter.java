@@ -1,16 +1,15 @@
 package io.crosswind.server.session;
 
-import io.crosswind.server.query.AnalyzedQuery;
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.security.User;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
-import io.crosswind.server.security.User;
-
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Rewrites the canonical SQL of one query so that the catalog is the client's: it fills the system
@@ -76,7 +75,9 @@ final class CatalogRewriter {
   }
 
   List<Integer> listParameterTypeOids() {
-    return Stream.concat(query.parameterTypeOids().stream(), systemTableNames.stream().map(_ -> JSON_OID)).toList();
+    return Stream.concat(
+            query.parameterTypeOids().stream(), systemTableNames.stream().map(_ -> JSON_OID))
+        .toList();
   }
 
   private void rewriteName(int index) {
@@ -89,12 +90,15 @@ final class CatalogRewriter {
         if (!systemTableNames.contains(table)) {
           systemTableNames.add(table);
         }
-        int parameterNumber = query.parameterTypeOids().size() + systemTableNames.indexOf(table) + 1;
+        int parameterNumber =
+            query.parameterTypeOids().size() + systemTableNames.indexOf(table) + 1;
         replaceRelation(index, index + 2, SystemTables.formatSelect(table, parameterNumber));
       }
     } else if (name.equals("pg_database") && isFromItem(index, index)) {
       replaceRelation(index, index, formatFilter(name, "datname = current_database()"));
-    } else if (RELATION_OIDS.containsKey(name) && !user.canReadAllTables() && isFromItem(index, index)) {
+    } else if (RELATION_OIDS.containsKey(name)
+        && !user.canReadAllTables()
+        && isFromItem(index, index)) {
       String condition =
           "%s NOT IN (%s UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid IN (%s))"
               .formatted(RELATION_OIDS.get(name), HIDDEN_TABLES, HIDDEN_TABLES);
@@ -119,7 +123,9 @@ final class CatalogRewriter {
   private void replaceRelation(int firstIndex, int lastIndex, String select) {
     SqlToken last = tokens.get(lastIndex);
     replaceText(
-        tokens.get(firstIndex).start(), last.end(), "(%s) %s".formatted(select, isAliasAt(lastIndex + 1) ? "" : last.value()));
+        tokens.get(firstIndex).start(),
+        last.end(),
+        "(%s) %s".formatted(select, isAliasAt(lastIndex + 1) ? "" : last.value()));
   }
 
   private void replaceText(int start, int end, String replacement) {
@@ -129,12 +135,15 @@ final class CatalogRewriter {
 
   /** Canonical SQL qualifies every column, so a bare name after these tokens is a relation. */
   private boolean isFromItem(int firstIndex, int lastIndex) {
-    return Stream.of("from", "join", ",", "(").anyMatch(tokens.get(firstIndex - 1)::matches) && !isSymbolAt(lastIndex + 1, ".");
+    return Stream.of("from", "join", ",", "(").anyMatch(tokens.get(firstIndex - 1)::matches)
+        && !isSymbolAt(lastIndex + 1, ".");
   }
 
   /** Canonical SQL has keywords in upper case, and quotes a name that is not in lower case. */
   private boolean isAliasAt(int index) {
-    return index < tokens.size() && tokens.get(index).isIdentifier() && !Ascii.isUpperCase(sql.charAt(tokens.get(index).start()));
+    return index < tokens.size()
+        && tokens.get(index).isIdentifier()
+        && !Ascii.isUpperCase(sql.charAt(tokens.get(index).start()));
   }
 
   private boolean isSymbolAt(int index, String symbol) {

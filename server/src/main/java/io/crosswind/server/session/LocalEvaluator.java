@@ -1,6 +1,4 @@
 package io.crosswind.server.session;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -21,7 +19,9 @@ import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryRequest;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,8 +32,8 @@ import java.util.concurrent.Semaphore;
 public final class LocalEvaluator {
   private static final long MAX_RESULT_BYTE_COUNT = 1L << 30;
   private static final long MAX_CATALOG_BYTE_COUNT = 8L << 20;
- private static final long CATALOG_TIMEOUT_MILLIS = 30_000;
- private static final int MAX_CACHED_SETTING_COUNT = 1000;
+  private static final long CATALOG_TIMEOUT_MILLIS = 30_000;
+  private static final int MAX_CACHED_SETTING_COUNT = 1000;
   private static final int MAX_SETTING_LENGTH = 1024;
   private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(200);
 
@@ -65,7 +65,10 @@ public final class LocalEvaluator {
     Command command =
         Command.of(request.query().canonicalSql(), request.parameterValues().toArray(String[]::new))
             .withParameterTypes(request.query().parameterTypeOids())
-            .withOutput(batch -> { checkResultSize(spool.getByteCount(), MAX_RESULT_BYTE_COUNT); spool.append(batch); });
+            .withOutput(batch -> {
+              checkResultSize(spool.getByteCount(), MAX_RESULT_BYTE_COUNT);
+              spool.append(batch);
+            });
     Map<String, String> parameters = listParameters(request.settings());
     parameters.put("statement_timeout", Long.toString(Math.min(timeoutMillis, Integer.MAX_VALUE)));
     Thread.startVirtualThread(() -> {
@@ -88,18 +91,24 @@ public final class LocalEvaluator {
   }
 
   /** Runs a small query that reads no source, and returns each column as an array literal. */
- List<String> readColumnArrays(QueryRequest request) {
-   List<Batch> batches = new ArrayList<>();
-   try (RowStream rows = startQuery(request, CATALOG_TIMEOUT_MILLIS, new CancellationToken())) {
-     rows.transferRows(Long.MAX_VALUE, (batch, _, _) -> {
-        batches.add(batch);
-        checkResultSize(batches.stream().mapToLong(Batch::getByteCount).sum(), MAX_CATALOG_BYTE_COUNT);
-     }, new CancellationToken());
-   }
-   return ArrayLiterals.encodeColumns(batches, request.query().columns().size()).stream().map(literal -> new String(literal, StandardCharsets.UTF_8)).toList();
- }
+  List<String> readColumnArrays(QueryRequest request) {
+    List<Batch> batches = new ArrayList<>();
+    try (RowStream rows = startQuery(request, CATALOG_TIMEOUT_MILLIS, new CancellationToken())) {
+      rows.transferRows(
+          Long.MAX_VALUE,
+          (batch, _, _) -> {
+            batches.add(batch);
+            checkResultSize(
+                batches.stream().mapToLong(Batch::getByteCount).sum(), MAX_CATALOG_BYTE_COUNT);
+          },
+          new CancellationToken());
+    }
+    return ArrayLiterals.encodeColumns(batches, request.query().columns().size()).stream()
+        .map(literal -> new String(literal, StandardCharsets.UTF_8))
+        .toList();
+  }
 
- /** Returns {@code value} as SHOW would print it after SET, or throws PostgreSQL's error. */
+  /** Returns {@code value} as SHOW would print it after SET, or throws PostgreSQL's error. */
   String normalizeSetting(String name, String value, SessionSettings settings) {
     if (value.length() > MAX_SETTING_LENGTH) {
       throw new QueryException(
@@ -182,10 +191,11 @@ public final class LocalEvaluator {
     return parameters;
   }
 
-  private static void checkResultSize(long byteCount, long maxByteCount) { if (byteCount > maxByteCount) {
+  private static void checkResultSize(long byteCount, long maxByteCount) {
+    if (byteCount > maxByteCount) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the result of a query that reads no source exceeds %d bytes"
-              .formatted(maxByteCount)); }
+          "the result of a query that reads no source exceeds %d bytes".formatted(maxByteCount));
+    }
   }
 }

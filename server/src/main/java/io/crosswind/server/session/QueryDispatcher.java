@@ -1,6 +1,4 @@
 package io.crosswind.server.session;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
@@ -30,6 +28,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The one path from a client to the query service. It checks grants and writes the audit log. */
@@ -95,12 +95,15 @@ public final class QueryDispatcher {
           "the query has %d parameters, got %d values"
               .formatted(query.parameterTypeOids().size(), parameterValues.size()));
     }
-    QueryRequest request = authorizeRequest(client, session.createRequest(client, query, parameterValues, receivedNanos));
- if (query.tables().isEmpty() && !query.columns().isEmpty() && CatalogRewriter.mayReadCatalog(query)) {
-   request = materializeCatalogQuery(request);
- }
-    QueryReport report =
-        queryService.submitQuery(request, idempotencyKey);
+    QueryRequest request =
+        authorizeRequest(
+            client, session.createRequest(client, query, parameterValues, receivedNanos));
+    if (query.tables().isEmpty()
+        && !query.columns().isEmpty()
+        && CatalogRewriter.mayReadCatalog(query)) {
+      request = materializeCatalogQuery(request);
+    }
+    QueryReport report = queryService.submitQuery(request, idempotencyKey);
     recordQuery("query", client, query, report.id());
     return report;
   }
@@ -237,8 +240,11 @@ public final class QueryDispatcher {
       return request;
     }
     List<@Nullable String> parameterValues = new ArrayList<>(request.parameterValues());
-    rewriter.getSystemTableNames().forEach(table -> parameterValues.add(systemTables.formatRows(table, user)));
-    return replaceQuery(request, rewrittenSql.get(), rewriter.listParameterTypeOids(), parameterValues);
+    rewriter
+        .getSystemTableNames()
+        .forEach(table -> parameterValues.add(systemTables.formatRows(table, user)));
+    return replaceQuery(
+        request, rewrittenSql.get(), rewriter.listParameterTypeOids(), parameterValues);
   }
 
   /**
@@ -247,14 +253,22 @@ public final class QueryDispatcher {
    */
   private QueryRequest materializeCatalogQuery(QueryRequest request) {
     List<String> arrays = evaluator.readColumnArrays(request);
-    String columns = IntStream.rangeClosed(1, arrays.size()).mapToObj("unnest($%d::text[])"::formatted).collect(Collectors.joining(", "));
+    String columns =
+        IntStream.rangeClosed(1, arrays.size())
+            .mapToObj("unnest($%d::text[])"::formatted)
+            .collect(Collectors.joining(", "));
     return replaceQuery(request, "SELECT " + columns, List.of(), new ArrayList<>(arrays));
   }
 
   /** Returns a request that runs {@code sql}, but reports the client's text and columns. */
-  private QueryRequest replaceQuery(QueryRequest request, String sql, List<Integer> parameterTypeOids, List<@Nullable String> parameterValues) {
+  private QueryRequest replaceQuery(
+      QueryRequest request,
+      String sql,
+      List<Integer> parameterTypeOids,
+      List<@Nullable String> parameterValues) {
     AnalyzedQuery query = request.query();
-    AnalyzedQuery replacement = database.analyzeQuery(sql, parameterTypeOids, request.settings(), request.user());
+    AnalyzedQuery replacement =
+        database.analyzeQuery(sql, parameterTypeOids, request.settings(), request.user());
     return new QueryRequest(
         request.user(),
         new AnalyzedQuery(

@@ -1,16 +1,16 @@
 package io.crosswind.server.session;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.crosswind.server.telemetry.ClusterStatus;
-import java.util.function.Function;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.util.List;
-import java.util.Map;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crosswind.server.query.QueryReport;
-import java.util.function.Supplier;
-import java.util.TreeMap;
 import io.crosswind.server.security.User;
+import io.crosswind.server.telemetry.ClusterStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The tables of schema {@code crosswind}. They are empty; a query gets their rows as JSON. */
 final class SystemTables {
@@ -28,8 +28,6 @@ final class SystemTables {
           "from_region text, to_region text, rtt_ms float8, mbit_s float8, loss_rate float8,"
               + " age_ms bigint");
 
-  
-
   private final Function<User, List<QueryReport>> reports;
   private final Supplier<ClusterStatus> clusterStatus;
 
@@ -42,7 +40,8 @@ final class SystemTables {
   static String formatDefinitions() {
     var script = new StringBuilder("CREATE SCHEMA crosswind;");
     new TreeMap<>(COLUMNS_BY_TABLE)
-        .forEach((table, columns) -> script.append("CREATE TABLE crosswind.%s (%s);".formatted(table, columns)));
+        .forEach((table, columns) ->
+            script.append("CREATE TABLE crosswind.%s (%s);".formatted(table, columns)));
     return script
         + "GRANT USAGE ON SCHEMA crosswind TO PUBLIC;"
         + "GRANT SELECT ON ALL TABLES IN SCHEMA crosswind TO PUBLIC";
@@ -54,12 +53,15 @@ final class SystemTables {
 
   /** Returns a query for the rows of {@link #formatRows} in the given parameter. */
   static String formatSelect(String table, int parameterNumber) {
-    return "SELECT * FROM json_to_recordset($%d) AS system_rows (%s)".formatted(parameterNumber, COLUMNS_BY_TABLE.get(table));
+    return "SELECT * FROM json_to_recordset($%d) AS system_rows (%s)"
+        .formatted(parameterNumber, COLUMNS_BY_TABLE.get(table));
   }
 
   String formatRows(String table, User user) {
     if (!table.equals("queries")) {
-      return ApiJson.formatStatus(clusterStatus.get()).get(table.equals("links") ? "links" : "servers").toString();
+      return ApiJson.formatStatus(clusterStatus.get())
+          .get(table.equals("links") ? "links" : "servers")
+          .toString();
     }
     ArrayNode rows = JsonNodeFactory.instance.arrayNode();
     for (QueryReport report : reports.apply(user)) {

@@ -117,6 +117,8 @@ final class Transaction {
       endTransaction(false);
     } else {
       status = TransactionStatus.FAILED;
+      values =
+          savepoints.isEmpty() ? new Values(committed, committed) : savepoints.getLast().values();
     }
   }
 

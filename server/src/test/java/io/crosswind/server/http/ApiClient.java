@@ -1,24 +1,23 @@
 package io.crosswind.server.http;
-import java.net.http.HttpHeaders;
 
-import java.util.Base64;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
-import javax.net.ssl.SSLContext;
-import java.nio.charset.StandardCharsets;
-
 import io.crosswind.server.node.TestCluster;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.util.Base64;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** Calls the HTTP API of one node as one user. */
@@ -43,8 +42,14 @@ public final class ApiClient implements AutoCloseable {
       builder.sslContext(createTlsContext(cluster.getAuthorityFile()));
     }
     client = builder.build();
-    baseUrl = "%s://127.0.0.1:%d".formatted(cluster.isSecured() ? "https" : "http", cluster.getNode(nodeIndex).httpPort());
-    authorization = "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(StandardCharsets.UTF_8));
+    baseUrl =
+        "%s://127.0.0.1:%d"
+            .formatted(
+                cluster.isSecured() ? "https" : "http", cluster.getNode(nodeIndex).httpPort());
+    authorization =
+        "Basic "
+            + Base64.getEncoder()
+                .encodeToString((user + ":" + password).getBytes(StandardCharsets.UTF_8));
   }
 
   /** {@code headers} alternate between name and value. */
@@ -56,7 +61,8 @@ public final class ApiClient implements AutoCloseable {
     for (int index = 0; index < headers.length; index += 2) {
       request.setHeader(headers[index], headers[index + 1]);
     }
-    HttpResponse<String> response = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+    HttpResponse<String> response =
+        client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
     return new Response(response.statusCode(), response.headers(), response.body());
   }
 
@@ -65,12 +71,17 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public Response postSql(String sql, String... headers) {
-    return sendRequest("POST", "/v1/queries", MAPPER.createObjectNode().put("sql", sql).toString(), headers);
+    return sendRequest(
+        "POST", "/v1/queries", MAPPER.createObjectNode().put("sql", sql).toString(), headers);
   }
 
   /** Waits for the query that {@code submission} acknowledges, and returns its path. */
   public String waitForQuery(Response submission) throws IOException {
-    String path = submission.headers().firstValue("Location").orElseThrow(() -> new AssertionError(submission.body()));
+    String path =
+        submission
+            .headers()
+            .firstValue("Location")
+            .orElseThrow(() -> new AssertionError(submission.body()));
     getPath(path + "?wait_ms=90000");
     return path;
   }
@@ -80,11 +91,13 @@ public final class ApiClient implements AutoCloseable {
     client.close();
   }
 
-  private static SSLContext createTlsContext(Path authorityFile) throws IOException, GeneralSecurityException {
+  private static SSLContext createTlsContext(Path authorityFile)
+      throws IOException, GeneralSecurityException {
     KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
     trustStore.load(null, null);
     try (InputStream input = Files.newInputStream(authorityFile)) {
-      trustStore.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+      trustStore.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
     }
     var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trustManagers.init(trustStore);

@@ -1,23 +1,22 @@
 package io.crosswind.server.http;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Files;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
-import com.google.common.base.Splitter;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Splitter;
 import com.sun.security.auth.module.UnixSystem;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -32,7 +31,8 @@ class ConsoleTest {
   @BeforeAll
   static void openConsole() {
     Optional<Path> driver =
-        Splitter.on(':').splitToStream(System.getenv("PATH"))
+        Splitter.on(':')
+            .splitToStream(System.getenv("PATH"))
             .map(directory -> Path.of(directory, "chromedriver"))
             .filter(Files::isExecutable)
             .findFirst();
@@ -40,15 +40,27 @@ class ConsoleTest {
     var options = new ChromeOptions();
     options.setAcceptInsecureCerts(true);
     options.addArguments(
-        "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-        "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage", "--window-size=1400,1200");
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--disable-dev-shm-usage",
+        "--window-size=1400,1200");
     if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox");
     }
-    browser = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(driver.get().toFile()).build(), options);
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(driver.get().toFile()).build(),
+            options);
     browser.get(
         "https://analyst:%s@127.0.0.1:%d/"
-            .formatted(URLEncoder.encode(TestCluster.PASSWORD, StandardCharsets.UTF_8), TestCluster.getSecured().getNode(0).httpPort()));
+            .formatted(
+                URLEncoder.encode(TestCluster.PASSWORD, StandardCharsets.UTF_8),
+                TestCluster.getSecured().getNode(0).httpPort()));
   }
 
   @AfterAll
@@ -68,7 +80,8 @@ class ConsoleTest {
 
   @Test
   void showsMapResultTimelineAndAccuracy() {
-    runSql("SELECT c.name, count(*) FROM orders o JOIN customers c ON c.id = o.customer_id GROUP BY 1 ORDER BY 1");
+    runSql(
+        "SELECT c.name, count(*) FROM orders o JOIN customers c ON c.id = o.customer_id GROUP BY 1 ORDER BY 1");
     waitForText("run-status", "20 rows in");
     assertThat(getText("result")).contains("customer 12000");
     waitForText("detail-sql", "GROUP BY 1 ORDER BY 1");

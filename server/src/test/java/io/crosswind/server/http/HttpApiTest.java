@@ -1,22 +1,21 @@
 package io.crosswind.server.http;
-import java.net.InetAddress;
-
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.crosswind.server.http.ApiClient.Response;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,20 +39,46 @@ class HttpApiTest {
   @Test
   void servesReportAndEveryPageThroughAnotherNode() throws IOException {
     Response submission =
-        first.postSql("SELECT o.id, c.tier, repeat(E'\"é\\n😀', 20) FROM orders o JOIN customers c ON c.id = o.customer_id ORDER BY 1;");
+        first.postSql(
+            "SELECT o.id, c.tier, repeat(E'\"é\\n😀', 20) FROM orders o JOIN customers c ON c.id = o.customer_id ORDER BY 1;");
     assertThat(submission.status()).isEqualTo(202);
-    assertThat(submission.parseJson().fieldNames()).toIterable().containsExactly("id", "estimated_ms");
+    assertThat(submission.parseJson().fieldNames())
+        .toIterable()
+        .containsExactly("id", "estimated_ms");
     String path = second.waitForQuery(submission);
 
     JsonNode report = second.getPath(path).parseJson();
     assertThat(report.fieldNames())
         .toIterable()
-        .contains("id", "state", "node", "attempt", "estimated_ms", "actual_ms", "row_count", "plan_switches", "error");
+        .contains(
+            "id",
+            "state",
+            "node",
+            "attempt",
+            "estimated_ms",
+            "actual_ms",
+            "row_count",
+            "plan_switches",
+            "error");
     assertThat(report.get("state").asText()).isEqualTo("succeeded");
-    assertThat(report.at("/snapshots/1").fieldNames()).toIterable().contains("source", "server", "snapshot", "taken_at");
+    assertThat(report.at("/snapshots/1").fieldNames())
+        .toIterable()
+        .contains("source", "server", "snapshot", "taken_at");
     assertThat(report.at("/stages/0").fieldNames())
         .toIterable()
-        .contains("id", "site", "sql", "state", "estimated_rows", "actual_rows", "estimated_ms", "actual_ms", "queue_ms", "source_ms", "network_ms", "bytes");
+        .contains(
+            "id",
+            "site",
+            "sql",
+            "state",
+            "estimated_rows",
+            "actual_rows",
+            "estimated_ms",
+            "actual_ms",
+            "queue_ms",
+            "source_ms",
+            "network_ms",
+            "bytes");
 
     JsonNode page = second.getPath(path + "/results").parseJson();
     assertThat(page.at("/columns/0")).hasToString("{\"name\":\"id\",\"type\":\"bigint\"}");
@@ -62,7 +87,8 @@ class HttpApiTest {
     List<Integer> ids = new ArrayList<>();
     page.get("rows").forEach(row -> ids.add(row.get(0).asInt()));
     while (!page.get("next_cursor").isNull()) {
-      page = first.getPath(path + "/results?cursor=" + page.get("next_cursor").asText()).parseJson();
+      page =
+          first.getPath(path + "/results?cursor=" + page.get("next_cursor").asText()).parseJson();
       page.get("rows").forEach(row -> ids.add(row.get(0).asInt()));
     }
     assertThat(ids).isEqualTo(IntStream.rangeClosed(1, 40_000).boxed().toList());
@@ -78,13 +104,15 @@ class HttpApiTest {
          "settings": {"TimeZone": "Asia/Tokyo"}}
         """;
     String path = first.waitForQuery(first.sendRequest("POST", "/v1/queries", body));
-    assertThat(first.getPath(path + "/results").parseJson().get("rows")).hasToString("[[\"2024-03-01 12:00:00+09\",null]]");
+    assertThat(first.getPath(path + "/results").parseJson().get("rows"))
+        .hasToString("[[\"2024-03-01 12:00:00+09\",null]]");
   }
 
   @Test
   void returnsSameQueryForRepeatedIdempotencyKey() {
     String sql = "SELECT count(*) FROM orders";
-    assertThat(second.postSql(sql, "Idempotency-Key", "k").body()).isEqualTo(first.postSql(sql, "Idempotency-Key", "k").body());
+    assertThat(second.postSql(sql, "Idempotency-Key", "k").body())
+        .isEqualTo(first.postSql(sql, "Idempotency-Key", "k").body());
   }
 
   @Test
@@ -94,7 +122,8 @@ class HttpApiTest {
     TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
     assertThat(second.getPath(path + "/results").status()).isEqualTo(409);
     assertThat(second.sendRequest("DELETE", path, "").status()).isEqualTo(200);
-    assertThat(first.getPath(first.waitForQuery(submission)).parseJson().get("state").asText()).isEqualTo("cancelled");
+    assertThat(first.getPath(first.waitForQuery(submission)).parseJson().get("state").asText())
+        .isEqualTo("cancelled");
     TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
   }
 
@@ -122,18 +151,26 @@ class HttpApiTest {
 
   @Test
   void refusesCrossSiteRequests() {
-    assertThat(first.postSql("SELECT 1", "Origin", "https://other.example").status()).isEqualTo(403);
+    assertThat(first.postSql("SELECT 1", "Origin", "https://other.example").status())
+        .isEqualTo(403);
     assertThat(first.postSql("SELECT 1", "Origin", "null").status()).isEqualTo(403);
-    assertThat(first.sendRequest("GET", "/v1/queries", "", "Sec-Fetch-Site", "same-site").status()).isEqualTo(403);
+    assertThat(first.sendRequest("GET", "/v1/queries", "", "Sec-Fetch-Site", "same-site").status())
+        .isEqualTo(403);
     assertThat(first.getPath("/").headers().firstValue("Content-Security-Policy").orElseThrow())
         .contains("default-src 'self'", "frame-ancestors 'none'");
   }
 
   @Test
   void refusesForeignHostNameWithoutPasswords() throws IOException {
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), TestCluster.getOpen().getNode(0).httpPort())) {
-      socket.getOutputStream().write("GET /v1/cluster HTTP/1.0\r\nHost: other.example\r\n\r\n".getBytes(StandardCharsets.UTF_8));
-      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).contains(" 403 ");
+    try (var socket =
+        new Socket(InetAddress.getLoopbackAddress(), TestCluster.getOpen().getNode(0).httpPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              "GET /v1/cluster HTTP/1.0\r\nHost: other.example\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains(" 403 ");
     }
   }
 
@@ -141,8 +178,12 @@ class HttpApiTest {
   void servesClusterStatusAndMetrics() throws IOException {
     JsonNode status = first.getPath("/v1/cluster").parseJson();
     assertThat(status.at("/nodes/1").fieldNames()).toIterable().contains("id", "region", "state");
-    assertThat(status.at("/links/0").fieldNames()).toIterable().contains("from_region", "to_region", "rtt_ms", "mbit_s", "age_ms");
-    assertThat(status.at("/servers/0").fieldNames()).toIterable().contains("name", "source", "slowdown", "running", "queued", "age_ms");
+    assertThat(status.at("/links/0").fieldNames())
+        .toIterable()
+        .contains("from_region", "to_region", "rtt_ms", "mbit_s", "age_ms");
+    assertThat(status.at("/servers/0").fieldNames())
+        .toIterable()
+        .contains("name", "source", "slowdown", "running", "queued", "age_ms");
     assertThat(first.getPath("/metrics").body()).contains("crosswind_sql_connections");
     assertThat(first.getPath("/v1/queries/unknown").status()).isEqualTo(404);
     assertThat(first.getPath("/v2").parseJson().at("/error/message").asText()).contains("/v2");

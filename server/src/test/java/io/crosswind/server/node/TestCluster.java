@@ -1,29 +1,27 @@
 package io.crosswind.server.node;
-import java.io.StringReader;
-import java.util.Properties;
 
-import java.util.ArrayList;
-import io.crosswind.server.config.ClusterConfig;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.crosswind.server.config.NodeConfig;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
-import java.io.UncheckedIOException;
-
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.function.Supplier;
 
 /**
  * Nodes in this JVM, in front of one PostgreSQL server with the sources {@code crm} and {@code
@@ -51,7 +49,8 @@ public final class TestCluster {
       ANALYZE;
       """;
   private static final Supplier<TestCluster> OPEN = Suppliers.memoize(() -> startCluster(1, false));
-  private static final Supplier<TestCluster> SECURED = Suppliers.memoize(() -> startCluster(2, true));
+  private static final Supplier<TestCluster> SECURED =
+      Suppliers.memoize(() -> startCluster(2, true));
 
   private final Path directory;
   private final TestPostgres source;
@@ -66,12 +65,15 @@ public final class TestCluster {
     source.executeScript("crm", CUSTOMERS);
     source.executeScript("sales", ORDERS);
     source.executeScript("postgres", CUSTOMERS + ORDERS);
-    String security = isSecured ? "security: {certificate_dir: certificates, users_file: users.yaml}\n" : "";
-    config = TestConfigs.createConfig(directory, nodeCount, formatSections(source.getPort()) + security);
+    String security =
+        isSecured ? "security: {certificate_dir: certificates, users_file: users.yaml}\n" : "";
+    config =
+        TestConfigs.createConfig(directory, nodeCount, formatSections(source.getPort()) + security);
     if (isSecured) {
       runCommand("", "create-certificates");
       runCommand(PASSWORD, "add-user", "root", "--admin");
-      runCommand(PASSWORD, "add-user", "analyst", "--grant", "customers,sales.*", "--grant", "orders");
+      runCommand(
+          PASSWORD, "add-user", "analyst", "--grant", "customers,sales.*", "--grant", "orders");
     }
     List<Node> nodes = new ArrayList<>();
     for (NodeConfig node : config.nodes()) {
@@ -120,14 +122,16 @@ public final class TestCluster {
     var properties = new Properties();
     properties.putAll(Map.of("user", user, "password", PASSWORD));
     if (isSecured()) {
-      properties.putAll(Map.of("sslmode", "verify-full", "sslrootcert", getAuthorityFile().toString()));
+      properties.putAll(
+          Map.of("sslmode", "verify-full", "sslrootcert", getAuthorityFile().toString()));
     }
     for (String option : options) {
- String[] nameAndValue = option.split("=", 2);
- properties.put(nameAndValue[0], nameAndValue[1]);
-}
+      String[] nameAndValue = option.split("=", 2);
+      properties.put(nameAndValue[0], nameAndValue[1]);
+    }
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:%d/crosswind".formatted(getNode(nodeIndex).sqlPort()), properties);
+        "jdbc:postgresql://127.0.0.1:%d/crosswind".formatted(getNode(nodeIndex).sqlPort()),
+        properties);
   }
 
   /** Returns the number of statements that are reading {@code sales.slow_rows} at the source. */
@@ -139,7 +143,8 @@ public final class TestCluster {
   public String runCommand(String input, String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "io.crosswind.server.cli.Main"));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), "io.crosswind.server.cli.Main"));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--config", directory.resolve("crosswind.yaml").toString()));
     return runProcess(new ProcessBuilder(command), input + "\n");
@@ -168,14 +173,17 @@ public final class TestCluster {
   }
 
   /** Reads the named columns, or all if none is named. */
-  public static List<String> readRows(ResultSet results, String... columnNames) throws SQLException {
+  public static List<String> readRows(ResultSet results, String... columnNames)
+      throws SQLException {
     List<String> rows = new ArrayList<>();
     while (results.next()) {
       List<String> values = new ArrayList<>();
       for (String name : columnNames) {
         values.add(results.getString(name));
       }
-      for (int column = 1; columnNames.length == 0 && column <= results.getMetaData().getColumnCount(); column++) {
+      for (int column = 1;
+          columnNames.length == 0 && column <= results.getMetaData().getColumnCount();
+          column++) {
         values.add(results.getString(column));
       }
       rows.add(String.join("|", values));
@@ -192,18 +200,19 @@ public final class TestCluster {
   }
 
   private static String formatSections(int sourcePort) {
- return """
-      sources:
-        - {name: crm, region: r0, url: 'postgresql://reader@127.0.0.1:%1$d/crm'}
-        - {name: sales, region: r1, url: 'postgresql://reader@127.0.0.1:%1$d/sales'}
-      tables:
-        - {name: customers, source: crm}
-        - {name: salaries, source: crm}
-        - {name: orders, source: sales}
-      views:
-        - {name: payroll, sql: 'SELECT sum(amount) AS total FROM salaries'}
-      """.formatted(sourcePort);
-}
+    return """
+    sources:
+      - {name: crm, region: r0, url: 'postgresql://reader@127.0.0.1:%1$d/crm'}
+      - {name: sales, region: r1, url: 'postgresql://reader@127.0.0.1:%1$d/sales'}
+    tables:
+      - {name: customers, source: crm}
+      - {name: salaries, source: crm}
+      - {name: orders, source: sales}
+    views:
+      - {name: payroll, sql: 'SELECT sum(amount) AS total FROM salaries'}
+    """
+        .formatted(sourcePort);
+  }
 
   private boolean canQuerySources(int nodeIndex) {
     try (Connection connection = connect(nodeIndex, "root")) {

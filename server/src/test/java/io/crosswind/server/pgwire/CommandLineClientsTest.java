@@ -1,19 +1,18 @@
 package io.crosswind.server.pgwire;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
-import io.crosswind.server.local.PostgresInstallation;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import java.io.UncheckedIOException;
-
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.crosswind.server.local.PostgresInstallation;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,7 +47,13 @@ class CommandLineClientsTest {
         """;
     assertThat(TestCluster.runProcess(createClient(user, findPsql(), "-X"), script))
         .doesNotContain("exit code")
-        .contains("Table \"public.orders\"", "numeric(10,2)", "customer 20", "id,amount\n1,0.25\n2,0.50\n", "QUERY PLAN", "estimated_ms=");
+        .contains(
+            "Table \"public.orders\"",
+            "numeric(10,2)",
+            "customer 20",
+            "id,amount\n1,0.25\n2,0.50\n",
+            "QUERY PLAN",
+            "estimated_ms=");
   }
 
   @Test
@@ -56,7 +61,9 @@ class CommandLineClientsTest {
     Process psql = createClient("analyst", findPsql(), "-X", "-c", "TABLE sales.slow_rows").start();
     TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
     new ProcessBuilder("sh", "-c", "kill -INT " + psql.pid()).start().waitFor();
-    assertThat(psql.getErrorStream()).asString(StandardCharsets.UTF_8).contains("canceling statement due to user request");
+    assertThat(psql.getErrorStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("canceling statement due to user request");
     TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
   }
 
@@ -77,7 +84,8 @@ class CommandLineClientsTest {
                 print(list(copy.rows()))
         """;
     String row = "[(Decimal('0.50'), datetime.date(2024, 2, 29), Decimal('1.50'))]\n";
-    assertThat(TestCluster.runProcess(createClient("analyst", findPython(), "-"), script)).isEqualTo(row + row + "250\n[(40000,)]\n");
+    assertThat(TestCluster.runProcess(createClient("analyst", findPython(), "-"), script))
+        .isEqualTo(row + row + "250\n[(40000,)]\n");
   }
 
   @ParameterizedTest
@@ -93,7 +101,8 @@ class CommandLineClientsTest {
             frames = pandas.read_sql(sqlalchemy.text("SELECT id FROM orders"), connection, chunksize=9000)
             print(sum(frame.id.sum() for frame in frames))
         """;
-    assertThat(TestCluster.runProcess(createClient(user, findPython(), "-W", "ignore", "-"), script))
+    assertThat(
+            TestCluster.runProcess(createClient(user, findPython(), "-W", "ignore", "-"), script))
         .isEqualTo("['id']\n{'gold': 6}\n800020000\n");
   }
 

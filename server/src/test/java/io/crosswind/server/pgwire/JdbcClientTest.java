@@ -1,35 +1,34 @@
 package io.crosswind.server.pgwire;
-import org.postgresql.core.BaseConnection;
-import org.postgresql.core.QueryExecutorBase;
-
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.crosswind.server.session.SqlFragment;
-import java.nio.charset.StandardCharsets;
-import io.crosswind.server.session.StatementParser;
-import org.junit.jupiter.api.Test;
-import java.io.UncheckedIOException;
 
 import static io.crosswind.server.node.TestCluster.queryRows;
 import static io.crosswind.server.node.TestCluster.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Resources;
+import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.session.SqlFragment;
+import io.crosswind.server.session.StatementParser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
-import java.net.InetAddress;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.QueryExecutorBase;
 
 class JdbcClientTest {
   private final TestCluster cluster = TestCluster.getSecured();
@@ -40,17 +39,28 @@ class JdbcClientTest {
     try (Connection connection = cluster.connect(0, user)) {
       DatabaseMetaData metadata = connection.getMetaData();
       assertThat(readRows(metadata.getCatalogs())).containsExactly("crosswind");
-      assertThat(readRows(metadata.getSchemas(), "TABLE_SCHEM")).contains("public", "sales", "crosswind");
-      assertThat(readRows(metadata.getColumns(null, "public", "orders", "%"), "COLUMN_NAME", "TYPE_NAME", "DECIMAL_DIGITS"))
-          .containsExactly("id|int8|0", "customer_id|int4|0", "amount|numeric|2", "ordered_at|timestamptz|6");
-      assertThat(readRows(metadata.getPrimaryKeys(null, "public", "orders"), "COLUMN_NAME")).containsExactly("id");
-      assertThat(readRows(metadata.getIndexInfo(null, "public", "orders", false, true), "COLUMN_NAME")).containsExactly("id");
+      assertThat(readRows(metadata.getSchemas(), "TABLE_SCHEM"))
+          .contains("public", "sales", "crosswind");
+      assertThat(
+              readRows(
+                  metadata.getColumns(null, "public", "orders", "%"),
+                  "COLUMN_NAME",
+                  "TYPE_NAME",
+                  "DECIMAL_DIGITS"))
+          .containsExactly(
+              "id|int8|0", "customer_id|int4|0", "amount|numeric|2", "ordered_at|timestamptz|6");
+      assertThat(readRows(metadata.getPrimaryKeys(null, "public", "orders"), "COLUMN_NAME"))
+          .containsExactly("id");
+      assertThat(
+              readRows(metadata.getIndexInfo(null, "public", "orders", false, true), "COLUMN_NAME"))
+          .containsExactly("id");
       assertThat(readRows(metadata.getImportedKeys(null, "public", "orders"))).isEmpty();
       assertThat(readRows(metadata.getFunctions(null, "pg_catalog", "lower"))).isNotEmpty();
       assertThat(readRows(metadata.getTablePrivileges(null, "public", "orders"))).isNotEmpty();
       assertThat(metadata.getSQLKeywords()).contains("ilike");
       assertThat(connection.getSchema()).isEqualTo("public");
-      assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+      assertThat(connection.getTransactionIsolation())
+          .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
       assertThat(connection.isValid(0)).isTrue();
     }
   }
@@ -87,21 +97,28 @@ class JdbcClientTest {
       statement.setFetchSize(999);
       ResultSet results = statement.executeQuery("SELECT id FROM orders ORDER BY id");
       assertThat(queryRows(connection, "SELECT count(*) FROM customers")).containsExactly("20");
-      assertThat(readRows(results)).isEqualTo(IntStream.rangeClosed(1, 40_000).mapToObj(Integer::toString).toList());
+      assertThat(readRows(results))
+          .isEqualTo(IntStream.rangeClosed(1, 40_000).mapToObj(Integer::toString).toList());
       connection.commit();
     }
   }
 
   @Test
-  void plansMaxRowsAsLimit() throws SQLException {
+  void plansMaxRowsAsLimit() throws Exception {
     try (Connection connection = cluster.connect(0, "analyst");
         var statement = connection.createStatement()) {
       statement.setMaxRows(2);
-      assertThat(readRows(statement.executeQuery("SELECT id FROM orders ORDER BY id DESC -- newest"))).containsExactly("40000", "39999");
+      assertThat(
+              readRows(statement.executeQuery("SELECT id FROM orders ORDER BY id DESC -- newest")))
+          .containsExactly("40000", "39999");
       String id = statement.getWarnings().getMessage().replaceAll("query_id=| .*", "");
-      assertThat(queryRows(connection, "SELECT state, row_count FROM crosswind.queries WHERE id = '%s'".formatted(id)))
-          .containsExactly("succeeded|2");
-      assertThat(readRows(statement.executeQuery("(SELECT id FROM orders ORDER BY id LIMIT 3)"))).containsExactly("1", "2");
+      try (var api = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD)) {
+        JsonNode report = api.getPath("/v1/queries/%s?wait_ms=90000".formatted(id)).parseJson();
+        assertThat(report.get("state").asText()).isEqualTo("succeeded");
+        assertThat(report.get("stages").findValuesAsText("actual_rows")).containsOnly("2");
+      }
+      assertThat(readRows(statement.executeQuery("(SELECT id FROM orders ORDER BY id LIMIT 3)")))
+          .containsExactly("1", "2");
     }
   }
 
@@ -124,17 +141,22 @@ class JdbcClientTest {
       var keyField = QueryExecutorBase.class.getDeclaredField("cancelKey");
       keyField.setAccessible(true);
       byte[] request =
-          ByteBuffer.allocate(16).putInt(16).putInt(80877102).putInt(executor.getBackendPID()).put((byte[]) keyField.get(executor)).array();
-      Thread.startVirtualThread(
-          () -> {
-            TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
-            try (var client = new RawClient(cluster.getNode(1).sqlPort())) {
-              client.sendBytes(request);
-            } catch (IOException failure) {
-              throw new UncheckedIOException(failure);
-            }
-          });
-      assertThatThrownBy(() -> queryRows(connection, "TABLE sales.slow_rows")).hasMessageContaining("canceling statement");
+          ByteBuffer.allocate(16)
+              .putInt(16)
+              .putInt(80877102)
+              .putInt(executor.getBackendPID())
+              .put((byte[]) keyField.get(executor))
+              .array();
+      Thread.startVirtualThread(() -> {
+        TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
+        try (var client = new RawClient(cluster.getNode(1).sqlPort())) {
+          client.sendBytes(request);
+        } catch (IOException failure) {
+          throw new UncheckedIOException(failure);
+        }
+      });
+      assertThatThrownBy(() -> queryRows(connection, "TABLE sales.slow_rows"))
+          .hasMessageContaining("canceling statement");
       assertThat(queryRows(connection, "SELECT count(*) FROM customers")).containsExactly("20");
       TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
     }
@@ -144,7 +166,8 @@ class JdbcClientTest {
   @ParameterizedTest
   @ValueSource(strings = {"root", "analyst"})
   void answersStatementsOfBrowsingTools(String user) throws Exception {
-    String script = Resources.toString(Resources.getResource("browsing_tools.sql"), StandardCharsets.UTF_8);
+    String script =
+        Resources.toString(Resources.getResource("browsing_tools.sql"), StandardCharsets.UTF_8);
     try (Connection connection = cluster.connect(0, user, "options=-c crosswind.notices=off");
         var statement = connection.createStatement()) {
       for (SqlFragment fragment : StatementParser.splitStatements(script)) {

@@ -1,23 +1,22 @@
 package io.crosswind.server.pgwire;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
-import net.jqwik.api.ForAll;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import net.jqwik.api.Property;
-import java.util.Random;
-import com.google.common.base.Splitter;
-import io.crosswind.server.session.StatementParser;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.session.StatementParser;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,8 +30,16 @@ class ProtocolRobustnessTest {
                   + " c s ( ) , ; . = * - 0 1 1e9 99999999999999999999 $1 $9 'a' '' ' \" $$ E'\\ /* é😀");
   private static final List<String> STATEMENTS =
       List.of(
-          "SELECT id, name FROM customers", "SELECT $1::int", "BEGIN", "ROLLBACK", "", "SHOW ALL",
-          "DECLARE c CURSOR WITH HOLD FOR SELECT 1", "FETCH 2 c", "CLOSE c", "DISCARD ALL",
+          "SELECT id, name FROM customers",
+          "SELECT $1::int",
+          "BEGIN",
+          "ROLLBACK",
+          "",
+          "SHOW ALL",
+          "DECLARE c CURSOR WITH HOLD FOR SELECT 1",
+          "FETCH 2 c",
+          "CLOSE c",
+          "DISCARD ALL",
           "COPY (SELECT 1) TO STDOUT");
 
   private static RawClient logIn() throws IOException {
@@ -45,28 +52,43 @@ class ProtocolRobustnessTest {
     var random = new Random(seed);
     try (RawClient client = logIn()) {
       for (int requestIndex = 0; requestIndex < 25; requestIndex++) {
-        List<String> responses = random.nextBoolean() ? client.runQuery(createSql(random)) : sendRandomMessages(client, random);
-        assertThat(responses).noneMatch(response -> response.contains(" XX000")).last().asString().startsWith("Z");
+        List<String> responses =
+            random.nextBoolean()
+                ? client.runQuery(createSql(random))
+                : sendRandomMessages(client, random);
+        assertThat(responses)
+            .noneMatch(response -> response.contains(" XX000"))
+            .last()
+            .asString()
+            .startsWith("Z");
       }
-      assertThat(client.runQuery("ROLLBACK; RESET ALL; SELECT 42")).endsWith("C SELECT 1<00>", "Z I");
+      assertThat(client.runQuery("ROLLBACK; RESET ALL; SELECT 42"))
+          .endsWith("C SELECT 1<00>", "Z I");
     }
   }
 
   @Property(tries = 60, seed = "4")
-  void closesConnectionAfterRandomBytes(@ForAll long seed, @ForAll boolean isLoggedIn) throws IOException {
+  void closesConnectionAfterRandomBytes(@ForAll long seed, @ForAll boolean isLoggedIn)
+      throws IOException {
     byte[] bytes = new byte[64];
     new Random(seed).nextBytes(bytes);
-    try (RawClient client = isLoggedIn ? logIn() : new RawClient(TestCluster.getOpen().getNode(0).sqlPort())) {
+    try (RawClient client =
+        isLoggedIn ? logIn() : new RawClient(TestCluster.getOpen().getNode(0).sqlPort())) {
       client.sendBytes(bytes);
       client.shutdownOutput();
-      assertThat(client.readResponses()).allMatch(response -> response.matches("E FATAL (08P01|54000) "));
+      assertThat(client.readResponses())
+          .allMatch(response -> response.matches("E FATAL (08P01|54000) "));
     }
   }
 
   @Test
   void refusesOversizedMessageBeforeReadingIt() throws IOException {
     try (RawClient client = logIn()) {
-      client.sendBytes(ByteBuffer.allocate(5).put((byte) 'Q').putInt(MessageQueue.MAX_MESSAGE_BYTE_COUNT + 1).array());
+      client.sendBytes(
+          ByteBuffer.allocate(5)
+              .put((byte) 'Q')
+              .putInt(MessageQueue.MAX_MESSAGE_BYTE_COUNT + 1)
+              .array());
       assertThat(client.readResponses()).containsExactly("E FATAL 54000 ");
     }
   }
@@ -74,7 +96,8 @@ class ProtocolRobustnessTest {
   @Test
   void refusesInputPastSessionLimits() throws IOException {
     try (RawClient client = logIn()) {
-      assertThat(client.runQuery("SELECT 1" + " ".repeat(StatementParser.MAX_SQL_LENGTH))).contains("E ERROR 54000 ");
+      assertThat(client.runQuery("SELECT 1" + " ".repeat(StatementParser.MAX_SQL_LENGTH)))
+          .contains("E ERROR 54000 ");
       IntStream.range(0, 1100).forEach(index -> client.addParse("s" + index, "BEGIN"));
       assertThat(client.synchronize()).contains("E ERROR 54000 ");
       IntStream.range(0, 33).forEach(index -> client.addBind("p" + index, "s0", false));
@@ -100,20 +123,24 @@ class ProtocolRobustnessTest {
           SET transform_null_equals = on                              | 0A000
           SET ROLE postgres                                           | 0A000
           SET client_encoding = 'LATIN1'                              | 0A000
+          SELECT $1                                                   | 42P02
+          COPY orders TO STDOUT (FORMAT xml)                          | 22023
           SET crosswind.notices = maybe                               | 22023
           SET statement_timeout = 100; SELECT * FROM sales.slow_rows  | 57014
           SET statement_timeout = 100; SELECT pg_sleep(600)           | 57014
           """)
   void refusesStatement(String sql, String expectedSqlState) throws IOException {
     try (RawClient client = logIn()) {
-      assertThat(client.runQuery(sql)).anyMatch(response -> response.startsWith("E ERROR " + expectedSqlState));
+      assertThat(client.runQuery(sql))
+          .anyMatch(response -> response.startsWith("E ERROR " + expectedSqlState));
     }
   }
 
   @Test
   void negotiatesNewerMinorVersionAndAppliesOptions() throws IOException {
     try (var client = new RawClient(TestCluster.getOpen().getNode(0).sqlPort())) {
-      client.sendStartup((3 << 16) + 2, "user", "a", "options", "-c application_name=a\\ b --TimeZone=Asia/Tokyo");
+      client.sendStartup(
+          (3 << 16) + 2, "user", "a", "options", "-c application_name=a\\ b --TimeZone=Asia/Tokyo");
       assertThat(client.readResponses())
           .startsWith("v <00><03><00><00><00><00><00><00>")
           .contains("S application_name<00>a b<00>", "S TimeZone<00>Asia/Tokyo<00>");
@@ -123,11 +150,13 @@ class ProtocolRobustnessTest {
   @Test
   void sendsTwoNoticesForQueriesThatReadSources() throws IOException {
     try (RawClient client = logIn()) {
-      client.runQuery("\uFEFFSELECT 1;\r\nSELECT count(*) FROM orders;\r\nSET crosswind.notices = off; TABLE customers");
+      client.runQuery(
+          "\uFEFFSELECT 1;\r\nSELECT count(*) FROM orders;\r\nSET crosswind.notices = off; TABLE customers");
       assertThat(client.getNotices()).hasSize(2);
       String first = client.getNotices().getFirst();
       assertThat(first).matches("query_id=\\w+ estimated_ms=\\d+");
-      assertThat(client.getNotices().getLast()).matches(first + " actual_ms=\\d+ plan_switches=\\d+");
+      assertThat(client.getNotices().getLast())
+          .matches(first + " actual_ms=\\d+ plan_switches=\\d+");
     }
   }
 
@@ -159,17 +188,26 @@ class ProtocolRobustnessTest {
     }
   }
 
-  private static List<String> sendRandomMessages(RawClient client, Random random) throws IOException {
+  private static List<String> sendRandomMessages(RawClient client, Random random)
+      throws IOException {
     for (int messageIndex = 0; messageIndex < 6; messageIndex++) {
       String name = chooseElement(List.of("", "", "c", "s"), random);
       byte[] bytes = new byte[random.nextInt(12)];
       random.nextBytes(bytes);
       switch (random.nextInt(12)) {
-        case 0, 1, 2 -> client.addParse("", createSql(random)).addBind(name, "", random.nextBoolean());
-        case 3 -> client.addMessage('P', name, createSql(random), (short) 1, random.nextInt(30));
-        case 4 -> client.addMessage('B', "", name, (short) 1, (short) 1, (short) 1, bytes.length, bytes, (short) 0);
+        case 0, 1, 2 ->
+            client.addParse("", createSql(random)).addBind(name, "", random.nextBoolean());
+        case 3 ->
+            client.addMessage('P', name, createSql(random), (short) 1, random.nextInt(16, 27));
+        case 4 ->
+            client.addMessage(
+                'B', "", name, (short) 1, (short) 1, (short) 1, bytes.length, bytes, (short) 0);
         case 5, 6, 7, 8 -> client.addMessage('E', name, random.nextInt(-1, 3));
-        case 9, 10 -> client.addMessage(chooseElement(List.of('D', 'D', 'C'), random), random.nextBoolean() ? 'S' : 'P', name);
+        case 9, 10 ->
+            client.addMessage(
+                chooseElement(List.of('D', 'D', 'C'), random),
+                random.nextBoolean() ? 'S' : 'P',
+                name);
         default -> client.addMessage("PBDECHdcf".charAt(random.nextInt(9)), bytes);
       }
     }

@@ -1,18 +1,17 @@
 package io.crosswind.server.pgwire;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.List;
-import io.crosswind.server.postgres.MessageWriter;
-import java.net.Socket;
 import com.google.common.base.Splitter;
-import java.nio.charset.StandardCharsets;
-
-import java.io.DataInputStream;
+import io.crosswind.server.postgres.MessageWriter;
 import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** Sends protocol messages, and renders the responses so that two servers can be compared. */
 final class RawClient implements AutoCloseable {
@@ -37,7 +36,12 @@ final class RawClient implements AutoCloseable {
 
   void sendStartup(int version, String... parameters) throws IOException {
     byte[] body = (String.join("\0", parameters) + "\0\0").getBytes(StandardCharsets.UTF_8);
-    sendBytes(ByteBuffer.allocate(8 + body.length).putInt(8 + body.length).putInt(version).put(body).array());
+    sendBytes(
+        ByteBuffer.allocate(8 + body.length)
+            .putInt(8 + body.length)
+            .putInt(version)
+            .put(body)
+            .array());
   }
 
   void sendBytes(byte[] bytes) throws IOException {
@@ -65,7 +69,14 @@ final class RawClient implements AutoCloseable {
   }
 
   RawClient addBind(String portal, String statement, boolean hasBinaryResults) {
-    return addMessage('B', portal, statement, (short) 0, (short) 0, (short) 1, (short) (hasBinaryResults ? 1 : 0));
+    return addMessage(
+        'B',
+        portal,
+        statement,
+        (short) 0,
+        (short) 0,
+        (short) 1,
+        (short) (hasBinaryResults ? 1 : 0));
   }
 
   List<String> synchronize() throws IOException {
@@ -111,18 +122,24 @@ final class RawClient implements AutoCloseable {
   private static String renderBody(char type, String body) {
     String comparable =
         switch (type) {
-          case 'E', 'N' -> getField(body, 'S') + " " + getField(body, 'C') + " " + getField(body, 'P');
+          case 'E', 'N' ->
+              body.contains("CXX000")
+                  ? "ERROR XX000 " + getField(body, 'M')
+                  : getField(body, 'S') + " " + getField(body, 'C') + " " + getField(body, 'P');
           // Drops each column's origin table and attribute number.
           case 'T' -> body.substring(2).replaceAll("(?s)([^\0]*\0).{6}(.{12})", "$1$2");
           default -> body;
         };
-    return comparable.chars()
-        .mapToObj(code -> code >= ' ' && code <= '~' ? Character.toString(code) : "<%02x>".formatted(code))
+    return comparable
+        .chars()
+        .mapToObj(code ->
+            code >= ' ' && code <= '~' ? Character.toString(code) : "<%02x>".formatted(code))
         .collect(Collectors.joining());
   }
 
   private static String getField(String body, char code) {
-    return Splitter.on('\0').splitToStream(body)
+    return Splitter.on('\0')
+        .splitToStream(body)
         .filter(field -> field.startsWith(String.valueOf(code)))
         .map(field -> field.substring(1))
         .findFirst()

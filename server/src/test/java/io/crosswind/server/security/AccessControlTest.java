@@ -1,10 +1,5 @@
 package io.crosswind.server.security;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
 import static io.crosswind.server.node.TestCluster.PASSWORD;
 import static io.crosswind.server.node.TestCluster.queryRows;
 import static io.crosswind.server.node.TestCluster.readRows;
@@ -13,8 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.node.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,7 +24,8 @@ class AccessControlTest {
   void requiresTlsAndPassword() throws Exception {
     cluster.connect(0, "analyst", "channelBinding=require").close();
     cluster.connect(0, "analyst", "channelBinding=disable").close();
-    assertThatThrownBy(() -> cluster.connect(0, "analyst", "sslmode=disable")).hasMessageContaining("requires TLS");
+    assertThatThrownBy(() -> cluster.connect(0, "analyst", "sslmode=disable"))
+        .hasMessageContaining("requires TLS");
     for (String user : List.of("analyst", "unknown")) {
       assertThatThrownBy(() -> cluster.connect(0, user, "password=incorrect"))
           .hasMessageEndingWith("password authentication failed for user \"%s\"", user);
@@ -33,11 +33,14 @@ class AccessControlTest {
         for (String path : List.of("/", "/metrics", "/v1/cluster", "/v1/queries")) {
           assertThat(client.getPath(path).status()).isEqualTo(401);
         }
-        assertThat(client.sendRequest("GET", "/", "", "Authorization", "Basic !").status()).isEqualTo(401);
+        assertThat(client.sendRequest("GET", "/", "", "Authorization", "Basic !").status())
+            .isEqualTo(401);
         assertThat(client.getPath("/v1/health").status()).isEqualTo(200);
       }
     }
-    assertThat(readAuditLog()).contains("\"event\":\"login_failed\",\"user\":\"unknown\"").doesNotContain("incorrect", PASSWORD);
+    assertThat(readAuditLog())
+        .contains("\"event\":\"login_failed\",\"user\":\"unknown\"")
+        .doesNotContain("incorrect", PASSWORD);
   }
 
   @ParameterizedTest
@@ -55,7 +58,8 @@ class AccessControlTest {
       })
   void refusesTableWithoutGrant(String sql) throws Exception {
     try (Connection connection = cluster.connect(0, "analyst")) {
-      assertThatThrownBy(() -> queryRows(connection, sql)).hasMessageContaining("permission denied for table");
+      assertThatThrownBy(() -> queryRows(connection, sql))
+          .hasMessageContaining("permission denied for table");
     }
     assertThat(readAuditLog()).contains("\"event\":\"permission_denied\",\"user\":\"analyst\"");
   }
@@ -80,21 +84,29 @@ class AccessControlTest {
   }
 
   @Test
- void appliesGrantsToCatalogQueryOverHttp() throws Exception {
-   try (var analyst = new ApiClient(cluster, 0, "analyst", PASSWORD)) {
-     String path = analyst.waitForQuery(analyst.postSql("SELECT table_name, NULL::int FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1"));
-     assertThat(analyst.getPath(path + "/results").parseJson().get("rows")).hasToString("[[\"customers\",null],[\"orders\",null]]");
-   }
- }
+  void appliesGrantsToCatalogQueryOverHttp() throws Exception {
+    try (var analyst = new ApiClient(cluster, 0, "analyst", PASSWORD)) {
+      String path =
+          analyst.waitForQuery(
+              analyst.postSql(
+                  "SELECT table_name, NULL::int FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1"));
+      assertThat(analyst.getPath(path + "/results").parseJson().get("rows"))
+          .hasToString("[[\"customers\",null],[\"orders\",null]]");
+    }
+  }
 
- @Test
- void hidesOtherSessionsInPrivatePostgres() throws SQLException {
-   try (Connection connection = cluster.connect(0, "analyst")) {
-     assertThat(queryRows(connection, "SELECT query FROM pg_stat_activity WHERE query ILIKE '%select%'")).isEmpty();
-   }
- }
+  @Test
+  void hidesOtherSessionsInPrivatePostgres() throws SQLException {
+    try (Connection connection = cluster.connect(0, "analyst")) {
+      assertThat(
+              queryRows(
+                  connection, "SELECT query FROM pg_stat_activity WHERE query ILIKE '%select%'"))
+          .isEmpty();
+    }
+  }
 
- @Test void showsUsersOnlyTheirOwnQueries() throws Exception {
+  @Test
+  void showsUsersOnlyTheirOwnQueries() throws Exception {
     try (var root = new ApiClient(cluster, 0, "root", PASSWORD);
         var analyst = new ApiClient(cluster, 1, "analyst", PASSWORD);
         Connection connection = cluster.connect(0, "analyst")) {
@@ -107,23 +119,30 @@ class AccessControlTest {
 
       String ownPath = analyst.waitForQuery(analyst.postSql("TABLE customers"));
       assertThat(root.getPath(ownPath).status()).isEqualTo(200);
-      assertThat(analyst.getPath("/v1/queries").parseJson().findValuesAsText("user")).containsOnly("analyst");
-      assertThat(queryRows(connection, "SELECT DISTINCT user_name FROM crosswind.queries")).containsExactly("analyst");
-      assertThat(readAuditLog()).contains(rootPath.substring(rootPath.lastIndexOf('/') + 1) + "\",\"sql\":\"TABLE payroll\"");
+      assertThat(analyst.getPath("/v1/queries").parseJson().findValuesAsText("user"))
+          .containsOnly("analyst");
+      assertThat(queryRows(connection, "SELECT DISTINCT user_name FROM crosswind.queries"))
+          .containsExactly("analyst");
+      assertThat(readAuditLog())
+          .contains(
+              rootPath.substring(rootPath.lastIndexOf('/') + 1) + "\",\"sql\":\"TABLE payroll\"");
     }
   }
 
   @Test
   void appliesUserChangesToOpenSessions() throws Exception {
-    assertThat(cluster.runCommand("first\r", "add-user", "temporary", "--grant", "salaries")).contains("may read [public.salaries]");
-    try (Connection connection = cluster.connect(1, "temporary", "password=first", "prepareThreshold=1");
+    assertThat(cluster.runCommand("first\r", "add-user", "temporary", "--grant", "salaries"))
+        .contains("may read [public.salaries]");
+    try (Connection connection =
+            cluster.connect(1, "temporary", "password=first", "prepareThreshold=1");
         var statement = connection.prepareStatement("TABLE salaries")) {
       assertThat(readRows(statement.executeQuery())).hasSize(1);
       cluster.runCommand("", "add-user", "temporary", "--keep-password", "--grant", "orders");
       assertThatThrownBy(statement::executeQuery).hasMessageContaining("permission denied");
       cluster.connect(1, "temporary", "password=first").close();
       cluster.runCommand("", "remove-user", "temporary");
-      assertThatThrownBy(() -> queryRows(connection, "TABLE orders")).hasMessageContaining("does not exist");
+      assertThatThrownBy(() -> queryRows(connection, "TABLE orders"))
+          .hasMessageContaining("does not exist");
     }
   }
 

@@ -1,5 +1,4 @@
 package io.crosswind.testbed.engine;
-import java.util.Optional;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -71,8 +71,10 @@ public record EngineSpec(String kind, Map<String, String> options) {
         if (home != null) {
           cluster = cluster.withLauncher(Path.of(home, "bin", "crosswind"));
         }
-        if (isSecure()) { cluster = cluster.withSecurity(); }
-if (!getPlannerSwitches().isEmpty()) {
+        if (isSecure()) {
+          cluster = cluster.withSecurity();
+        }
+        if (!getPlannerSwitches().isEmpty()) {
           cluster = cluster.withConfiguration("planner", getPlannerSwitches());
         }
         yield new CrosswindEngine(deployment.fleet(), cluster);
@@ -80,15 +82,21 @@ if (!getPlannerSwitches().isEmpty()) {
     };
   }
 
-  private boolean isSecure() { return findSwitch("secure").orElse(false); }
+  private boolean isSecure() {
+    return findSwitch("secure").orElse(false);
+  }
 
-private Optional<Boolean> findSwitch(String key) {
- String value = options.get(key);
- checkArgument(value == null || value.matches("true|false"), "%s must be true or false, got %s", key, value);
- return Optional.ofNullable(value).map(Boolean::valueOf);
-}
+  private Optional<Boolean> findSwitch(String key) {
+    String value = options.get(key);
+    checkArgument(
+        value == null || value.matches("true|false"),
+        "%s must be true or false, got %s",
+        key,
+        value);
+    return Optional.ofNullable(value).map(Boolean::valueOf);
+  }
 
-private Map<String, Boolean> getPlannerSwitches() {
+  private Map<String, Boolean> getPlannerSwitches() {
     var switches = new TreeMap<String, Boolean>();
     for (String key : List.of("live_costs", "reoptimization")) {
       findSwitch(key).ifPresent(value -> switches.put(key, value));

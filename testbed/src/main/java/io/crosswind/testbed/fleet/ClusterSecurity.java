@@ -1,24 +1,24 @@
 package io.crosswind.testbed.fleet;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import javax.net.ssl.SSLContext;
-
 import io.crosswind.testbed.process.Commands;
 import io.crosswind.testbed.process.TestbedException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 
 /** The certificates and the one user of a cluster that runs with TLS and passwords. */
 record ClusterSecurity(Path authorityFile) {
-  static final Map<String, String> CONFIGURATION = Map.of("certificate_dir", "certificates", "users_file", "users.yaml");
+  static final Map<String, String> CONFIGURATION =
+      Map.of("certificate_dir", "certificates", "users_file", "users.yaml");
 
   private static final String PASSWORD = "analyst";
 
@@ -38,8 +38,10 @@ record ClusterSecurity(Path authorityFile) {
     try (InputStream input = Files.newInputStream(authorityFile)) {
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null, null);
-      trustStore.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
-      var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trustStore.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+      var trustManagers =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trustManagers.init(trustStore);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trustManagers.getTrustManagers(), null);

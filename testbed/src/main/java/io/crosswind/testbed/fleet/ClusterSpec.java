@@ -43,12 +43,18 @@ public record ClusterSpec(
     return new ClusterSpec(layout, tables, launcher, configuration, environment);
   }
 
-  /** Turns on passwords, and TLS for clients and between nodes. Of the clients, only JDBC logs in. */
- public ClusterSpec withSecurity() { return withConfiguration("security", ClusterSecurity.CONFIGURATION); }
+  /**
+   * Turns on passwords, and TLS for clients and between nodes. Of the clients, only JDBC logs in.
+   */
+  public ClusterSpec withSecurity() {
+    return withConfiguration("security", ClusterSecurity.CONFIGURATION);
+  }
 
- boolean isSecured() { return ClusterSecurity.CONFIGURATION.equals(extraConfiguration.get("security")); }
+  boolean isSecured() {
+    return ClusterSecurity.CONFIGURATION.equals(extraConfiguration.get("security"));
+  }
 
- public ClusterSpec withEnvironmentVariable(String name, String value) {
+  public ClusterSpec withEnvironmentVariable(String name, String value) {
     var variables = new LinkedHashMap<>(environment);
     variables.put(name, value);
     return new ClusterSpec(layout, tables, launcher, extraConfiguration, variables);

@@ -1,5 +1,4 @@
 package io.crosswind.testbed.fleet;
-import javax.net.ssl.HttpsURLConnection;
 
 import io.crosswind.testbed.process.Commands;
 import io.crosswind.testbed.process.ManagedProcess;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code bin/crosswind server} process. Its ports stay the same across restarts. */
@@ -34,7 +34,7 @@ public final class CrosswindNode {
   private List<String> command = List.of();
   private Map<String, String> environment = Map.of();
   private volatile @Nullable ClusterSecurity security;
-private volatile @Nullable ManagedProcess process;
+  private volatile @Nullable ManagedProcess process;
 
   CrosswindNode(FleetContext context, Site site) {
     this.context = context;
@@ -56,7 +56,9 @@ private volatile @Nullable ManagedProcess process;
     return entry;
   }
 
-  synchronized void configure(ClusterSpec spec, Path configurationFile, @Nullable ClusterSecurity newSecurity) { security = newSecurity;
+  synchronized void configure(
+      ClusterSpec spec, Path configurationFile, @Nullable ClusterSecurity newSecurity) {
+    security = newSecurity;
     var arguments = new ArrayList<String>();
     if (!context.spec().nodeCores().isEmpty()) {
       arguments.addAll(List.of("taskset", "-c", CoreList.format(context.spec().nodeCores())));
@@ -96,7 +98,10 @@ private volatile @Nullable ManagedProcess process;
   }
 
   public String getJdbcUrl() {
-    return "jdbc:postgresql://127.0.0.1:" + hostSqlPort + "/crosswind?user=analyst&" + (security == null ? "sslmode=disable" : security.formatJdbcOptions());
+    return "jdbc:postgresql://127.0.0.1:"
+        + hostSqlPort
+        + "/crosswind?user=analyst&"
+        + (security == null ? "sslmode=disable" : security.formatJdbcOptions());
   }
 
   public Connection openConnection() throws SQLException {
@@ -144,8 +149,10 @@ private volatile @Nullable ManagedProcess process;
       var connection =
           (HttpURLConnection)
               getHttpUri().resolve("/v1/health").toURL().openConnection(Proxy.NO_PROXY);
-      if (security != null) { ((HttpsURLConnection) connection).setSSLSocketFactory(security.createSocketFactory()); }
-connection.setConnectTimeout(HEALTH_REQUEST_TIMEOUT_MILLIS);
+      if (security != null) {
+        ((HttpsURLConnection) connection).setSSLSocketFactory(security.createSocketFactory());
+      }
+      connection.setConnectTimeout(HEALTH_REQUEST_TIMEOUT_MILLIS);
       connection.setReadTimeout(HEALTH_REQUEST_TIMEOUT_MILLIS);
       try {
         return connection.getResponseCode() == HttpURLConnection.HTTP_OK;

@@ -132,8 +132,12 @@ public final class Fleet implements AutoCloseable {
             .map(site -> nodesBySite.computeIfAbsent(site, _ -> new CrosswindNode(context, site)))
             .toList();
     ConfigurationFile.writeFile(getConfigurationFile(), this, cluster, nodes);
-    ClusterSecurity security = cluster.isSecured() ? ClusterSecurity.createFiles(cluster.launcher(), getConfigurationFile()) : null;
-for (CrosswindNode node : nodes) { node.configure(cluster, getConfigurationFile(), security);
+    ClusterSecurity security =
+        cluster.isSecured()
+            ? ClusterSecurity.createFiles(cluster.launcher(), getConfigurationFile())
+            : null;
+    for (CrosswindNode node : nodes) {
+      node.configure(cluster, getConfigurationFile(), security);
       node.start();
     }
     Parallel.runForEach(nodes, CrosswindNode::waitUntilHealthy);
