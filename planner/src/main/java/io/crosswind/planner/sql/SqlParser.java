@@ -124,11 +124,11 @@ public final class SqlParser {
   }
 
   private Query parseQueryBody(@Nullable Scope parent) {
-    Query query = parseBranch(parent);
+    Query query = parseBranch(parent, true);
     List<String> names = outputNames;
     while (SET_OPERATORS.contains(tokens.peek().text())) {
       String operator = tokens.next().text() + (tokens.accept("ALL") ? " ALL" : "");
-      Query branch = parseBranch(parent);
+      Query branch = parseBranch(parent, false);
       query =
           query instanceof SetOperation(var previous, var branches) && previous.equals(operator)
               ? new SetOperation(operator, Expressions.concat(branches, List.of(branch)))
@@ -165,7 +165,8 @@ public final class SqlParser {
     return IntStream.rangeClosed(1, query.getColumnCount()).mapToObj(i -> "column" + i).toList();
   }
 
-  private Query parseBranch(@Nullable Scope parent) {
+  /** An ORDER BY or LIMIT after a later branch belongs to the set operation. */
+  private Query parseBranch(@Nullable Scope parent, boolean isFirst) {
     if (tokens.accept("(")) {
       Query query = parseQuery(parent);
       tokens.expect(")");
@@ -173,7 +174,7 @@ public final class SqlParser {
     }
     Scope scope = new Scope(parent);
     if (!tokens.accept("VALUES")) {
-      return parseSelect(scope);
+      return parseSelect(scope, isFirst);
     }
     ExpressionParser parser = createExpressionParser(scope);
     List<List<Expression>> rows = new ArrayList<>();
@@ -192,7 +193,7 @@ public final class SqlParser {
   }
 
   /** Parses FROM and WINDOW before the targets, which refer to them. */
-  private Select parseSelect(Scope scope) {
+  private Select parseSelect(Scope scope, boolean ownsOrder) {
     tokens.expect("SELECT");
     ExpressionParser parser = createExpressionParser(scope);
     int targetsStart = tokens.getPosition();
@@ -215,7 +216,7 @@ public final class SqlParser {
         scope.windows.put(name, parser.parseWindow());
       } while (tokens.accept(","));
     }
-    select = parseOrderAndLimit(select, scope);
+    select = ownsOrder ? parseOrderAndLimit(select, scope) : select;
     int end = tokens.getPosition();
     tokens.setPosition(targetsStart);
     select = parseTargets(select, parser);

@@ -103,6 +103,7 @@ public class SqlPrinter {
     }
     appendList(select.targets(), ", ", this::appendExpression);
     for (int i = 0; i < select.from().size(); i++) {
+      output.append(formatJoinKeyword(select.from(), i));
       appendEntry(select.from().get(i), i == 0);
     }
     appendClause(" WHERE ", selectConjuncts(select.where()));
@@ -131,9 +132,18 @@ public class SqlPrinter {
     }
   }
 
+  /** Prefers a comma, because PostgreSQL reorders only a limited number of explicit joins. */
+  private static String formatJoinKeyword(List<FromEntry> from, int index) {
+    if (index == 0) {
+      return " FROM ";
+    }
+    if (!from.get(index).isInner()) {
+      return " " + from.get(index).joinType() + " JOIN ";
+    }
+    return from.stream().skip(index).allMatch(FromEntry::isInner) ? ", " : " CROSS JOIN ";
+  }
+
   private void appendEntry(FromEntry entry, boolean isFirst) {
-    output.append(
-        isFirst ? " FROM " : entry.isInner() ? " CROSS JOIN " : " " + entry.joinType() + " JOIN ");
     switch (entry.relation()) {
       case Table table -> output.append(formatTableName(table.name()));
       case SystemTable(var name) -> output.append(name);
