@@ -190,8 +190,8 @@ record FaultInjector(
         drawItem(
                 List.of(
                     """
-                    LOCK $table; CREATE TEMP TABLE saved ON COMMIT DROP AS TABLE $table;
-                    TRUNCATE $table; INSERT INTO $table SELECT * FROM saved ORDER BY amount
+                    BEGIN; LOCK $table; CREATE TEMP TABLE saved ON COMMIT DROP AS TABLE $table;
+                    TRUNCATE $table; INSERT INTO $table SELECT * FROM saved ORDER BY amount; COMMIT
                     """,
                     "ALTER TABLE $table ALTER amount TYPE bigint USING amount + 0",
                     "VACUUM FULL $table"))

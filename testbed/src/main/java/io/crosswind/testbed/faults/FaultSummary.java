@@ -53,6 +53,8 @@ record FaultSummary(
 
   private void addImpact(FaultTimeline.Entry fault, Impact impact) {
     impact.faultCount++;
+    int index = faults.indexOf(fault);
+    long previousStartNanos = index == 0 ? Long.MIN_VALUE : faults.get(index - 1).startNanos();
     for (QueryHistory history : histories) {
       QueryHistory.Acknowledgement acknowledgement = history.getAcknowledgement();
       QueryHistory.FinalReport report = history.getFinalReport();
@@ -65,7 +67,9 @@ record FaultSummary(
       impact.hitCount++;
       impact.succeededCount += report != null && report.isSucceeded() ? 1 : 0;
       Long takeoverNanos = history.getTakeoverNanos();
+      // An older query's coordinator may have been lost in the previous fault.
       if (acknowledgement.nodeId().equals(fault.target())
+          && acknowledgement.timeNanos() > previousStartNanos
           && report != null
           && report.body().path("attempt").asInt() > 1
           && takeoverNanos != null

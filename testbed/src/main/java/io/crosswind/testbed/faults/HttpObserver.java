@@ -85,12 +85,16 @@ final class HttpObserver implements AutoCloseable {
     return false;
   }
 
-  /** Reads all pages of a succeeded query, alternating among {@code nodes}. */
+  /**
+   * Reads all pages of a succeeded query, alternating among {@code nodes}. Returns false if none of
+   * them serves some page.
+   */
   boolean readResult(QueryHistory history, List<CrosswindNode> nodes) {
     var rows = new ArrayList<String>();
     String parameters = "";
-    for (int pageIndex = 0; ; pageIndex++) {
-      CrosswindNode node = nodes.get(pageIndex % nodes.size());
+    int failureCount = 0;
+    for (int requestIndex = 0; failureCount < nodes.size(); requestIndex++) {
+      CrosswindNode node = nodes.get(requestIndex % nodes.size());
       try {
         JsonNode page = JSON.readTree(readBody(history, node, "/results" + parameters));
         for (JsonNode row : page.path("rows")) {
@@ -101,11 +105,13 @@ final class HttpObserver implements AutoCloseable {
           return true;
         }
         parameters = "?cursor=" + URLEncoder.encode(page.path("next_cursor").asText(), UTF_8);
+        failureCount = 0;
       } catch (IOException e) {
         history.recordEvent("no result from " + node.getId(), e);
-        return false;
+        failureCount++;
       }
     }
+    return false;
   }
 
   /** Returns whether more disks were lost than a result is promised to survive. */

@@ -43,7 +43,7 @@ record QueryDriver(List<CrosswindNode> nodes, HttpObserver http, FaultTimeline t
     if (!retryUntilTrue(() -> runHedged(() -> pollReport(history)))) {
       history.reportViolation(Promise.NEVER_STALLED, "no final state after " + STALL_TIMEOUT);
     } else if (hasResult(history)) {
-      readResultWithRetries(history);
+      readResultWithRetries(history, shuffleNodes());
     }
   }
 
@@ -54,36 +54,45 @@ record QueryDriver(List<CrosswindNode> nodes, HttpObserver http, FaultTimeline t
     }
   }
 
-  /** Requires the final state from every node, and the result. It runs after the last fault. */
+  /**
+   * Requires the final state from every node, and the whole result from a random one. It runs after
+   * the last fault.
+   */
   void auditQueryOnAllNodes(QueryHistory history) {
-    if (history.getFinalReport() == null) {
-      return; // It is reported as stalled already.
+    if (history.getAcknowledgement() == null) {
+      return;
     }
     for (CrosswindNode node : nodes) {
       if (!retryUntilTrue(() -> http.readReport(history, node, POLL_WAIT_MILLIS))) {
-        history.reportViolation(Promise.SINGLE_OUTCOME, "no final state from " + node.getId());
+        history.reportViolation(Promise.NEVER_STALLED, "no final state from " + node.getId());
+        return;
       }
     }
     if (hasResult(history)) {
-      readResultWithRetries(history);
+      readResultWithRetries(history, List.of(shuffleNodes().getFirst()));
     }
   }
 
+  /** Returns once the query is acknowledged, or once every submission has ended without an ID. */
   private void submitQuery(QueryHistory history, CrosswindNode firstNode) {
-    for (int count = 0; count < MAX_SUBMISSION_COUNT; count++) {
-      CrosswindNode node = count == 0 ? firstNode : shuffleNodes().getFirst();
-      boolean isAcknowledged =
-          runHedged(() -> {
-            http.submitQuery(history, node);
-            return history.getAcknowledgement() != null;
-          });
-      if (isAcknowledged || history.getAcknowledgement() != null) {
-        if (ThreadLocalRandom.current().nextDouble() < RESUBMISSION_PROBABILITY) {
-          Thread.ofVirtual().start(() -> http.submitQuery(history, shuffleNodes().getFirst()));
-        }
-        return;
+    var submissions = new ArrayList<CompletableFuture<Void>>();
+    while (submissions.size() < MAX_SUBMISSION_COUNT && history.getAcknowledgement() == null) {
+      CrosswindNode node = submissions.isEmpty() ? firstNode : shuffleNodes().getFirst();
+      var submission =
+          CompletableFuture.runAsync(
+              () -> http.submitQuery(history, node), Thread::startVirtualThread);
+      submissions.add(submission);
+      submission.copy().completeOnTimeout(null, HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS).join();
+      if (history.getAcknowledgement() == null) {
+        sleepUninterruptibly(RETRY_DELAY);
       }
-      sleepUninterruptibly(RETRY_DELAY);
+    }
+    retryUntilTrue(() ->
+        history.getAcknowledgement() != null
+            || submissions.stream().allMatch(CompletableFuture::isDone));
+    if (history.getAcknowledgement() != null
+        && ThreadLocalRandom.current().nextDouble() < RESUBMISSION_PROBABILITY) {
+      Thread.ofVirtual().start(() -> http.submitQuery(history, shuffleNodes().getFirst()));
     }
   }
 
@@ -97,9 +106,9 @@ record QueryDriver(List<CrosswindNode> nodes, HttpObserver http, FaultTimeline t
     return history.getFinalReport() != null || http.readReport(history, node, POLL_WAIT_MILLIS);
   }
 
-  private void readResultWithRetries(QueryHistory history) {
+  private void readResultWithRetries(QueryHistory history, List<CrosswindNode> servingNodes) {
     if (!retryUntilTrue(
-        () -> http.readResult(history, shuffleNodes()) || http.mayResultBeLost(history))) {
+        () -> http.readResult(history, servingNodes) || http.mayResultBeLost(history))) {
       history.reportViolation(Promise.DURABLE_RESULT, "unreadable for " + STALL_TIMEOUT);
     }
   }
