@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
@@ -129,6 +130,7 @@ final class PlanSimulator {
       for (Input input : stage.inputs()) {
         connectInput(input, simulated, stage.site().node());
       }
+      simulated.pendingInputCount -= countSkippedProducers(stage);
     }
     double delaySeconds = 0;
     if (dispatched == null) {
@@ -138,6 +140,23 @@ final class PlanSimulator {
       }
     }
     events.scheduleAfter(delaySeconds, () -> completeInput(simulated));
+  }
+
+  /**
+   * Returns how many of its last producers a partition union does not wait for in the median case,
+   * if each key selects a random partition.
+   */
+  private int countSkippedProducers(Stage stage) {
+    if (!(stage.operation() instanceof Operation.PartitionUnion)) {
+      return 0;
+    }
+    double keyCount =
+        stage.inputs().getFirst().producerIds().stream()
+            .mapToDouble(id -> requireNonNull(stages.get(id)).work.rowCount())
+            .sum();
+    int producerCount =
+        stage.inputs().stream().skip(1).mapToInt(input -> input.producerIds().size()).sum();
+    return (int) (producerCount * (1 - Math.pow(0.5, 1 / Math.max(1, keyCount))));
   }
 
   /** Returns the slowdown of a stage that has been running next to the site's current stages. */

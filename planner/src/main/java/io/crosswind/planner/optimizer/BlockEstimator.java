@@ -273,8 +273,8 @@ final class BlockEstimator {
               Math.max(1, states[i].getRowCount()) * (states.length == 1 ? 4 : 1));
     }
     double groupCount = Math.max(1, combinationCount * -Math.expm1(-rowCount / combinationCount));
-    if (keys.size() == 1 || combinationCount >= rowCount) {
-      groupCount = Math.max(groupCount, 0.9 * Math.min(combinationCount, rowCount));
+    if (keys.size() == 1 || combinationCount >= 0.9 * rowCount) {
+      groupCount = Math.max(groupCount, Math.min(combinationCount, rowCount));
     }
     seconds += WorkFormulas.estimateAggregateSeconds(rowCount, groupCount, aggregateCount);
     rowCount = groupCount;

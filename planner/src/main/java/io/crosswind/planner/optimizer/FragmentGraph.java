@@ -40,9 +40,10 @@ final class FragmentGraph {
       long textHash,
       long possibleReducers,
       List<Integer> keySourceIds,
+      List<PartitionSelector.PartitionFilter> partitionFilters,
       @Nullable TableModel largestTable) {}
 
-  FragmentGraph(Decomposition decomposition, QueryEstimator estimator) {
+  FragmentGraph(QueryContext context, Decomposition decomposition, QueryEstimator estimator) {
     this.decomposition = decomposition;
     for (Fragment fragment : decomposition.fragments()) {
       ShapePrinter printer = new ShapePrinter();
@@ -72,6 +73,7 @@ final class FragmentGraph {
               mixHashes(shape, printer.constantsHash),
               possibleReducers,
               keySourceIds,
+              PartitionSelector.listPartitionFilters(context, fragment),
               fragment.isAtSources() ? estimator.findLargestTable(fragment.body()) : null));
     }
   }

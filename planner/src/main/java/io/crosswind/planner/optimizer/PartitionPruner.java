@@ -71,13 +71,14 @@ final class PartitionPruner {
     return switch (predicate) {
       case And(var operands) -> operands.stream().allMatch(each -> mayPass(each, column, value));
       case Or(var operands) -> operands.stream().anyMatch(each -> mayPass(each, column, value));
-      case Operator(var symbol, var left, Constant right) when isColumn(left, column) ->
+      case Operator(var symbol, var left, Constant right)
+          when isColumn(context.types, left, column) ->
           mayCompare(value, symbol, right);
       case Operator(var symbol, Constant left, var right)
-          when symbol.equals("=") && isColumn(right, column) ->
+          when symbol.equals("=") && isColumn(context.types, right, column) ->
           mayCompare(value, symbol, left);
       case ArrayComparison(var symbol, var isAny, var left, var array)
-          when isColumn(left, column) -> {
+          when isColumn(context.types, left, column) -> {
         Predicate<Expression> matcher =
             element ->
                 !(element instanceof Constant constant) || mayCompare(value, symbol, constant);
@@ -90,10 +91,11 @@ final class PartitionPruner {
     };
   }
 
-  private boolean isColumn(Expression operand, Column column) {
+  /** Returns whether {@code operand} is {@code column}, or a cast of it that keeps its text. */
+  static boolean isColumn(TypeResolver types, Expression operand, Column column) {
     return operand.equals(column)
         || (operand.equals(new Cast(column, "text"))
-            && Types.getBaseName(context.types.getType(column)).equals("character varying"));
+            && Types.getBaseName(types.getType(column)).equals("character varying"));
   }
 
   private static Optional<List<Expression>> listElements(Expression array) {

@@ -60,13 +60,18 @@ final class PlanEmitter {
         && select.targets().stream().allMatch(Column.class::isInstance);
   }
 
-  Plan emitPlan(Step root) {
+  Plan emitPlan(Step root, String coordinator) {
     findInlinedSteps(root);
     List<ValueType> types = context.request.resultTypes();
     Input result =
         createInput(
             new InputUse(root, Projection.ofAllColumns(types.size()), types), false, List.of());
-    return new Plan(List.copyOf(stages.values()), result);
+    return new PartitionSelector()
+        .addPartitionUnions(
+            new Plan(List.copyOf(stages.values()), result),
+            root,
+            coordinator,
+            keys -> createInput(InputUse.ofKeys(keys), false, List.of()));
   }
 
   /** A node step that only one other reads, on the same node, is a subquery of that one. */

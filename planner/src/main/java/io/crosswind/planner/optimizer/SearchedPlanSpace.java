@@ -59,6 +59,7 @@ final class SearchedPlanSpace implements PlanSpace {
 
   private FragmentGraph createGraph(ToIntBiFunction<String, Integer> choices) {
     return new FragmentGraph(
+        context,
         new Decomposer(context, shippability, colocation, choices).decomposeQuery(query),
         estimator);
   }
@@ -144,6 +145,6 @@ final class SearchedPlanSpace implements PlanSpace {
 
   private Plan emitPlan(Candidate candidate) {
     return new PlanEmitter(context, shippability, candidate.evaluator().servers)
-        .emitPlan(candidate.getRoot());
+        .emitPlan(candidate.getRoot(), candidate.evaluator().getCoordinatorNode());
   }
 }

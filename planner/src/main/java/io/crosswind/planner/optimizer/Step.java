@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -42,9 +43,20 @@ record Step(
   /**
    * The part of the output that appears on one node.
    *
+   * @param share its fraction of the output
+   * @param nodeShare the fraction of the output in all locations on {@code node}
    * @param deliveredNodes the nodes that already have it
    */
-  record Location(String node, double share, double finishSeconds, Set<String> deliveredNodes) {}
+  record Location(
+      String node,
+      double share,
+      double nodeShare,
+      double finishSeconds,
+      Set<String> deliveredNodes) {}
+
+  Keys getKeys(int keySourceId) {
+    return Objects.requireNonNull(keys.get(keySourceId));
+  }
 
   Fragment getFragment() {
     return vertex.fragment();

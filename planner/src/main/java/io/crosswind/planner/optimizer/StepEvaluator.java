@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +28,20 @@ import org.jspecify.annotations.Nullable;
  * change to one reduction recomputes only the steps that depend on it.
  */
 final class StepEvaluator {
-  /** How much a second of a server's or a link's time delays other queries. */
-  private static final double RESOURCE_WEIGHT = 0.15;
+  /** How much a second of a server's time counts, because it delays other queries. */
+  private static final double WORK_WEIGHT = 0.25;
+
+  /** How much a second of a link's time counts: it delays others, and links congest suddenly. */
+  private static final double LINK_WEIGHT = 0.6;
 
   /** Prefers steps that finish early, which also leads the search off a plateau. */
-  private static final double SLACK_WEIGHT = 0.01;
+  private static final double SLACK_WEIGHT = 0.003;
 
   /** A node stage with less input than this runs at the coordinator. */
   private static final double MIN_REMOTE_STAGE_BYTES = 200_000;
+
+  /** Servers behind one node count as one if their times are within about this factor. */
+  private static final double SPEED_CLASS_RATIO = 1.6;
 
   private static final double MESSAGE_BYTES = 500;
   private static final Work NOMINAL_WORK = new Work(100, 5_000, 0.02);
@@ -46,12 +53,17 @@ final class StepEvaluator {
   private final CostModel costModel;
   private final Observations observations;
   private final @Nullable RandomGenerator siteRandom;
+  private final Map<Site.Server, Double> nominalSeconds = new HashMap<>();
   private final Map<Long, Step> steps = new HashMap<>();
   private final IdentityHashMap<List<String>, List<Gateway>> gatewaysBySources =
       new IdentityHashMap<>();
 
-  /** The servers of a fragment behind one node. {@code share} is their fraction of its servers. */
-  private record Gateway(Site.Server slowestServer, double share, int serverCount) {}
+  /**
+   * The similarly fast servers of a fragment behind one node. {@code share} is their fraction of
+   * its servers.
+   */
+  private record Gateway(
+      Site.Server slowestServer, double share, double nodeShare, int serverCount) {}
 
   /** {@code siteRandom} places each node stage on a random node unless it is null. */
   StepEvaluator(
@@ -67,6 +79,10 @@ final class StepEvaluator {
     this.observations = observations;
     this.servers = servers;
     this.siteRandom = siteRandom;
+  }
+
+  String getCoordinatorNode() {
+    return costModel.getCoordinatorNode();
   }
 
   /** Returns the step of each fragment; {@code reducers} has a bit mask for each and no cycle. */
@@ -171,7 +187,8 @@ final class StepEvaluator {
     List<Step.Location> locations = new ArrayList<>();
     double costSeconds = 0;
     for (Gateway gateway : listGateways(step.getFragment().sources())) {
-      Placement placement = predictPlacement(step, gateway.slowestServer(), gateway.share());
+      Placement placement =
+          predictPlacement(step, gateway.slowestServer(), gateway.share(), gateway.nodeShare());
       locations.add(placement.location());
       costSeconds += placement.transferCost() + placement.workCost() * gateway.serverCount();
     }
@@ -195,7 +212,7 @@ final class StepEvaluator {
     Placement best = null;
     double bestScore = 0;
     for (String node : nodes) {
-      Placement placement = predictPlacement(step, new Site.Node(node, 0), 1);
+      Placement placement = predictPlacement(step, new Site.Node(node, 0), 1, 1);
       double score =
           placement.location().finishSeconds()
               + placement.transferCost()
@@ -234,7 +251,7 @@ final class StepEvaluator {
 
   private record Placement(Step.Location location, double transferCost, double workCost) {}
 
-  private Placement predictPlacement(Step step, Site site, double share) {
+  private Placement predictPlacement(Step step, Site site, double share, double nodeShare) {
     String node = site.node();
     List<DispatchedStage> dispatched = observations.listStages(step.key(), site);
     double startSeconds =
@@ -263,27 +280,55 @@ final class StepEvaluator {
             : Observations.computeRemainingFraction(dispatched, runSeconds);
     double finishSeconds = remaining == 0 ? 0 : startSeconds + remaining * runSeconds;
     return new Placement(
-        new Step.Location(node, share, finishSeconds, Observations.listDeliveredNodes(dispatched)),
-        RESOURCE_WEIGHT * remaining * linkSeconds,
-        RESOURCE_WEIGHT * remaining * step.expected().idleSeconds());
+        new Step.Location(
+            node, share, nodeShare, finishSeconds, Observations.listDeliveredNodes(dispatched)),
+        LINK_WEIGHT * remaining * linkSeconds,
+        WORK_WEIGHT * remaining * step.expected().idleSeconds());
   }
 
   /**
    * Returns when {@code byteCount} bytes of the output of {@code producer} are all at {@code node}.
    */
   private double predictArrival(Step producer, double byteCount, String node) {
+    PartitionSelector.PartitionFilter filter = PartitionSelector.findSelectiveFilter(producer);
+    if (filter != null) {
+      return predictSelectedArrival(
+          producer, producer.getKeys(filter.keySourceId()), byteCount, node);
+    }
     double arrivalSeconds = 0;
     for (Step.Location location : producer.locations()) {
-      if (!location.deliveredNodes().contains(node)) {
-        arrivalSeconds =
-            Math.max(
-                arrivalSeconds,
-                location.finishSeconds()
-                    + costModel.predictTransferSeconds(
-                        location.node(), node, byteCount * location.share()));
-      }
+      arrivalSeconds = Math.max(arrivalSeconds, predictArrival(location, byteCount, node));
     }
     return arrivalSeconds;
+  }
+
+  private double predictArrival(Step.Location location, double byteCount, String node) {
+    return location.deliveredNodes().contains(node)
+        ? 0
+        : location.finishSeconds()
+            + costModel.predictTransferSeconds(
+                location.node(), node, byteCount * location.nodeShare());
+  }
+
+  /** Returns the mean arrival of the last partition that random {@code keys} select. */
+  private double predictSelectedArrival(
+      Step producer, Step.Keys keys, double byteCount, String node) {
+    Map<Double, Double> sharesByArrival = new TreeMap<>();
+    for (Step.Location location : producer.locations()) {
+      sharesByArrival.merge(
+          predictArrival(location, byteCount, node), location.share(), Double::sum);
+    }
+    double keysSeconds = predictArrival(keys.step(), keys.getByteCount(), node);
+    double meanSeconds = 0;
+    double earlierShare = 0;
+    for (Map.Entry<Double, Double> entry : sharesByArrival.entrySet()) {
+      double keyCount = keys.getValues().distinctCount();
+      double probability =
+          Math.pow(earlierShare + entry.getValue(), keyCount) - Math.pow(earlierShare, keyCount);
+      meanSeconds += probability * Math.max(keysSeconds, entry.getKey());
+      earlierShare += entry.getValue();
+    }
+    return meanSeconds;
   }
 
   /** Returns for how long the transfer occupies links, not counting their latency. */
@@ -300,29 +345,36 @@ final class StepEvaluator {
   }
 
   private List<Gateway> listGateways(List<String> sources) {
-    return gatewaysBySources.computeIfAbsent(
-        sources,
-        _ -> {
-          Map<String, List<Site.Server>> serversByNode = new LinkedHashMap<>();
-          for (String source : sources) {
-            Site.Server server = Objects.requireNonNull(servers.get(source));
-            serversByNode.computeIfAbsent(server.node(), _ -> new ArrayList<>()).add(server);
-          }
-          return serversByNode.values().stream()
-              .map(members ->
-                  new Gateway(
-                      findSlowestServer(members),
-                      (double) members.size() / sources.size(),
-                      members.size()))
-              .toList();
-        });
+    return gatewaysBySources.computeIfAbsent(sources, this::groupServers);
   }
 
-  private Site.Server findSlowestServer(List<Site.Server> members) {
-    return Collections.max(
-        members,
-        Comparator.comparingDouble(
-            server -> costModel.predictStageSeconds(server, NOMINAL_WORK, 0)));
+  private List<Gateway> groupServers(List<String> sources) {
+    Map<Map.Entry<String, Long>, List<Site.Server>> groups = new LinkedHashMap<>();
+    Map<String, Integer> countsByNode = new HashMap<>();
+    for (String source : sources) {
+      Site.Server server = Objects.requireNonNull(servers.get(source));
+      long speedClass =
+          Math.round(Math.log(predictNominalSeconds(server)) / Math.log(SPEED_CLASS_RATIO));
+      groups
+          .computeIfAbsent(Map.entry(server.node(), speedClass), _ -> new ArrayList<>())
+          .add(server);
+      countsByNode.merge(server.node(), 1, Integer::sum);
+    }
+    List<Gateway> gateways = new ArrayList<>();
+    for (List<Site.Server> members : groups.values()) {
+      Site.Server slowest =
+          Collections.max(members, Comparator.comparingDouble(this::predictNominalSeconds));
+      double nodeShare = countsByNode.getOrDefault(slowest.node(), 0) / (double) sources.size();
+      gateways.add(
+          new Gateway(
+              slowest, members.size() / (double) sources.size(), nodeShare, members.size()));
+    }
+    return gateways;
+  }
+
+  private double predictNominalSeconds(Site.Server server) {
+    return nominalSeconds.computeIfAbsent(
+        server, _ -> costModel.predictStageSeconds(server, NOMINAL_WORK, 0));
   }
 
   private record StepInputs(Map<Integer, Step> inputs, Map<Integer, Step.Keys> keys)

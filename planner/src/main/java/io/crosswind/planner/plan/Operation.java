@@ -41,6 +41,15 @@ public sealed interface Operation {
       JoinType type, List<Integer> probeKeys, List<Integer> buildKeys, List<Integer> outputColumns)
       implements Operation {}
 
+  /**
+   * The rows of those inputs from 1 on whose values include a key of input 0. The stage does not
+   * wait for the other inputs.
+   *
+   * @param valuesByInput for each input from 1 on, the values of its partition column; empty if it
+   *     can have any value
+   */
+  record PartitionUnion(List<List<String>> valuesByInput) implements Operation {}
+
   /** Groups input 0. The output has the group columns, then one column for each call. */
   record Aggregate(List<Integer> groupColumns, List<AggregateCall> calls) implements Operation {}
 

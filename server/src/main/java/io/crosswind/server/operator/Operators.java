@@ -9,7 +9,9 @@ import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Runs the operations that need no PostgreSQL. */
@@ -72,8 +74,28 @@ public final class Operators {
             .aggregateRows(inputs.getFirst(), 0);
         builder.flush();
       }
+      case Operation.PartitionUnion union -> unitePartitions(union, inputs, cancellableOutput);
       case Operation.SourceSql _, Operation.LocalSql _ ->
           throw new IllegalArgumentException("not a Java operator: " + operation);
+    }
+  }
+
+  private static void unitePartitions(
+      Operation.PartitionUnion union, List<BatchSource> inputs, Consumer<Batch> output) {
+    Set<String> unmatchedValues = new HashSet<>();
+    union.valuesByInput().forEach(unmatchedValues::addAll);
+    inputs
+        .getFirst()
+        .forEachBatch(batch -> {
+          for (int row = 0; row < batch.rowCount(); row++) {
+            unmatchedValues.remove(batch.columns().getFirst().getString(row));
+          }
+        });
+    for (int index = 1; index < inputs.size(); index++) {
+      List<String> values = union.valuesByInput().get(index - 1);
+      if (values.isEmpty() || !unmatchedValues.containsAll(values)) {
+        inputs.get(index).forEachBatch(output);
+      }
     }
   }
 }
