@@ -48,13 +48,13 @@ final class ColumnPruner {
   }
 
   private Sublink pruneExists(Sublink link) {
-    return link.kind() == SublinkKind.EXISTS && isPrunable(link.query())
+    return link.kind() == SublinkKind.EXISTS && isPrunable(link.query(), true)
         ? link.withQuery(keepColumns(link.query(), List.of()))
         : link;
   }
 
   private FromEntry pruneEntry(FromEntry entry, Set<Expression> usedColumns) {
-    if (!(entry.relation() instanceof Derived(var query)) || !isPrunable(query)) {
+    if (!(entry.relation() instanceof Derived(var query))) {
       return entry;
     }
     List<Expression> columns = entry.listColumns();
@@ -63,22 +63,27 @@ final class ColumnPruner {
             .filter(i -> usedColumns.contains(columns.get(i)))
             .boxed()
             .toList();
+    if (!isPrunable(query, indexes.isEmpty())) {
+      return entry;
+    }
     return entry.withRelation(
         new Derived(keepColumns(query, indexes)),
         indexes.stream().map(entry.columnNames()::get).toList());
   }
 
-  private boolean isPrunable(Query query) {
+  /** DISTINCT ON does not accept an empty select list. */
+  private boolean isPrunable(Query query, boolean dropsAllColumns) {
     return switch (query) {
       case Select select ->
-          !List.of().equals(select.distinctOn())
+          (select.distinctOn() == null || !(select.distinctOn().isEmpty() || dropsAllColumns))
               && !context.functions.hasSetReturningOutput(select)
               && select.targets().stream().noneMatch(context.functions::isVolatile)
               && (select.grouping() != null
                   || !Expressions.contains(select, this::isOuterAggregate));
       case SetOperation(var operator, var branches) ->
-          operator.equals("UNION ALL") && branches.stream().allMatch(this::isPrunable);
-      case With with -> isPrunable(with.body());
+          operator.equals("UNION ALL")
+              && branches.stream().allMatch(branch -> isPrunable(branch, dropsAllColumns));
+      case With with -> isPrunable(with.body(), dropsAllColumns);
       case Values _ -> false;
     };
   }

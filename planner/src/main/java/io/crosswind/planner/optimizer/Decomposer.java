@@ -36,6 +36,7 @@ final class Decomposer {
   private final Map<Integer, Decomposition.KeyColumn> keyColumns = new HashMap<>();
   private final Map<String, Integer> optionCounts = new LinkedHashMap<>();
   private final Map<String, Integer> commonTableFragmentIds = new HashMap<>();
+  private final Map<Map.Entry<Query, Boolean>, Query> splitSubqueries = new HashMap<>();
 
   /** {@code choices} maps a decision's name and its number of options to an option. */
   Decomposer(
@@ -89,15 +90,24 @@ final class Decomposer {
 
   /** A plain block is split even if one source holds it, so that its tables can be key sources. */
   private Query splitSubquery(Query query, boolean ignoresDuplicates) {
+    // A subquery that is both a key and a target has to stay the same in both.
+    var key = Map.entry(query, ignoresDuplicates);
+    Query split = splitSubqueries.get(key);
+    if (split != null) {
+      return split;
+    }
     boolean isPlain =
         query instanceof Select select
             && select.limit() == null
             && context.functions.isRowPreserving(select);
-    return splitQuery(
-        !isPlain && colocation.findSingleSource(query).isPresent() && isTransportable(query)
-            ? context.wrapQuery(query)
-            : query,
-        ignoresDuplicates);
+    split =
+        splitQuery(
+            !isPlain && colocation.findSingleSource(query).isPresent() && isTransportable(query)
+                ? context.wrapQuery(query)
+                : query,
+            ignoresDuplicates);
+    splitSubqueries.put(key, split);
+    return split;
   }
 
   private boolean isTransportable(Query query) {

@@ -139,10 +139,13 @@ final class ExpressionParser {
   }
 
   Query parseSubquery() {
+    int start = tokens.getPosition();
     tokens.expect("(");
     Query query = queryParser.apply(scope);
     tokens.expect(")");
-    return query;
+    return scope.outputSubqueries == null
+        ? query
+        : scope.outputSubqueries.computeIfAbsent(tokens.getTextSince(start), _ -> query);
   }
 
   /** Returns null, and consumes nothing, if the next token is a word and not an operand. */

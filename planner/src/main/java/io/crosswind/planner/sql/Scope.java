@@ -24,6 +24,12 @@ final class Scope {
   /** The unique name and the columns of each WITH query. */
   final Map<String, FromEntry> commonTables = new HashMap<>();
 
+  /**
+   * The subqueries of the clauses after WHERE, by text; null until those are parsed. PostgreSQL
+   * matches a key of GROUP BY or DISTINCT with a target only if even their aliases are equal.
+   */
+  @Nullable Map<String, Query> outputSubqueries;
+
   Scope(@Nullable Scope parent) {
     this.parent = parent;
   }

@@ -208,6 +208,7 @@ public final class SqlParser {
               Expressions.concat(
                   select.where(), Expressions.splitConjuncts(parser.parseExpression())));
     }
+    scope.outputSubqueries = new HashMap<>();
     select = select.withGrouping(parseGrouping(parser));
     if (tokens.accept("WINDOW")) {
       do {

@@ -161,7 +161,7 @@ final class QueryGenerator {
       } else if (groupsByKey) {
         item = expressions.generateLeaf(own.withColumns(from.keyedColumns()), kind);
       } else {
-        Fragment key = expressions.generateValue(own, kind);
+        Fragment key = expressions.generateValue(choices.drawChance(70) ? own : scope, kind);
         keys.add(key);
         item = kind.normalizeValue(Fragment.of(key.toString()));
       }

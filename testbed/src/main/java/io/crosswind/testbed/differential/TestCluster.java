@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -60,7 +61,9 @@ final class TestCluster {
       runScript(fleet, fleet.getReference(), tables.stream().map(TestTable::formatReferenceScript));
       Parallel.runForEach(ALL_SOURCES, source -> loadSource(fleet, source, tables));
       fleet.startCluster(
-          new ClusterSpec(layout, tables.stream().map(TestTable::toPlacement).toList()));
+          new ClusterSpec(layout, tables.stream().map(TestTable::toPlacement).toList())
+              // False statistics make the predicted wait meaningless.
+              .withConfiguration("limits", Map.of("max_queue_ms", Integer.MAX_VALUE)));
       return fleet;
     } catch (RuntimeException failure) {
       fleet.close();

@@ -39,7 +39,7 @@ record TestTable(
   enum Storage {
     ANALYZED,
     UNANALYZED,
-    /** Indexed, with statistics that claim a million rows. */
+    /** Indexed, with statistics that claim 10,000 rows. */
     OVERESTIMATED,
     VIEW,
     PARTITIONED
@@ -90,7 +90,7 @@ record TestTable(
               + fill
               + "CREATE INDEX ON %s (%s);\n".formatted(table, quoteName(columns.get(1).name()))
               + analyze
-              + "UPDATE pg_class SET reltuples = 1e6 WHERE oid = %s::regclass;\n"
+              + "UPDATE pg_class SET reltuples = 1e4 WHERE oid = %s::regclass;\n"
                   .formatted(ColumnType.quoteValue(table));
       case VIEW ->
           create

@@ -1,0 +1,190 @@
+package io.crosswind.testbed.differential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import com.google.common.io.Resources;
+import io.crosswind.testbed.client.QueryOutcome;
+import io.crosswind.testbed.differential.TestTable.Column;
+import io.crosswind.testbed.differential.TestTable.Partition;
+import io.crosswind.testbed.differential.TestTable.Storage;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.process.Parallel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Compares a running cluster with one PostgreSQL where federation commonly goes wrong. */
+class ExactnessTest {
+  private static final long SCHEMA_SEED = 1;
+  private static final int CONNECTION_COUNT = 4;
+  private static final Map<String, String> NEW_YORK = Map.of("TimeZone", "America/New_York");
+  private static final List<TestTable> RANDOM_TABLES =
+      new SchemaGenerator(SCHEMA_SEED).generateTables();
+
+  private static Fleet fleet;
+
+  @BeforeAll
+  static void startFleet() {
+    List<TestTable> tables = new ArrayList<>(RANDOM_TABLES);
+    tables.add(createTable("one", Storage.ANALYZED, "s3"));
+    tables.add(createTable("parts", Storage.OVERESTIMATED, "s0", "s1", "s2"));
+    tables.add(createTable("views", Storage.VIEW, "s1", "s3"));
+    tables.add(createTable("Mixed Case", Storage.PARTITIONED, "s2"));
+    tables.add(createTable("c_locale", Storage.OVERESTIMATED, TestCluster.C_LOCALE_SOURCE));
+    tables.add(createTable("latin1", Storage.OVERESTIMATED, TestCluster.LATIN1_SOURCE));
+    tables.add(createTable("changing", Storage.ANALYZED, "s0"));
+    fleet = TestCluster.startFleet(tables, Layout.CENTRAL, Path.of("target", "exactness"));
+  }
+
+  @AfterAll
+  static void stopFleet() {
+    fleet.close();
+  }
+
+  /** Has a column of each type. Partition 1 reverses the columns, and partition 2 is empty. */
+  private static TestTable createTable(String name, Storage storage, String... sources) {
+    List<Column> columns = new ArrayList<>(List.of(new Column("id", ColumnType.INTEGER)));
+    ColumnType.ALL.forEach(type -> columns.add(new Column(type.name(), type)));
+    List<Partition> partitions = new ArrayList<>();
+    for (int index = 0; index < sources.length; index++) {
+      List<List<String>> rows = new ArrayList<>();
+      for (int id = 0; id < (index == 2 ? 0 : 20); id++) {
+        List<String> row = new ArrayList<>(List.of(Integer.toString(id)));
+        for (ColumnType type : ColumnType.ALL) {
+          int value = (id + index + name.length()) % (type.values().size() + 1);
+          row.add(value == 0 ? null : type.values().get(value - 1));
+        }
+        rows.add(row);
+      }
+      List<Column> order = index == 1 ? columns.reversed() : columns;
+      partitions.add(new Partition(sources[index], List.of(), storage, order, rows));
+    }
+    return new TestTable(name, columns, true, null, partitions);
+  }
+
+  @Test
+  void knownFaultKinds() throws IOException {
+    String text = Resources.toString(ExactnessTest.class.getResource("fault-kinds.sql"), UTF_8);
+    List<String> queries =
+        Splitter.on(";\n")
+            .trimResults()
+            .omitEmptyStrings()
+            .splitToList(text.replaceAll("(?m)^--.*", ""));
+    assertSameAnswers(queries, NEW_YORK, PlanVariant.values());
+  }
+
+  @Test
+  void everyTypeGroupsSortsAndTravels() {
+    List<String> queries = new ArrayList<>();
+    for (ColumnType type : ColumnType.ALL) {
+      String value = type.kind().normalizeValue(Fragment.of(type.name())).toString();
+      for (String table : List.of("parts", "c_locale")) {
+        queries.add("SELECT %s, count(*) FROM %s GROUP BY %s".formatted(value, table, type.name()));
+        queries.add(
+            "SELECT %2$s, id FROM %3$s ORDER BY %1$s DESC NULLS LAST, id, 1 LIMIT 7"
+                .formatted(type.name(), value + " AS value", table));
+      }
+      queries.add(
+          "SELECT a.id, a.%1$s, b.%1$s FROM latin1 a FULL JOIN views b USING (%1$s)"
+              .formatted(type.name()));
+    }
+    assertSameAnswers(queries, NEW_YORK, PlanVariant.RANDOM);
+  }
+
+  @Test
+  void keysOfEveryComparablePairOfTypesJoin() {
+    List<String> queries = new ArrayList<>();
+    for (ColumnType left : ColumnType.ALL) {
+      for (ColumnType right : ColumnType.ALL) {
+        if (left.kind().listComparableKinds().contains(right.kind())) {
+          queries.add(
+              "SELECT a.id, b.id FROM one a JOIN parts b ON a.%s = b.%s WHERE a.id <> 3"
+                  .formatted(left.name(), right.name()));
+        }
+      }
+    }
+    assertSameAnswers(queries, NEW_YORK, PlanVariant.CHOSEN, PlanVariant.RANDOM);
+  }
+
+  @Test
+  void outputSettingsApplyToPushedResults() {
+    assertSameAnswers(
+        List.of(
+            "SELECT v_float8 / 3, v_interval, v_bytea, v_timestamptz FROM one",
+            "SELECT (a.v_float8 / 3)::text, b.v_interval::text, b.v_bytea::text FROM one a, parts b"
+                + " WHERE a.v_float8 / 3 = b.v_float8 / 3"),
+        Map.of(
+            "extra_float_digits", "-9", "IntervalStyle", "sql_standard", "bytea_output", "escape"),
+        PlanVariant.values());
+  }
+
+  @Test
+  void followsAddedDroppedAndRetypedColumns() throws SQLException {
+    for (String change :
+        List.of(
+            "ADD extra integer DEFAULT 7",
+            "DROP v_text",
+            "ALTER v_int4 TYPE numeric(6,2)",
+            "ALTER v_varchar TYPE text COLLATE caseless")) {
+      fleet.getReference().executeSql("ALTER TABLE changing " + change);
+      fleet.getServer("s0").executeSql("ALTER TABLE changing " + change);
+      String sql = "SELECT c.* FROM changing c JOIN one USING (v_int4) WHERE c.v_varchar <> 'a'";
+      try (var checker = new QueryChecker(fleet.getReference(), fleet.getNodes().getFirst())) {
+        // The first query may already have described the old columns, and then has to fail.
+        checker
+            .findDifference(sql, checker.executeOnReference(sql, Map.of()), Map.of(), Map.of())
+            .ifPresent(difference -> assertThat(difference.kind()).isEqualTo("40001"));
+      }
+      assertSameAnswers(List.of(sql), Map.of(), PlanVariant.CHOSEN);
+    }
+  }
+
+  @Test
+  void generatedQueries() {
+    List<String> differences = Collections.synchronizedList(new ArrayList<>());
+    var run =
+        new DifferentialRun(
+            List.of(PlanVariant.values()), 2, 3, found -> differences.add(found.formatScript()));
+    run.checkQueries(fleet, RANDOM_TABLES, SCHEMA_SEED, 200, CONNECTION_COUNT);
+    assertThat(differences).isEmpty();
+    assertThat(run.getComparedCount()).isGreaterThan(180);
+  }
+
+  private static void assertSameAnswers(
+      List<String> queries, Map<String, String> settings, PlanVariant... variants) {
+    List<String> differences = Collections.synchronizedList(new ArrayList<>());
+    Parallel.runForEach(
+        Lists.partition(queries, Math.ceilDiv(queries.size(), CONNECTION_COUNT)),
+        part -> {
+          try (var checker = new QueryChecker(fleet.getReference(), fleet.getNodes().getFirst())) {
+            for (String sql : part) {
+              QueryOutcome expected = checker.executeOnReference(sql, settings);
+              assertThat(expected instanceof QueryOutcome.Failed)
+                  .as("%s returned %s on the reference", sql, expected)
+                  .isEqualTo(sql.startsWith("/* fails */"));
+              var choices = new Choices(sql.hashCode());
+              Stream.of(variants)
+                  .map(variant -> variant.createSettings(choices))
+                  .flatMap(plan -> checker.findDifference(sql, expected, settings, plan).stream())
+                  .findFirst()
+                  .ifPresent(difference -> differences.add("\n" + difference.formatScript()));
+            }
+          } catch (SQLException failure) {
+            throw new IllegalStateException(failure);
+          }
+        });
+    assertThat(differences).isEmpty();
+  }
+}
