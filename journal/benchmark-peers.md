@@ -1,0 +1,50 @@
+# Making the comparison with Trino and postgres_fdw fair
+
+A speed-up over a badly configured peer means nothing, so the peers were profiled before Crosswind
+answered its first query. All runs below use the freight workload at scale 1 on 20 sources with BBR,
+on a shared 32-core machine, once each.
+
+## Trino 476
+
+The first configuration had table statistics, cached metadata, large dynamic filters and PgBouncer.
+On a steady trace of 161 queries at 6,000 an hour:
+
+| Variant | p50 s | p99 s | WAN MB | Trino CPU s |
+|---|---|---|---|---|
+| First configuration | 1.61 | 8.4 | 40 | 131 |
+| `statistics.enabled=false` | 3.88 | 43.9 | 3,791 | 421 |
+| `dynamic-filtering.wait-timeout=300ms` | 1.63 | 9.1 | 607 | 154 |
+
+Trino's own timeline put 0.4 to 2 s of each query in planning, in multiples of a round trip.
+
+**Wrong guess.** We assumed that the statistics cache missed for each new literal, which is why the
+second variant exists. A source's statement log showed no statistics query at all. It showed
+`SET DateStyle...` from PgBouncer and then `SET application_name` from the driver on every
+connection, and Trino opens the connections of a plan one after another.
+
+`assumeMinServerVersion=15` moves the application name into the startup packet. On
+`customer_open_invoices` at scale 0.05, the median went from 1,561 ms (8 queries) to 397 ms (4
+queries). The benchmark uses this setting. Without the statement log, Crosswind would have been
+credited with that factor.
+
+## postgres_fdw 15
+
+It uses list-partitioned foreign tables, remote estimates, asynchronous appends, parallel commit, a
+fetch size of 50,000, per-link costs and 64 pooled sessions. `ANALYZE` on a foreign table fetches
+every row, so the benchmark removes the links' delay and cap while it runs. The server has no CPU
+limit. Its median was 4.4 s on a steady trace, so it was not tuned further: Trino is the better peer
+at every percentile.
+
+## What the harness had to get right
+
+- **Reference times come after the trace.** Only accepted queries need them, which matters under
+  overload, and the reference is then idle. Each is the faster of two executions, because a slow
+  reference would make the slowdown look better.
+- **Row order.** Sorting both answers would hide a wrong `ORDER BY`; comparing them in order would
+  report legal ties. The comparator reads the outermost `ORDER BY`, requires the same sequence of
+  sort keys, and compares the rows as multisets.
+- **WAN bytes per template** cannot be attributed while queries overlap, so the `serial` scenario
+  runs one query at a time and subtracts the idle rate.
+- **TPC-DS queries.** The generator's artifact has none. `net.hydromatic:tpcds` leaves many
+  parameters unsubstituted (`distmember(fips_county, [COUNTY], 3)`), so most queries would return no
+  rows. Spark's test jar has all 103 statements with valid parameters.
