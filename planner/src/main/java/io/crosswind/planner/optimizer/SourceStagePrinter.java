@@ -12,6 +12,10 @@ import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.SqlText;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -23,6 +27,8 @@ final class SourceStagePrinter extends StagePrinter {
   private final Shippability shippability;
   private final Step step;
   private final String source;
+private final Map<KeyFilter, Integer> keyInputIndexes = new HashMap<>();
+private final List<Integer> printedKeyInputs = new ArrayList<>();
 
   SourceStagePrinter(QueryContext context, Shippability shippability, Step step, String source) {
     this.context = context;
@@ -74,7 +80,7 @@ final class SourceStagePrinter extends StagePrinter {
     Step.Keys keys = Objects.requireNonNull(step.keys().get(filter.keySourceId()));
     // A parameter has one type, and an integer key source may be compared as several.
     String array =
-        formatArray(findFirstParameter(addKeyInput(keys, keySource.type())), keySource.type());
+        formatArray(findFirstParameter(addKeyInput(filter, keys, keySource.type())), keySource.type());
     Expression operand = filter.operand();
     Expression comparison =
         new ArrayComparison(keySource.symbol(), true, operand, Template.ofText(array));
@@ -88,9 +94,20 @@ final class SourceStagePrinter extends StagePrinter {
             : comparison);
   }
 
-  private int addKeyInput(Step.Keys keys, String type) {
+  /** Returns {@link io.crosswind.planner.plan.Operation.SourceSql#splittableInput}, after printing. */
+  int findSplittableInput() {
+    return KeySplitting.findSplittableFilter(context, step, source)
+        .map(filter -> keyInputIndexes.get(filter))
+        .filter(index -> Collections.frequency(printedKeyInputs, index) == 1)
+        .orElse(-1);
+  }
+
+  private int addKeyInput(KeyFilter filter, Step.Keys keys, String type) {
     InputUse use = InputUse.ofKeys(keys);
-    return addInput(new InputUse(use.step(), use.projection(), List.of(ValueType.of(type))));
+    int index = addInput(new InputUse(use.step(), use.projection(), List.of(ValueType.of(type))));
+    keyInputIndexes.put(filter, index);
+    printedKeyInputs.add(index);
+    return index;
   }
 
   private int findFirstParameter(int inputIndex) {

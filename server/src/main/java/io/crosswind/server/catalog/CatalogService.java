@@ -120,8 +120,20 @@ public final class CatalogService implements AutoCloseable {
   }
 
   /** Returns why the source's gateway cannot read its primary, if it cannot. */
-  public Optional<QueryError> findSourceError(String source) {
+  Optional<QueryError> findSourceError(String source) {
     return Optional.ofNullable(states.get(source)).map(SourceState::error);
+  }
+
+  /** Appends to a connection error that names a source why its gateway cannot read that source. */
+  public QueryError addSourceCause(QueryError error) {
+    for (String source : states.keySet()) {
+      String name = "source \"%s\"".formatted(source);
+      Optional<QueryError> cause = findSourceError(source);
+      if (cause.isPresent() && error.sqlState().startsWith("08") && error.message().startsWith(name)) {
+        return error.withMessage(error.message() + cause.get().message().replace(name, ""));
+      }
+    }
+    return error;
   }
 
   /** Reads the source's schema, and returns once the listeners have a catalog that includes it. */

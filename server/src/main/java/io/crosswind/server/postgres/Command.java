@@ -17,6 +17,7 @@ public final class Command {
   boolean hasBinaryResults;
   boolean isDescribeOnly;
   boolean isCached;
+String portalName = "";
   @Nullable Consumer<Batch> output;
   @Nullable Consumer<CommandResult> resultListener;
   @Nullable Consumer<CopyWriter> copyInput;
@@ -71,6 +72,12 @@ public final class Command {
   /** Keeps the statement prepared for the life of the connection. Only for constant SQL text. */
   public Command withCaching() {
     isCached = true;
+    return this;
+  }
+
+  /** Runs in a named portal, which {@code pg_cursors} lists until the transaction ends. */
+  public Command withPortal(String name) {
+    portalName = name;
     return this;
   }
 

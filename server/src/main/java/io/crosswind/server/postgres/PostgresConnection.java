@@ -41,7 +41,7 @@ public final class PostgresConnection implements AutoCloseable {
   private volatile boolean isInTransaction;
   private volatile boolean isOpen = true;
 
-  /** {@code isParsed} turns true on ParseComplete, because an earlier error skips the Parse. */
+  /** {@code isParsed} follows CloseComplete and ParseComplete, because an error skips either. */
   private record CachedStatement(String name, boolean isParsed) {}
 
   private PostgresConnection(ConnectionOptions options, Transport transport) {
@@ -226,7 +226,7 @@ public final class PostgresConnection implements AutoCloseable {
       writer.startMessage('D').writeByte('S').writeString(statementName).finishMessage();
       return;
     }
-    writer.startMessage('B').writeString("").writeString(statementName);
+    writer.startMessage('B').writeString(command.portalName).writeString(statementName);
     writer.writeShort(1).writeShort(command.hasBinaryParameters ? 1 : 0);
     writer.writeShort(command.parameters.size());
     for (byte[] value : command.parameters) {
@@ -237,8 +237,8 @@ public final class PostgresConnection implements AutoCloseable {
       }
     }
     writer.writeShort(1).writeShort(command.hasBinaryResults ? 1 : 0).finishMessage();
-    writer.startMessage('D').writeByte('P').writeString("").finishMessage();
-    writer.startMessage('E').writeString("").writeInt(0).finishMessage();
+    writer.startMessage('D').writeByte('P').writeString(command.portalName).finishMessage();
+    writer.startMessage('E').writeString(command.portalName).writeInt(0).finishMessage();
     if (command.copyInput != null) {
       command.copyInput.accept(this::writeCopyData);
       writer.startMessage('c').finishMessage();
@@ -307,9 +307,9 @@ public final class PostgresConnection implements AutoCloseable {
     for (; type != 'T' && type != 'n'; type = readMessage()) {
       if (type == 'E') {
         return type;
-      } else if (type == '1' && command.isCached) {
-        cachedStatements.computeIfPresent(
-            command.sql, (_, statement) -> new CachedStatement(statement.name(), true));
+      } else if ((type == '1' || type == '3') && command.isCached) {
+        boolean isParsed = type == '1';
+        cachedStatements.computeIfPresent(command.sql, (_, statement) -> new CachedStatement(statement.name(), isParsed));
       } else if (type == 't') {
         for (int count = Short.toUnsignedInt(reader.readShort()); count > 0; count--) {
           parameterTypeOids.add(reader.readInt());

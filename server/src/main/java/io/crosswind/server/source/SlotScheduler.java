@@ -126,6 +126,10 @@ final class SlotScheduler {
     return runningSlots.size();
   }
 
+  synchronized int getFreeConnectionCount() {
+    return Math.max(0, connectionLimit - runningSlots.size() - queuedCount);
+  }
+
   synchronized int getQueuedCount() {
     return queuedCount;
   }

@@ -10,15 +10,16 @@ import java.util.List;
  *
  * @param tables every table and view that {@code sql} names
  * @param inputs each column of each input, in order, is one array parameter
+ * @param splittableInput see {@link io.crosswind.planner.plan.Operation.SourceSql}
  * @param expectedIdleSeconds the expected execution time on an idle server, which orders the queue
  */
 public record SourceStatement(
     String sql,
     List<TableVersion> tables,
-    List<Input> inputs,
+    List<Input> inputs, int splittableInput,
     SessionSettings settings,
     String user,
-    double expectedIdleSeconds,
+    double expectedIdleSeconds, double expectedByteCount,
     long timeoutMillis) {
 
   /** The complete rows of one input. */

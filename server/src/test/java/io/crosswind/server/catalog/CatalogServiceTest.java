@@ -1,5 +1,6 @@
 package io.crosswind.server.catalog;
 
+import io.crosswind.planner.error.QueryError;
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -219,6 +220,7 @@ class CatalogServiceTest {
                 .message())
         .isEqualTo(message);
     assertThat(service.findSourceError("a")).isEmpty();
+assertThat(service.addSourceCause(QueryError.of("08006", "source \"b\" is down")).message()).isEqualTo("source \"b\" is down: database \"missing\" does not exist");
     assertThat(checkSources(config, false)).contains("error: " + message, "ok: source \"a\"");
   }
 

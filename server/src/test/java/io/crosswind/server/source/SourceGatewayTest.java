@@ -1,5 +1,8 @@
 package io.crosswind.server.source;
 
+import java.util.Collections;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static io.crosswind.server.source.TestGateway.createStatement;
 import static io.crosswind.server.source.TestGateway.executeStatement;
@@ -165,16 +168,13 @@ class SourceGatewayTest {
           new SourceStatement(
               "SELECT * FROM unnest($1::timestamptz[], $2::text[])",
               List.of(),
-              List.of(input),
-              settings,
-              "user",
-              0,
+              List.of(input), -1, settings, "user", 0, 0,
               600_000);
       assertThat(executeStatement(lease, statement, new CancellationToken()))
           .containsExactly(List.of("2026-07-01 14:00:00+02", "a,b"));
       var slow =
           new SourceStatement(
-              "SELECT pg_sleep(600)", List.of(), List.of(), settings, "user", 0, 50);
+              "SELECT pg_sleep(600)", List.of(), List.of(), -1, settings, "user", 0, 0, 50);
       assertThatThrownBy(() -> executeStatement(lease, slow, new CancellationToken()))
           .hasMessageContaining("statement timeout");
       assertThat(getError(lease, "SELECT 1 / 0"))
@@ -290,6 +290,27 @@ class SourceGatewayTest {
         cancellation.cancel(QueryError.of("57014", "cancelled"));
         assertThatThrownBy(underestimated::join).hasMessageEndingWith("cancelled");
       }
+    }
+  }
+
+  @Test
+  void splitsKeysOverConnectionsWithoutRepeatingARow() throws IOException {
+    gateway.close();
+    try (var proxy = new TestProxy(server.getPort(), Duration.ofMillis(25))) {
+      gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 12), 2);
+      List<TableVersion> tables = List.of(gateway.readVersion("t"));
+      List<List<String>> keys = IntStream.range(0, 20_000).mapToObj(index -> Collections.singletonList(index == 0 ? null : Integer.toString(index % 150))).toList();
+      List<SourceStatement.Input> inputs = List.of(new SourceStatement.Input(TestBatches.createBatches(1, keys), 1));
+      Function<String, List<List<String>>> query = targets -> {
+        try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
+          String sql = "SELECT " + targets + " FROM public.t WHERE a = ANY ($1::int[])";
+          return executeStatement(lease, new SourceStatement(sql, tables, inputs, 0, SessionSettings.createDefault("UTC"), "user", 0, 0, 600_000), new CancellationToken());
+        }
+      };
+      List<List<String>> rows = query.apply("a, cardinality($1::int[])");
+      assertThat(rows).extracting(List::getFirst).hasSize(100).doesNotHaveDuplicates();
+      assertThat(rows).extracting(List::getLast).doesNotContain("20000");
+      assertThatThrownBy(() -> query.apply("1 / (a - 7)")).hasMessage("division by zero");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.optimizer.PlanSpace;
@@ -54,7 +55,12 @@ record PlannedQuery(
             ? new SplittableRandom()
             : new SplittableRandom(options.randomPlanSeed());
     CostModel costModel = services.telemetry().getCostModel();
-    Plan plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
+    Plan plan;
+    try {
+      plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
+    } catch (QueryException failure) {
+      throw new QueryException(services.catalogService().addSourceCause(failure.getError()), failure);
+    }
     return new PlannedQuery(
         request,
         planSpace,

@@ -24,10 +24,11 @@ final class StatementMonitor {
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String SAMPLE_SQL =
       """
-      SELECT pid, wait_event_type IS NOT DISTINCT FROM 'Client',
+      SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientWrite',
              pid IN (SELECT unnest(pg_blocking_pids(waiter.pid)) FROM pg_locks AS waiter
                      WHERE NOT granted AND locktype = 'relation')
-      FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1::int[]) AND state <> 'idle'\
+      FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1::int[]) AND state <> 'idle'
+        AND wait_event IS DISTINCT FROM 'ClientRead'\
       """;
 
   private final ControlConnection control;

@@ -36,13 +36,16 @@ final class StatementPipeline {
   private static final String BEGIN_SQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
   private static final String GATE_SQL = "SELECT pg_advisory_xact_lock_shared($1::int, $2::int)";
   private static final String REPORT_SQL = "SELECT " + SnapshotExporter.REPORT_COLUMNS;
-  private static final String CLOCK_SQL = "SELECT date_part('epoch', clock_timestamp())";
+  private static final String PORTAL_NAME = "stage";
+
+  /** A portal is created once its parameters have arrived, so their upload is not counted. */
+  private static final String DURATION_SQL = "SELECT date_part('epoch', clock_timestamp() - creation_time) AS s FROM pg_cursors WHERE name = '%s'".formatted(PORTAL_NAME);
 
   /** A custom plan sees the arrays as constants, and can hash them and estimate from them. */
   private static final String SETTINGS_SQL =
       """
-      SELECT date_part('epoch', clock_timestamp()), count(set_config(name, value, true)),
-             set_config('plan_cache_mode', 'force_custom_plan', true)
+      SELECT count(set_config(name, value, true)) AS n,
+             set_config('plan_cache_mode', 'force_custom_plan', true) IS NULL AS p
       FROM unnest($1::text[], $2::text[]) AS setting (name, value)\
       """;
 
@@ -57,8 +60,7 @@ final class StatementPipeline {
   private @Nullable QueryError tableError;
   private @Nullable Batch heldBatch;
   private boolean hasSnapshot;
-  private double serverStartSeconds;
-  private double serverEndSeconds;
+  private double serverSeconds;
 
   /** {@code parameters} holds the encoded inputs of {@code statement}. */
   StatementPipeline(
@@ -80,12 +82,11 @@ final class StatementPipeline {
 
   /** Returns commands that prepare and plan the checks, and fill the backend's catalog caches. */
   static List<Command> createWarmUpCommands() {
-    return List.of(
-        TableState.createCommand(new TableName("pg_catalog", "pg_am")),
+    return List.of(Command.of(BEGIN_SQL).withCaching(), TableState.createCommand(new TableName("pg_catalog", "pg_am")),
         Command.of(GATE_SQL, "0", "0").withCaching(),
         Command.of(REPORT_SQL).withCaching(),
-        Command.of(CLOCK_SQL).withCaching(),
-        Command.of(SETTINGS_SQL, "{}", "{}").withCaching());
+        Command.of(DURATION_SQL).withCaching(),
+        Command.of(SETTINGS_SQL, "{}", "{}").withCaching(), Command.of("COMMIT"));
   }
 
   /** Runs the pipeline and returns the statement's duration on the server's clock, in seconds. */
@@ -102,7 +103,7 @@ final class StatementPipeline {
     if (heldBatch != null) {
       output.accept(heldBatch);
     }
-    return serverEndSeconds - serverStartSeconds;
+    return serverSeconds;
   }
 
   /** Returns whether the transaction is known to have had the right snapshot. */
@@ -138,15 +139,12 @@ final class StatementPipeline {
                 ArrayLiterals.encodeStrings(settings.keySet()),
                 ArrayLiterals.encodeStrings(settings.values()))
             .withCaching()
-            .withResultListener(result -> serverStartSeconds = result.getFirstRow().getDouble(0)));
-    Command select = Command.of(statement.sql()).withOutput(this::acceptBatch);
+            );
+    Command select = Command.of(statement.sql()).withPortal(PORTAL_NAME).withOutput(this::acceptBatch);
     parameters.forEach(select::withParameter);
     commands.add(select);
-    commands.add(Command.of("COMMIT"));
-    commands.add(
-        Command.of(CLOCK_SQL)
-            .withCaching()
-            .withResultListener(result -> serverEndSeconds = result.getFirstRow().getDouble(0)));
+    commands.add(Command.of(DURATION_SQL).withCaching().withResultListener(result -> serverSeconds = result.getFirstRow().getDouble(0)));
+commands.add(Command.of("COMMIT"));
     for (TableVersion table : statement.tables()) {
       commands.add(
           TableState.createCommand(table.name())

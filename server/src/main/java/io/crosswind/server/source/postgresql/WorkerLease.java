@@ -81,9 +81,12 @@ final class WorkerLease implements AutoCloseable {
     blockedSampleCount += isBlockedOnSocket ? 1 : 0;
   }
 
-  /** Returns the fraction of samples in which the backend waited for the network. */
-  synchronized double getBlockedFraction() {
-    return (double) blockedSampleCount / Math.max(1, sampleCount);
+  /**
+   * Returns the part of {@code serverSeconds} in which the backend was not blocked on the socket.
+   * A few samples can all be blocked, so the expected time counts as one more.
+   */
+  synchronized double estimateBusySeconds(double serverSeconds, double expectedSeconds) {
+    return blockedSampleCount == 0 ? serverSeconds : (serverSeconds * (sampleCount - blockedSampleCount) + Math.min(expectedSeconds, serverSeconds)) / (sampleCount + 1);
   }
 
   @Override

@@ -1,0 +1,34 @@
+# Fencing gateways, and noticing restarts
+
+## Problem
+`max_connections` holds over the whole cluster. A gateway that is paused or cut off from the other
+nodes still has its connections when its successor opens new ones.
+
+## Options
+| Option | Verdict |
+|---|---|
+| The old gateway lets go when its lease expires | A paused process lets go of nothing. |
+| An advisory lock at the source, first come first served | An old gateway that has lost the cluster but not the source keeps the lock, and the source is unusable for as long as the partition lasts. |
+| **The epoch in `application_name`; the higher one terminates the lower** | Chosen. A role may terminate its own sessions, so it needs no privilege, and it also clears the old gateway's statements and snapshots. Once that worked the lock added nothing, and it was left out. |
+
+Only a *control* session of a higher epoch keeps a gateway out. The server ends those after 15 s of
+silence, so a dead gateway of a cluster whose epochs were reset cannot block the source forever. A
+worker is opened only after a round trip on the control connection, so a fenced gateway cannot refill
+its pool before it has noticed.
+
+The name also has a hash of the first node's address. Without it, two clusters in front of the same
+sources, such as two builds in a benchmark, would terminate each other.
+
+## Restarts
+Snapshot identifiers repeat after a restart, so a stale one can import newer data without an error.
+`pg_postmaster_start_time()` does not change in a crash restart. Instead of a check in every
+statement, a new worker joins the pool only after a further round trip on the control connection,
+which proves that both were alive at once. Losing a control connection discards the whole pool.
+
+## Replica lag
+`now() - pg_last_xact_replay_timestamp()` grows on an idle primary, and equal receive and replay
+positions say nothing when the replication link is slow or down. The replica's gateway therefore asks
+the primary's gateway for the log position once a second. Lag is 0 if the replica has replayed the
+previous answer, and otherwise the age of its newest transaction, capped by the time since it was last
+caught up. If the primary's own gateway cannot connect either, the replica is the best copy there is,
+and it stays in use.

@@ -1,0 +1,62 @@
+package io.crosswind.server.source;
+
+import java.util.ArrayList;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchBuilder;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.stream.Stream;
+import io.crosswind.server.batch.TextColumn;
+/**
+ * Splits a statement by its keys, so that the parts cross a long link on separate connections.
+ *
+ * <p>An idle TCP connection restarts from a window of ten segments and doubles it each round trip,
+ * and after a loss it halves it. Crosswind cannot choose a source's congestion control, but it can
+ * use several windows at once. See journal/source-splitting.md.
+ */
+final class StatementSplitter {
+  private static final int MAX_PART_COUNT = 8;
+  private static final double MIN_ROUND_TRIP_SECONDS = 0.02;
+
+  /** The payload that fits the initial window together with the pipeline and the row headers. */
+  private static final double PART_BYTE_COUNT = 8_000;
+
+  private StatementSplitter() {}
+
+  /** Returns statements whose rows together are those of {@code statement}. */
+  static List<SourceStatement> splitStatement(SourceStatement statement, double roundTripSeconds, int freeConnectionCount) {
+    if (statement.splittableInput() < 0 || roundTripSeconds < MIN_ROUND_TRIP_SECONDS) {
+      return List.of(statement);
+    }
+    List<Batch> keys = statement.inputs().get(statement.splittableInput()).batches();
+    double byteCount = Math.max((double) keys.stream().mapToLong(Batch::getByteCount).sum(), statement.expectedByteCount());
+    int partCount = (int) Math.min(Math.ceil(byteCount / PART_BYTE_COUNT), Math.min(MAX_PART_COUNT, freeConnectionCount / 2));
+    if (partCount < 2) {
+      return List.of(statement);
+    }
+    List<SourceStatement> parts = new ArrayList<>();
+    for (List<Batch> partKeys : partitionKeys(keys, partCount)) {
+      List<SourceStatement.Input> inputs = new ArrayList<>(statement.inputs());
+      inputs.set(statement.splittableInput(), new SourceStatement.Input(partKeys, 1));
+      parts.add(new SourceStatement(statement.sql(), statement.tables(), inputs, -1, statement.settings(), statement.user(), statement.expectedIdleSeconds() / partCount, statement.expectedByteCount() / partCount, statement.timeoutMillis()));
+    }
+    return parts.isEmpty() ? List.of(statement) : parts;
+  }
+
+  /** Partitions by hash, so that a repeated key cannot match its rows in two parts. */
+  private static List<List<Batch>> partitionKeys(List<Batch> keys, int partCount) {
+    List<List<Batch>> parts = Stream.<List<Batch>>generate(ArrayList::new).limit(partCount).toList();
+    List<BatchBuilder> builders = parts.stream().map(part -> new BatchBuilder(1, part::add)).toList();
+    for (Batch batch : keys) {
+      TextColumn column = batch.columns().getFirst();
+      for (int row = 0; row < batch.rowCount(); row++) {
+        int hash = Hashing.murmur3_32_fixed().hashBytes(column.getBytes(), column.getOffset(row), column.getLength(row)).asInt();
+        BatchBuilder builder = builders.get(Math.floorMod(hash, partCount));
+        builder.copyValue(0, column, row);
+        builder.finishRow();
+      }
+    }
+    builders.forEach(BatchBuilder::flush);
+    return parts.stream().filter(part -> !part.isEmpty()).toList();
+  }
+}
