@@ -31,13 +31,16 @@ final class KeySplitting {
         || select.limit() != null
         || !select.orderBy().isEmpty()
         || select.distinctOn() != null
-        || !context.functions.isRowPreserving(Select.of(select.targets(), select.from(), select.where()))) {
+        || !context.functions.isRowPreserving(
+            Select.of(select.targets(), select.from(), select.where()))) {
       return Optional.empty();
     }
     // A view or a subquery could be underdetermined, and give each part different rows.
     Map<String, SourceTable> tables = new HashMap<>();
     for (FromEntry entry : Expressions.listEntries(select)) {
-      if (!(entry.relation() instanceof FromEntry.Table table) || !select.from().contains(entry) || !context.getPartition(table.name(), source).isHeap()) {
+      if (!(entry.relation() instanceof FromEntry.Table table)
+          || !select.from().contains(entry)
+          || !context.getPartition(table.name(), source).isHeap()) {
         return Optional.empty();
       }
       tables.put(entry.alias(), context.getPartition(table.name(), source));
@@ -45,11 +48,16 @@ final class KeySplitting {
     return select.where().stream()
         .filter(KeyFilter.class::isInstance)
         .map(KeyFilter.class::cast)
-        .filter(filter -> step.keys().containsKey(filter.keySourceId())
-            && filter.operand() instanceof Column column
-            && comparesBytes(context, filter)
-            && (select.grouping() == null || (!select.grouping().hasSets() && select.grouping().keys().contains(column)))
-            && isIndexLookup(Objects.requireNonNull(tables.get(column.relation())), column, getKeys(step, filter)))
+        .filter(filter ->
+            step.keys().containsKey(filter.keySourceId())
+                && filter.operand() instanceof Column column
+                && comparesBytes(context, filter)
+                && (select.grouping() == null
+                    || (!select.grouping().hasSets() && select.grouping().keys().contains(column)))
+                && isIndexLookup(
+                    Objects.requireNonNull(tables.get(column.relation())),
+                    column,
+                    getKeys(step, filter)))
         .max(Comparator.comparingDouble(filter -> getKeys(step, filter).getByteCount()));
   }
 
@@ -65,7 +73,8 @@ final class KeySplitting {
 
   private static boolean isIndexLookup(SourceTable table, Column column, Step.Keys keys) {
     return keys.getValues().distinctCount() < MAX_KEYS_PER_ROW * table.rowCount()
-        && table.indexes().stream().anyMatch(index -> index.columns().getFirst().equals(column.name()));
+        && table.indexes().stream()
+            .anyMatch(index -> index.columns().getFirst().equals(column.name()));
   }
 
   private static Step.Keys getKeys(Step step, KeyFilter filter) {

@@ -160,7 +160,9 @@ final class PlanEmitter {
         SourceStagePrinter printer = new SourceStagePrinter(context, shippability, step, source);
         operation =
             new Operation.SourceSql(
-                printer.printQuery(fragment.body()), List.copyOf(printer.tables), printer.findSplittableInput());
+                printer.printQuery(fragment.body()),
+                List.copyOf(printer.tables),
+                printer.findSplittableInput());
         operations.put(names, operation);
         inputs =
             printer.inputUses.stream()

@@ -10,11 +10,11 @@ import io.crosswind.planner.sql.Expression.Or;
 import io.crosswind.planner.sql.Expression.Template;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.SqlText;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,8 +27,8 @@ final class SourceStagePrinter extends StagePrinter {
   private final Shippability shippability;
   private final Step step;
   private final String source;
-private final Map<KeyFilter, Integer> keyInputIndexes = new HashMap<>();
-private final List<Integer> printedKeyInputs = new ArrayList<>();
+  private final Map<KeyFilter, Integer> keyInputIndexes = new HashMap<>();
+  private final List<Integer> printedKeyInputs = new ArrayList<>();
 
   SourceStagePrinter(QueryContext context, Shippability shippability, Step step, String source) {
     this.context = context;
@@ -80,7 +80,8 @@ private final List<Integer> printedKeyInputs = new ArrayList<>();
     Step.Keys keys = Objects.requireNonNull(step.keys().get(filter.keySourceId()));
     // A parameter has one type, and an integer key source may be compared as several.
     String array =
-        formatArray(findFirstParameter(addKeyInput(filter, keys, keySource.type())), keySource.type());
+        formatArray(
+            findFirstParameter(addKeyInput(filter, keys, keySource.type())), keySource.type());
     Expression operand = filter.operand();
     Expression comparison =
         new ArrayComparison(keySource.symbol(), true, operand, Template.ofText(array));
@@ -94,7 +95,9 @@ private final List<Integer> printedKeyInputs = new ArrayList<>();
             : comparison);
   }
 
-  /** Returns {@link io.crosswind.planner.plan.Operation.SourceSql#splittableInput}, after printing. */
+  /**
+   * Returns {@link io.crosswind.planner.plan.Operation.SourceSql#splittableInput}, after printing.
+   */
   int findSplittableInput() {
     return KeySplitting.findSplittableFilter(context, step, source)
         .map(filter -> keyInputIndexes.get(filter))

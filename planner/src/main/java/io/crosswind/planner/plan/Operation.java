@@ -14,7 +14,9 @@ public sealed interface Operation {
    * must cast, as in {@code $1::bigint[]}.
    *
    * @param tables the source tables that {@code sql} reads
-   * @param splittableInput the index of a one-column input that may be partitioned by its bytes, or -1. The results for the parts together are the result for the whole, for about the same work.
+   * @param splittableInput the index of a one-column input that may be partitioned by its bytes, or
+   *     -1. The results for the parts together are the result for the whole, for about the same
+   *     work.
    */
   record SourceSql(String sql, List<TableName> tables, int splittableInput) implements Operation {
     public SourceSql(String sql, List<TableName> tables) {

@@ -21,9 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -41,7 +39,7 @@ public final class CatalogService implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(CatalogService.class);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(30);
-  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MENTION_REFRESH_TIMEOUT = Duration.ofSeconds(2);
   private static final double MENTION_REFRESHES_PER_SECOND = 3;
@@ -60,10 +58,13 @@ public final class CatalogService implements AutoCloseable {
       RateLimiter.create(MENTION_REFRESHES_PER_SECOND);
   private final AtomicBoolean isStale = new AtomicBoolean();
   private final CancellationToken shutdown = new CancellationToken();
-  private final long creationNanos = System.nanoTime();
+
   private volatile ClusterConfig config;
   private volatile Catalog catalog;
   private volatile boolean isLoaded;
+
+  /** The sources whose schema or error is part of {@link #catalog}. */
+  private volatile Set<String> mergedSources;
 
   /** The versions of the sources that the sender watches. */
   public record Announcement(Map<String, Long> versions) {}
@@ -92,6 +93,7 @@ public final class CatalogService implements AutoCloseable {
       store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
     }
     catalog = CatalogMerger.mergeCatalog(config, states);
+    mergedSources = Set.copyOf(states.keySet());
     exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
     exchange.registerCallHandler(
@@ -114,7 +116,10 @@ public final class CatalogService implements AutoCloseable {
     listener.accept(catalog);
   }
 
-  /** Returns whether each source has been imported or has failed, or has had time to. */
+  /**
+   * Returns whether each source has been imported or has failed, or has had a minute with a
+   * gateway.
+   */
   public boolean isLoaded() {
     return isLoaded;
   }
@@ -129,7 +134,9 @@ public final class CatalogService implements AutoCloseable {
     for (String source : states.keySet()) {
       String name = "source \"%s\"".formatted(source);
       Optional<QueryError> cause = findSourceError(source);
-      if (cause.isPresent() && error.sqlState().startsWith("08") && error.message().startsWith(name)) {
+      if (cause.isPresent()
+          && error.sqlState().startsWith("08")
+          && error.message().startsWith(name)) {
         return error.withMessage(error.message() + cause.get().message().replace(name, ""));
       }
     }
@@ -149,37 +156,27 @@ public final class CatalogService implements AutoCloseable {
 
   /**
    * Refreshes the sources that {@code sql} may refer to, because it names a table or column that
-   * may be new. The wait and the rate are bounded. Returns whether the schema has changed.
+   * the catalog lacks, and waits for their first import. The waits and the rate are bounded.
    */
-  public boolean refreshMentionedSources(String sql) {
-    if (!mentionRefreshLimiter.tryAcquire()) {
-      return false;
+  public void refreshMentionedSources(String sql) {
+    Set<String> sources = SourceMentions.findSources(config, sql);
+    long startNanos = System.nanoTime();
+    while (!mergedSources.containsAll(sources)
+        && !shutdown.isCancelled()
+        && System.nanoTime() - startNanos < LOAD_TIMEOUT.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(TICK);
     }
-    long oldVersion = catalog.schemaVersion();
-    String text = sql.toLowerCase(Locale.ROOT);
-    Set<String> sources = new HashSet<>();
-    catalog
-        .tables()
-        .forEach((name, table) -> {
-          if (text.contains(name.name().toLowerCase(Locale.ROOT))
-              && name.schema().equals("public")) {
-            table.partitions().forEach(partition -> sources.add(partition.table().source()));
-          }
-        });
-    config.sources().stream()
-        .map(SourceConfig::name)
-        .filter(name -> text.contains(name.toLowerCase(Locale.ROOT)))
-        .forEach(sources::add);
-    CompletableFuture.allOf(
-            sources.stream()
-                .map(source ->
-                    CompletableFuture.runAsync(
-                        () -> refreshSource(source), Thread::startVirtualThread))
-                .toArray(CompletableFuture<?>[]::new))
-        .orTimeout(MENTION_REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> null)
-        .join();
-    return catalog.schemaVersion() != oldVersion;
+    if (mentionRefreshLimiter.tryAcquire()) {
+      CompletableFuture.allOf(
+              sources.stream()
+                  .map(source ->
+                      CompletableFuture.runAsync(
+                          () -> refreshSource(source), Thread::startVirtualThread))
+                  .toArray(CompletableFuture<?>[]::new))
+          .orTimeout(MENTION_REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .exceptionally(_ -> null)
+          .join();
+    }
   }
 
   public void updateConfig(ClusterConfig newConfig) {
@@ -199,6 +196,7 @@ public final class CatalogService implements AutoCloseable {
 
   private void maintainCatalog() {
     Map<String, Long> announcedIncarnations = new HashMap<>();
+    long loadStartNanos = System.nanoTime();
     long announcementTickCount = ANNOUNCEMENT_INTERVAL.dividedBy(TICK);
     for (long tick = 0; !shutdown.isCancelled(); tick++) {
       try {
@@ -215,11 +213,15 @@ public final class CatalogService implements AutoCloseable {
         if (tick % MISSING_FETCH_TICK_COUNT == 0) {
           fetchMissingStates();
         }
-        boolean isComplete =
-            config.sources().stream().allMatch(source -> states.containsKey(source.name()));
         rebuildCatalog();
-        if (isComplete || System.nanoTime() - creationNanos > LOAD_TIMEOUT.toNanos()) {
-          isLoaded = true;
+        if (!isLoaded) {
+          List<String> sources = config.sources().stream().map(SourceConfig::name).toList();
+          if (sources.stream().allMatch(source -> membership.findGateway(source).isEmpty())) {
+            loadStartNanos = System.nanoTime();
+          }
+          isLoaded =
+              mergedSources.containsAll(sources)
+                  || System.nanoTime() - loadStartNanos > LOAD_TIMEOUT.toNanos();
         }
       } catch (RuntimeException failure) {
         logger.error("cannot update the catalog", failure);
@@ -256,7 +258,8 @@ public final class CatalogService implements AutoCloseable {
   /** Changes that arrive during a rebuild share the next one. */
   private synchronized void rebuildCatalog() {
     if (isStale.getAndSet(false)) {
-      Catalog merged = CatalogMerger.mergeCatalog(config, Map.copyOf(states));
+      Map<String, SourceState> currentStates = Map.copyOf(states);
+      Catalog merged = CatalogMerger.mergeCatalog(config, currentStates);
       try {
         listeners.forEach(listener -> listener.accept(merged));
       } catch (RuntimeException failure) {
@@ -264,6 +267,7 @@ public final class CatalogService implements AutoCloseable {
         throw failure;
       }
       catalog = merged;
+      mergedSources = currentStates.keySet();
     }
   }
 

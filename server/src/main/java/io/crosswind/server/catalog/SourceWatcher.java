@@ -37,6 +37,7 @@ final class SourceWatcher implements AutoCloseable {
   /** Repeated partition checks take at most the inverse of this from one processor. */
   private static final int CHECK_INTERVAL_FACTOR = 500;
 
+  private static final int MIN_REPORTED_FAILURE_COUNT = 4;
   private static final double IMPORT_IDLE_SECONDS = 0.01;
   private static final double SCAN_SECONDS_PER_ROW = 1e-7;
 
@@ -110,6 +111,7 @@ final class SourceWatcher implements AutoCloseable {
   }
 
   private void pollSchema() {
+    int failureCount = 0;
     while (!shutdown.isCancelled()) {
       boolean hadSchema = schema != null;
       synchronized (importLock) {
@@ -120,7 +122,11 @@ final class SourceWatcher implements AutoCloseable {
         // Small tables are checked before their first query, which can then prune them.
         var _ = Uninterruptibles.awaitUninterruptibly(firstCheck, FIRST_CHECK_TIMEOUT);
       }
-      startPublishing();
+      failureCount = error == null ? 0 : failureCount + 1;
+      // A gateway that moves during start-up fails an attempt, which says nothing about the source.
+      if (current != null || failureCount >= MIN_REPORTED_FAILURE_COUNT) {
+        startPublishing();
+      }
       Uninterruptibles.sleepUninterruptibly(
           error != null || current == null
               ? RETRY_INTERVAL

@@ -17,7 +17,7 @@ public final class Command {
   boolean hasBinaryResults;
   boolean isDescribeOnly;
   boolean isCached;
-String portalName = "";
+  String portalName = "";
   @Nullable Consumer<Batch> output;
   @Nullable Consumer<CommandResult> resultListener;
   @Nullable Consumer<CopyWriter> copyInput;

@@ -309,7 +309,8 @@ public final class PostgresConnection implements AutoCloseable {
         return type;
       } else if ((type == '1' || type == '3') && command.isCached) {
         boolean isParsed = type == '1';
-        cachedStatements.computeIfPresent(command.sql, (_, statement) -> new CachedStatement(statement.name(), isParsed));
+        cachedStatements.computeIfPresent(
+            command.sql, (_, statement) -> new CachedStatement(statement.name(), isParsed));
       } else if (type == 't') {
         for (int count = Short.toUnsignedInt(reader.readShort()); count > 0; count--) {
           parameterTypeOids.add(reader.readInt());

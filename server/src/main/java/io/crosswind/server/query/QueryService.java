@@ -34,11 +34,8 @@ public interface QueryService {
   /** Cancels a query unless its state is final. */
   void cancelQuery(String id);
 
-  /**
-   * Looks for new tables and columns at the sources that {@code sql} may refer to, and returns
-   * whether the schema has changed.
-   */
-  boolean refreshSchema(String sql);
+  /** Looks for new tables and columns at the sources that {@code sql} may refer to. */
+  void refreshSchema(String sql);
 
   /** Returns why this node cannot accept queries now; empty if it can. */
   Optional<String> findUnavailabilityReason();

@@ -37,8 +37,8 @@ public final class QueryDispatcher {
   private static final int MAX_LISTED_QUERY_COUNT = 1000;
   private static final int MAX_SCANNED_QUERY_COUNT = 10_000;
 
-  /** Undefined table and undefined column. */
-  private static final Set<String> UNKNOWN_NAME_STATES = Set.of("42P01", "42703");
+  /** Undefined table, undefined column, and a source that has not been imported yet. */
+  private static final Set<String> UNKNOWN_NAME_STATES = Set.of("42P01", "42703", "57P03");
 
   private final Supplier<ClusterConfig> config;
   private final QueryService queryService;
@@ -156,16 +156,29 @@ public final class QueryDispatcher {
       Client client, SqlFragment text, List<Integer> parameterTypeOids, SessionSettings settings) {
     AnalyzedQuery query;
     try {
-      query = database.analyzeQuery(text.sql(), parameterTypeOids, settings, client.userName());
+      query =
+          analyzeWithRefresh(
+              text.sql(),
+              () ->
+                  database.analyzeQuery(
+                      text.sql(), parameterTypeOids, settings, client.userName()));
     } catch (QueryException failure) {
-      if (UNKNOWN_NAME_STATES.contains(failure.getError().sqlState())
-          && queryService.refreshSchema(text.sql())) {
-        return analyzeQuery(client, text, parameterTypeOids, settings);
-      }
       throw text.relocateError(failure);
     }
     accessControl.checkGrants(client, query);
     return query;
+  }
+
+  private AnalyzedQuery analyzeWithRefresh(String sql, Supplier<AnalyzedQuery> analysis) {
+    try {
+      return analysis.get();
+    } catch (QueryException failure) {
+      if (!UNKNOWN_NAME_STATES.contains(failure.getError().sqlState())) {
+        throw failure;
+      }
+      queryService.refreshSchema(sql);
+      return analysis.get();
+    }
   }
 
   /** Returns {@code query} with a LIMIT; empty if it has one already or reads no source. */

@@ -1,23 +1,24 @@
 package io.crosswind.server.source;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.crosswind.server.batch.Batch;
-import io.crosswind.server.concurrent.CancellationToken;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import java.util.concurrent.Executors;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import com.google.common.base.Preconditions;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
-import java.util.Queue;
-import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.SnapshotReport;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import com.google.common.base.Preconditions;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One attempt's snapshot of one server. It is taken when the first statement gets a slot, so queued
  * work holds nothing at the server, and it is never replaced.
@@ -30,7 +31,8 @@ public final class SnapshotLease implements AutoCloseable {
   private ServerSession.@Nullable Snapshot snapshot;
   private boolean isClosed;
 
-  SnapshotLease(Supplier<OwnedServer> serverFinder, boolean isSingleStatement, double maxLagSeconds) {
+  SnapshotLease(
+      Supplier<OwnedServer> serverFinder, boolean isSingleStatement, double maxLagSeconds) {
     this.serverFinder = serverFinder;
     this.isSingleStatement = isSingleStatement;
     this.maxLagSeconds = maxLagSeconds;
@@ -40,11 +42,20 @@ public final class SnapshotLease implements AutoCloseable {
    * Waits for a slot, calls {@code onStart} and streams the rows to {@code output}, which must not
    * wait for a consumer. Concurrent calls read the same snapshot.
    */
-  public SourceTiming execute(SourceStatement statement, Runnable onStart, Consumer<Batch> output, CancellationToken cancellation) {
+  public SourceTiming execute(
+      SourceStatement statement,
+      Runnable onStart,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
     OwnedServer server = serverFinder.get();
-    double roundTripSeconds = server.findSession().map(ServerSession::getRoundTripSeconds).orElse(0.0);
-    List<SourceStatement> parts = StatementSplitter.splitStatement(statement, roundTripSeconds, server.getScheduler().getFreeConnectionCount());
-    return parts.size() == 1 ? executePart(server, statement, onStart, output, cancellation) : executeParts(server, parts, onStart, output, cancellation);
+    double roundTripSeconds =
+        server.findSession().map(ServerSession::getRoundTripSeconds).orElse(0.0);
+    List<SourceStatement> parts =
+        StatementSplitter.splitStatement(
+            statement, roundTripSeconds, server.getScheduler().getFreeConnectionCount());
+    return parts.size() == 1
+        ? executePart(server, statement, onStart, output, cancellation)
+        : executeParts(server, parts, onStart, output, cancellation);
   }
 
   /** Returns the report, which is present once a statement has produced a row or finished. */
@@ -61,24 +72,34 @@ public final class SnapshotLease implements AutoCloseable {
   }
 
   /** The first failure cancels the other parts. The timing is that of the slowest part. */
-  private SourceTiming executeParts(OwnedServer server, List<SourceStatement> parts, Runnable onStart, Consumer<Batch> output, CancellationToken cancellation) {
+  private SourceTiming executeParts(
+      OwnedServer server,
+      List<SourceStatement> parts,
+      Runnable onStart,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
     synchronized (this) {
       isSingleStatement &= snapshot != null;
     }
     var partsToken = new CancellationToken();
     var hasStarted = new AtomicBoolean();
-    Runnable onFirstStart = () -> {
-      if (!hasStarted.getAndSet(true)) {
-        onStart.run();
-      }
-    };
-    Consumer<Batch> serialOutput = batch -> {
-      synchronized (hasStarted) {
-        output.accept(batch);
-      }
-    };
+    Runnable onFirstStart =
+        () -> {
+          if (!hasStarted.getAndSet(true)) {
+            onStart.run();
+          }
+        };
+    Consumer<Batch> serialOutput =
+        batch -> {
+          synchronized (hasStarted) {
+            output.accept(batch);
+          }
+        };
     Queue<SourceTiming> timings = new ConcurrentLinkedQueue<>();
-    try (var _ = cancellation.onCancel(() -> partsToken.cancel(cancellation.findReason().orElseThrow())); var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (var _ =
+            cancellation.onCancel(
+                () -> partsToken.cancel(cancellation.findReason().orElseThrow()));
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (SourceStatement part : parts) {
         executor.execute(() -> {
           try {
@@ -91,41 +112,63 @@ public final class SnapshotLease implements AutoCloseable {
     }
     partsToken.throwIfCancelled();
     Preconditions.checkState(timings.size() == parts.size(), "a part of the statement was lost");
-    return Collections.max(timings, Comparator.comparingDouble(timing -> timing.queueSeconds() + timing.executionSeconds()));
+    return Collections.max(
+        timings,
+        Comparator.comparingDouble(timing -> timing.queueSeconds() + timing.executionSeconds()));
   }
 
-  private SourceTiming executePart(OwnedServer server, SourceStatement statement, Runnable onStart, Consumer<Batch> output, CancellationToken cancellation) {
+  private SourceTiming executePart(
+      OwnedServer server,
+      SourceStatement statement,
+      Runnable onStart,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
     long startNanos = System.nanoTime();
     AtomicBoolean isInOutput = new AtomicBoolean();
-    Consumer<Batch> trackedOutput = batch -> {
-      isInOutput.set(true);
-      output.accept(batch);
-      isInOutput.set(false);
-    };
-    double connectionShare = server.findSession().map(session -> session.getConnectionShare(statement)).orElse(1.0);
-    try (var slot = server.getScheduler().requestSlot(statement.user(), statement.expectedIdleSeconds(), connectionShare, openNanos)) {
+    Consumer<Batch> trackedOutput =
+        batch -> {
+          isInOutput.set(true);
+          output.accept(batch);
+          isInOutput.set(false);
+        };
+    double connectionShare =
+        server.findSession().map(session -> session.getConnectionShare(statement)).orElse(1.0);
+    try (var slot =
+        server
+            .getScheduler()
+            .requestSlot(
+                statement.user(), statement.expectedIdleSeconds(), connectionShare, openNanos)) {
       cancellation.await(slot.granted);
       ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
       onStart.run();
       double queueSeconds = (System.nanoTime() - startNanos) / 1e9;
       SourceTiming timing = current.executeStatement(statement, trackedOutput, cancellation);
-      return new SourceTiming(queueSeconds + timing.queueSeconds(), timing.executionSeconds(), timing.networkSeconds());
+      return new SourceTiming(
+          queueSeconds + timing.queueSeconds(), timing.executionSeconds(), timing.networkSeconds());
     } catch (QueryException failure) {
       cancellation.throwIfCancelled();
       if (isInOutput.get()) {
         throw failure;
       }
-      throw new QueryException(SourceErrors.nameSource(server.getConfig(), failure.getError()), failure);
+      throw new QueryException(
+          SourceErrors.nameSource(server.getConfig(), failure.getError()), failure);
     }
   }
 
-  private synchronized ServerSession.Snapshot getSnapshot(OwnedServer server, ServerSession session) {
+  private synchronized ServerSession.Snapshot getSnapshot(
+      OwnedServer server, ServerSession session) {
     if (isClosed || (isSingleStatement && snapshot != null)) {
-      throw new QueryException(SourceErrors.createTransientError(SqlState.SERIALIZATION_FAILURE, "the snapshot has been released"));
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.SERIALIZATION_FAILURE, "the snapshot has been released"));
     }
     if (snapshot == null) {
       if (server.getLagSeconds() > maxLagSeconds) {
-        throw new QueryException(SourceErrors.createTransientError(SqlState.SERIALIZATION_FAILURE, "the replica lags by %.1f s; the limit is %.1f s".formatted(server.getLagSeconds(), maxLagSeconds)));
+        throw new QueryException(
+            SourceErrors.createTransientError(
+                SqlState.SERIALIZATION_FAILURE,
+                "the replica lags by %.1f s; the limit is %.1f s"
+                    .formatted(server.getLagSeconds(), maxLagSeconds)));
       }
       snapshot = session.acquireSnapshot(openNanos, isSingleStatement);
     }

@@ -16,10 +16,12 @@ import java.util.List;
 public record SourceStatement(
     String sql,
     List<TableVersion> tables,
-    List<Input> inputs, int splittableInput,
+    List<Input> inputs,
+    int splittableInput,
     SessionSettings settings,
     String user,
-    double expectedIdleSeconds, double expectedByteCount,
+    double expectedIdleSeconds,
+    double expectedByteCount,
     long timeoutMillis) {
 
   /** The complete rows of one input. */

@@ -1,12 +1,13 @@
 package io.crosswind.server.source;
 
-import java.util.ArrayList;
+import com.google.common.hash.Hashing;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
-import com.google.common.hash.Hashing;
+import io.crosswind.server.batch.TextColumn;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import io.crosswind.server.batch.TextColumn;
+
 /**
  * Splits a statement by its keys, so that the parts cross a long link on separate connections.
  *
@@ -24,13 +25,21 @@ final class StatementSplitter {
   private StatementSplitter() {}
 
   /** Returns statements whose rows together are those of {@code statement}. */
-  static List<SourceStatement> splitStatement(SourceStatement statement, double roundTripSeconds, int freeConnectionCount) {
+  static List<SourceStatement> splitStatement(
+      SourceStatement statement, double roundTripSeconds, int freeConnectionCount) {
     if (statement.splittableInput() < 0 || roundTripSeconds < MIN_ROUND_TRIP_SECONDS) {
       return List.of(statement);
     }
     List<Batch> keys = statement.inputs().get(statement.splittableInput()).batches();
-    double byteCount = Math.max((double) keys.stream().mapToLong(Batch::getByteCount).sum(), statement.expectedByteCount());
-    int partCount = (int) Math.min(Math.ceil(byteCount / PART_BYTE_COUNT), Math.min(MAX_PART_COUNT, freeConnectionCount / 2));
+    double byteCount =
+        Math.max(
+            (double) keys.stream().mapToLong(Batch::getByteCount).sum(),
+            statement.expectedByteCount());
+    int partCount =
+        (int)
+            Math.min(
+                Math.ceil(byteCount / PART_BYTE_COUNT),
+                Math.min(MAX_PART_COUNT, freeConnectionCount / 2));
     if (partCount < 2) {
       return List.of(statement);
     }
@@ -38,19 +47,34 @@ final class StatementSplitter {
     for (List<Batch> partKeys : partitionKeys(keys, partCount)) {
       List<SourceStatement.Input> inputs = new ArrayList<>(statement.inputs());
       inputs.set(statement.splittableInput(), new SourceStatement.Input(partKeys, 1));
-      parts.add(new SourceStatement(statement.sql(), statement.tables(), inputs, -1, statement.settings(), statement.user(), statement.expectedIdleSeconds() / partCount, statement.expectedByteCount() / partCount, statement.timeoutMillis()));
+      parts.add(
+          new SourceStatement(
+              statement.sql(),
+              statement.tables(),
+              inputs,
+              -1,
+              statement.settings(),
+              statement.user(),
+              statement.expectedIdleSeconds() / partCount,
+              statement.expectedByteCount() / partCount,
+              statement.timeoutMillis()));
     }
     return parts.isEmpty() ? List.of(statement) : parts;
   }
 
   /** Partitions by hash, so that a repeated key cannot match its rows in two parts. */
   private static List<List<Batch>> partitionKeys(List<Batch> keys, int partCount) {
-    List<List<Batch>> parts = Stream.<List<Batch>>generate(ArrayList::new).limit(partCount).toList();
-    List<BatchBuilder> builders = parts.stream().map(part -> new BatchBuilder(1, part::add)).toList();
+    List<List<Batch>> parts =
+        Stream.<List<Batch>>generate(ArrayList::new).limit(partCount).toList();
+    List<BatchBuilder> builders =
+        parts.stream().map(part -> new BatchBuilder(1, part::add)).toList();
     for (Batch batch : keys) {
       TextColumn column = batch.columns().getFirst();
       for (int row = 0; row < batch.rowCount(); row++) {
-        int hash = Hashing.murmur3_32_fixed().hashBytes(column.getBytes(), column.getOffset(row), column.getLength(row)).asInt();
+        int hash =
+            Hashing.murmur3_32_fixed()
+                .hashBytes(column.getBytes(), column.getOffset(row), column.getLength(row))
+                .asInt();
         BatchBuilder builder = builders.get(Math.floorMod(hash, partCount));
         builder.copyValue(0, column, row);
         builder.finishRow();

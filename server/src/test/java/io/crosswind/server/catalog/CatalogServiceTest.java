@@ -1,9 +1,9 @@
 package io.crosswind.server.catalog;
 
-import io.crosswind.planner.error.QueryError;
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -176,7 +177,20 @@ class CatalogServiceTest {
     server.executeScript("b", "CREATE TABLE added (id int)");
     service.refreshMentionedSources("SELECT * FROM B.added");
     waitUntil(() -> service.getCatalog().tables().containsKey(new TableName("b", "added")));
-    assertThat(service.refreshMentionedSources("SELECT misspelled FROM orders")).isFalse();
+  }
+
+  @Test
+  void queryWaitsForTheFirstImportOfItsSources() throws IOException {
+    ClusterConfig config = createConfig("b", TABLES);
+    CatalogService service = startNode(config, "n1");
+    var refresh =
+        CompletableFuture.runAsync(
+            () -> service.refreshMentionedSources("TABLE orders"), Thread::startVirtualThread);
+    assertThat(service.isLoaded()).isFalse();
+    startNode(config, "n0");
+    refresh.join();
+    assertThat(service.getCatalog().tables().get(ORDERS).partitions())
+        .allMatch(partition -> partition.table().definitionHash() != 0);
   }
 
   @Test
@@ -220,7 +234,8 @@ class CatalogServiceTest {
                 .message())
         .isEqualTo(message);
     assertThat(service.findSourceError("a")).isEmpty();
-assertThat(service.addSourceCause(QueryError.of("08006", "source \"b\" is down")).message()).isEqualTo("source \"b\" is down: database \"missing\" does not exist");
+    assertThat(service.addSourceCause(QueryError.of("08006", "source \"b\" is down")).message())
+        .isEqualTo("source \"b\" is down: database \"missing\" does not exist");
     assertThat(checkSources(config, false)).contains("error: " + message, "ok: source \"a\"");
   }
 

@@ -132,11 +132,16 @@ class PostgresConnectionTest {
   void preparesAgainAfterAQueuedParseFails() {
     try (var connection = server.openConnection("postgres")) {
       Command cached = Command.of("SELECT 7").withCaching();
-      List<List<Command>> pipelines = List.of(List.of(cached, Command.of("BEGIN"), Command.of("SELECT 1 / 0")), List.of(cached));
+      List<List<Command>> pipelines =
+          List.of(
+              List.of(cached, Command.of("BEGIN"), Command.of("SELECT 1 / 0")), List.of(cached));
       pipelines.forEach(connection::sendPipeline);
-      pipelines.forEach(pipeline -> assertThatThrownBy(() -> connection.receivePipeline(pipeline)).isInstanceOf(QueryException.class));
+      pipelines.forEach(pipeline ->
+          assertThatThrownBy(() -> connection.receivePipeline(pipeline))
+              .isInstanceOf(QueryException.class));
       connection.execute("ROLLBACK");
-      assertThat(connection.executePipeline(List.of(cached)).getFirst().getFirstRow().getLong(0)).isEqualTo(7);
+      assertThat(connection.executePipeline(List.of(cached)).getFirst().getFirstRow().getLong(0))
+          .isEqualTo(7);
     }
   }
 

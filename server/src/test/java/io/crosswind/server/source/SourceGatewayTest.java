@@ -1,8 +1,5 @@
 package io.crosswind.server.source;
 
-import java.util.Collections;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static io.crosswind.server.source.TestGateway.createStatement;
 import static io.crosswind.server.source.TestGateway.executeStatement;
@@ -29,11 +26,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -168,7 +168,12 @@ class SourceGatewayTest {
           new SourceStatement(
               "SELECT * FROM unnest($1::timestamptz[], $2::text[])",
               List.of(),
-              List.of(input), -1, settings, "user", 0, 0,
+              List.of(input),
+              -1,
+              settings,
+              "user",
+              0,
+              0,
               600_000);
       assertThat(executeStatement(lease, statement, new CancellationToken()))
           .containsExactly(List.of("2026-07-01 14:00:00+02", "a,b"));
@@ -299,14 +304,32 @@ class SourceGatewayTest {
     try (var proxy = new TestProxy(server.getPort(), Duration.ofMillis(25))) {
       gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 12), 2);
       List<TableVersion> tables = List.of(gateway.readVersion("t"));
-      List<List<String>> keys = IntStream.range(0, 20_000).mapToObj(index -> Collections.singletonList(index == 0 ? null : Integer.toString(index % 150))).toList();
-      List<SourceStatement.Input> inputs = List.of(new SourceStatement.Input(TestBatches.createBatches(1, keys), 1));
-      Function<String, List<List<String>>> query = targets -> {
-        try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
-          String sql = "SELECT " + targets + " FROM public.t WHERE a = ANY ($1::int[])";
-          return executeStatement(lease, new SourceStatement(sql, tables, inputs, 0, SessionSettings.createDefault("UTC"), "user", 0, 0, 600_000), new CancellationToken());
-        }
-      };
+      List<List<String>> keys =
+          IntStream.range(0, 20_000)
+              .mapToObj(index ->
+                  Collections.singletonList(index == 0 ? null : Integer.toString(index % 150)))
+              .toList();
+      List<SourceStatement.Input> inputs =
+          List.of(new SourceStatement.Input(TestBatches.createBatches(1, keys), 1));
+      Function<String, List<List<String>>> query =
+          targets -> {
+            try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
+              String sql = "SELECT " + targets + " FROM public.t WHERE a = ANY ($1::int[])";
+              return executeStatement(
+                  lease,
+                  new SourceStatement(
+                      sql,
+                      tables,
+                      inputs,
+                      0,
+                      SessionSettings.createDefault("UTC"),
+                      "user",
+                      0,
+                      0,
+                      600_000),
+                  new CancellationToken());
+            }
+          };
       List<List<String>> rows = query.apply("a, cardinality($1::int[])");
       assertThat(rows).extracting(List::getFirst).hasSize(100).doesNotHaveDuplicates();
       assertThat(rows).extracting(List::getLast).doesNotContain("20000");

@@ -44,7 +44,15 @@ final class TestGateway implements AutoCloseable {
 
   static SourceStatement createStatement(String sql, List<TableVersion> tables) {
     return new SourceStatement(
-        sql, tables, List.of(), -1, SessionSettings.createDefault("UTC"), "user", 0.001, 0, 600_000);
+        sql,
+        tables,
+        List.of(),
+        -1,
+        SessionSettings.createDefault("UTC"),
+        "user",
+        0.001,
+        0,
+        600_000);
   }
 
   static List<List<String>> executeStatement(

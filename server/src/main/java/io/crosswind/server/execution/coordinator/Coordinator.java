@@ -113,8 +113,8 @@ public final class Coordinator implements QueryService {
   }
 
   @Override
-  public boolean refreshSchema(String sql) {
-    return services.catalogService().refreshMentionedSources(sql);
+  public void refreshSchema(String sql) {
+    services.catalogService().refreshMentionedSources(sql);
   }
 
   @Override

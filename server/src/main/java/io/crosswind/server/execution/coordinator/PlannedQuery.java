@@ -1,8 +1,8 @@
 package io.crosswind.server.execution.coordinator;
 
-import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.optimizer.PlannerOptions;
 import io.crosswind.planner.optimizer.PlanningRequest;
@@ -59,7 +59,8 @@ record PlannedQuery(
     try {
       plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
     } catch (QueryException failure) {
-      throw new QueryException(services.catalogService().addSourceCause(failure.getError()), failure);
+      throw new QueryException(
+          services.catalogService().addSourceCause(failure.getError()), failure);
     }
     return new PlannedQuery(
         request,

@@ -163,9 +163,13 @@ final class StageRun {
         new SourceStatement(
             sql.sql(),
             tableVersions,
-            parameters, sql.splittableInput(), context.settings().toPortable(),
+            parameters,
+            sql.splittableInput(),
+            context.settings().toPortable(),
             context.user(),
-            stage.work().expected().idleSeconds(), stage.work().expected().byteCount(), context.timeoutMillis());
+            stage.work().expected().idleSeconds(),
+            stage.work().expected().byteCount(),
+            context.timeoutMillis());
     clock.applyTiming(lease.execute(statement, clock::markRunning, output::append, cancellation));
     snapshotReport = lease.findReport().orElse(null);
   }

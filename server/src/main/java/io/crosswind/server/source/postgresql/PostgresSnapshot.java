@@ -90,7 +90,8 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
               Math.min(
                   worker.getAgeNanos() / 1e9,
                   worker.getTurnNanos() / 1e9 + session.getRoundTripSeconds());
-          double busySeconds = worker.estimateBusySeconds(serverSeconds, statement.expectedIdleSeconds());
+          double busySeconds =
+              worker.estimateBusySeconds(serverSeconds, statement.expectedIdleSeconds());
           return new SourceTiming(
               (System.nanoTime() - startNanos) / 1e9 - executionSeconds,
               executionSeconds,

@@ -39,7 +39,9 @@ final class StatementPipeline {
   private static final String PORTAL_NAME = "stage";
 
   /** A portal is created once its parameters have arrived, so their upload is not counted. */
-  private static final String DURATION_SQL = "SELECT date_part('epoch', clock_timestamp() - creation_time) AS s FROM pg_cursors WHERE name = '%s'".formatted(PORTAL_NAME);
+  private static final String DURATION_SQL =
+      "SELECT date_part('epoch', clock_timestamp() - creation_time) AS s FROM pg_cursors WHERE name = '%s'"
+          .formatted(PORTAL_NAME);
 
   /** A custom plan sees the arrays as constants, and can hash them and estimate from them. */
   private static final String SETTINGS_SQL =
@@ -82,11 +84,14 @@ final class StatementPipeline {
 
   /** Returns commands that prepare and plan the checks, and fill the backend's catalog caches. */
   static List<Command> createWarmUpCommands() {
-    return List.of(Command.of(BEGIN_SQL).withCaching(), TableState.createCommand(new TableName("pg_catalog", "pg_am")),
+    return List.of(
+        Command.of(BEGIN_SQL).withCaching(),
+        TableState.createCommand(new TableName("pg_catalog", "pg_am")),
         Command.of(GATE_SQL, "0", "0").withCaching(),
         Command.of(REPORT_SQL).withCaching(),
         Command.of(DURATION_SQL).withCaching(),
-        Command.of(SETTINGS_SQL, "{}", "{}").withCaching(), Command.of("COMMIT"));
+        Command.of(SETTINGS_SQL, "{}", "{}").withCaching(),
+        Command.of("COMMIT"));
   }
 
   /** Runs the pipeline and returns the statement's duration on the server's clock, in seconds. */
@@ -138,13 +143,16 @@ final class StatementPipeline {
                 SETTINGS_SQL,
                 ArrayLiterals.encodeStrings(settings.keySet()),
                 ArrayLiterals.encodeStrings(settings.values()))
-            .withCaching()
-            );
-    Command select = Command.of(statement.sql()).withPortal(PORTAL_NAME).withOutput(this::acceptBatch);
+            .withCaching());
+    Command select =
+        Command.of(statement.sql()).withPortal(PORTAL_NAME).withOutput(this::acceptBatch);
     parameters.forEach(select::withParameter);
     commands.add(select);
-    commands.add(Command.of(DURATION_SQL).withCaching().withResultListener(result -> serverSeconds = result.getFirstRow().getDouble(0)));
-commands.add(Command.of("COMMIT"));
+    commands.add(
+        Command.of(DURATION_SQL)
+            .withCaching()
+            .withResultListener(result -> serverSeconds = result.getFirstRow().getDouble(0)));
+    commands.add(Command.of("COMMIT"));
     for (TableVersion table : statement.tables()) {
       commands.add(
           TableState.createCommand(table.name())

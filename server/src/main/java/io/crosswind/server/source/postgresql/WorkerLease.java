@@ -82,11 +82,15 @@ final class WorkerLease implements AutoCloseable {
   }
 
   /**
-   * Returns the part of {@code serverSeconds} in which the backend was not blocked on the socket.
-   * A few samples can all be blocked, so the expected time counts as one more.
+   * Returns the part of {@code serverSeconds} in which the backend was not blocked on the socket. A
+   * few samples can all be blocked, so the expected time counts as one more.
    */
   synchronized double estimateBusySeconds(double serverSeconds, double expectedSeconds) {
-    return blockedSampleCount == 0 ? serverSeconds : (serverSeconds * (sampleCount - blockedSampleCount) + Math.min(expectedSeconds, serverSeconds)) / (sampleCount + 1);
+    return blockedSampleCount == 0
+        ? serverSeconds
+        : (serverSeconds * (sampleCount - blockedSampleCount)
+                + Math.min(expectedSeconds, serverSeconds))
+            / (sampleCount + 1);
   }
 
   @Override

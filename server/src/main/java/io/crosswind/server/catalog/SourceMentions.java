@@ -1,0 +1,36 @@
+package io.crosswind.server.catalog;
+
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.SourceConfig;
+import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.config.ViewConfig;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Guesses the sources of a query that cannot be analyzed, from the names that its text contains.
+ */
+final class SourceMentions {
+  private SourceMentions() {}
+
+  static Set<String> findSources(ClusterConfig config, String sql) {
+    StringBuilder text = new StringBuilder(sql.toLowerCase(Locale.ROOT));
+    Predicate<String> isMentioned = name -> text.indexOf(name.toLowerCase(Locale.ROOT)) >= 0;
+    // A view reads only the views that are listed before it.
+    for (ViewConfig view : config.views().reversed()) {
+      if (isMentioned.test(view.name())) {
+        text.append(' ').append(view.sql().toLowerCase(Locale.ROOT));
+      }
+    }
+    return Stream.concat(
+            config.sources().stream().map(SourceConfig::name).filter(isMentioned),
+            config.tables().stream()
+                .filter(table -> isMentioned.test(table.name()))
+                .flatMap(table -> table.partitions().stream())
+                .map(TableConfig.Partition::source))
+        .collect(Collectors.toSet());
+  }
+}
