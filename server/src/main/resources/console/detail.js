@@ -8,7 +8,8 @@ const CAUSE_LABELS = {
   source: "source server",
   network: "network",
   node: "Crosswind node",
-  other: "planning, saving and delivery",
+  planning: "planning",
+  delivery: "saving or sending the result",
 };
 
 let selectedStageId = null;
@@ -31,40 +32,58 @@ function getEndMs(stage) {
   return listSegments(stage).at(-1).endMs;
 }
 
-/** Follows the input that finished last, from the stage that finished last. */
+/** Follows the input that finished last, from the stage that finished last or is still running. */
 function findCriticalPath(stages) {
   const path = [];
-  let candidates = stages.filter((stage) => stage.is_in_final_plan);
+  let candidates = stages.filter((stage) => stage.is_in_final_plan && stage.actual_ms > 0);
   while (candidates.length > 0) {
     const last = candidates.reduce((left, right) => (getEndMs(right) >= getEndMs(left) ? right : left));
     path.push(last);
-    candidates = stages.filter((stage) => last.inputs.includes(stage.id));
+    candidates = stages.filter((stage) => last.inputs.includes(stage.id) && stage.actual_ms > 0);
   }
   return path;
 }
 
-/** Sums the critical path by cause. Where a stage overlaps its input, the input's time counts. */
-function attributeTime(path, elapsedMs) {
-  const totals = Object.fromEntries(Object.keys(CAUSE_LABELS).map((cause) => [cause, { totalMs: 0, longestMs: 0 }]));
-  let coveredMs = 0;
-  for (const segment of path.toReversed().flatMap(listSegments)) {
-    const durationMs = Math.max(0, Math.min(segment.endMs, elapsedMs) - Math.max(segment.startMs, coveredMs));
-    const total = totals[segment.cause];
-    total.totalMs += durationMs;
-    if (durationMs > total.longestMs) {
-      Object.assign(total, { longestMs: durationMs, site: segment.stage.site });
-    }
-    coveredMs = Math.max(coveredMs, segment.endMs);
-  }
-  totals.other.totalMs = elapsedMs - Object.values(totals).reduce((sum, total) => sum + total.totalMs, 0);
-  return Object.entries(totals).map(([cause, total]) => ({ cause, ...total }));
+/** Returns when the stages were sent: the earliest start, less the way to that stage's node. */
+function estimateDispatchMs(query, cluster) {
+  const getRegion = (nodeId) => cluster.nodes.find((node) => node.id === nodeId)?.region;
+  const getOneWayMs = (stage) => {
+    const [from, to] = [getRegion(query.node), getRegion(stage.node)];
+    const link = cluster.links.find((link) => link.from_region === from && link.to_region === to);
+    return from === to ? 0 : (link?.rtt_ms ?? 0) / 2;
+  };
+  return Math.max(0, Math.min(...query.stages.map((stage) => stage.start_ms - getOneWayMs(stage))));
 }
 
-function createVerdict(path, elapsedMs) {
-  const totals = attributeTime(path, elapsedMs);
+/**
+ * Sums the critical path by cause. Where a stage overlaps its input, the input's time counts. A gap
+ * before a stage is the time that the stage or its input was under way.
+ */
+function attributeTime(path, dispatchMs, elapsedMs) {
+  const totals = new Map(Object.keys(CAUSE_LABELS).map((cause) => [cause, { cause, totalMs: 0, longestMs: 0 }]));
+  let coveredMs = 0;
+  const addInterval = (cause, endMs, site) => {
+    const durationMs = Math.max(0, Math.min(endMs, elapsedMs) - coveredMs);
+    const total = totals.get(cause);
+    total.totalMs += durationMs;
+    if (durationMs > total.longestMs) {
+      Object.assign(total, { longestMs: durationMs, site });
+    }
+    coveredMs += durationMs;
+  };
+  addInterval("planning", dispatchMs);
+  for (const segment of path.toReversed().flatMap(listSegments)) {
+    addInterval("network", segment.startMs, segment.stage.site);
+    addInterval(segment.cause, segment.endMs, segment.stage.site);
+  }
+  addInterval("delivery", elapsedMs);
+  return [...totals.values()];
+}
+
+function createVerdict(totals, elapsedMs) {
   const largest = totals.reduce((left, right) => (right.totalMs > left.totalMs ? right : left));
   const percent = Math.round((100 * largest.totalMs) / elapsedMs);
-  const location = largest.site ? `, mostly ${largest.cause === "network" ? "from" : "at"} ${largest.site}` : "";
+  const location = largest.site ? `, mostly ${largest.cause === "network" ? "to and from" : "at"} ${largest.site}` : "";
   return [
     createHtml("p", { class: "verdict" }, `${percent}% of the time: ${CAUSE_LABELS[largest.cause]}${location}`),
     createHtml(
@@ -100,7 +119,7 @@ function createTrack(stage, switches, scaleMs) {
   );
 }
 
-function createStageRows(query, path, elapsedMs) {
+function createStageRows(query, cluster, path, elapsedMs) {
   const scaleMs = Math.max(elapsedMs, query.estimated_ms, ...query.stages.map(getEndMs));
   const header = ["Stage", "Site", "State", "Rows (estimated)", "Time (estimated)", "Queue", "Run", "Network"];
   const rows = query.stages.map((stage) => {
@@ -122,7 +141,7 @@ function createStageRows(query, path, elapsedMs) {
       class: Object.keys(classes).filter((name) => classes[name]).join(" "),
       onSelect: () => {
         selectedStageId = stage.id === selectedStageId ? null : stage.id;
-        renderDetail(query);
+        renderDetail(query, cluster);
       },
     });
   });
@@ -134,15 +153,16 @@ function describeSwitch(planSwitch) {
   return `Plan switch at ${formatDuration(planSwitch.at_ms)}: ${planSwitch.reason}. Predicted gain ${gain}.`;
 }
 
-export function renderDetail(query) {
+export function renderDetail(query, cluster) {
   const elapsedMs = Math.max(1, getElapsedMs(query));
   const path = findCriticalPath(query.stages);
+  const totals = attributeTime(path, estimateDispatchMs(query, cluster), elapsedMs);
   const times = `${formatDuration(elapsedMs)}, estimated ${formatDuration(query.estimated_ms)}`;
   const selectedStage = query.stages.find((stage) => stage.id === selectedStageId);
   replaceContent("detail-id", `${query.id} · ${query.user} · ${query.state} · ${times}`);
-  replaceContent("verdict", path.length > 0 ? createVerdict(path, elapsedMs) : []);
+  replaceContent("verdict", path.length > 0 ? createVerdict(totals, elapsedMs) : []);
   replaceContent("detail-error", query.error ? formatError(query.error) : "");
   replaceContent("switches", query.switches.map((planSwitch) => createHtml("li", {}, describeSwitch(planSwitch))));
-  replaceContent("stages", createStageRows(query, path, elapsedMs));
+  replaceContent("stages", createStageRows(query, cluster, path, elapsedMs));
   replaceContent("detail-sql", selectedStage ? `-- stage ${selectedStage.id}\n${selectedStage.sql}` : query.sql);
 }

@@ -73,7 +73,7 @@ async function refreshPanels() {
     if (selectedId && selectedId !== finalQueryId) {
       const query = await fetchJson(getQueryPath(selectedId));
       finalQueryId = isFinal(query) ? query.id : null;
-      renderDetail(query);
+      renderDetail(query, cluster);
     }
     replaceContent("connection-error");
   } catch (error) {

@@ -8,6 +8,7 @@ const REGION_WIDTH = 116;
 const SERVERS_PER_ROW = 8;
 const SERVER_PITCH = 13;
 const MAX_LABELED_LINK_COUNT = 15;
+const RTT_NOISE_MS = 5;
 
 /** By region pair, the best round trip and bandwidth seen so far. */
 const bestLinks = new Map();
@@ -36,7 +37,8 @@ function mergeLinks(links) {
   return [...linksByPair.values()];
 }
 
-function classifyLink(link) {
+/** Compares a link with its own best values, and with the median bandwidth of all links. */
+function classifyLink(link, medianBandwidth) {
   if (link.mbit_s === 0) {
     return "down";
   }
@@ -46,20 +48,24 @@ function classifyLink(link) {
     mbit_s: Math.max(previous.mbit_s, link.mbit_s),
   };
   bestLinks.set(link.key, best);
-  return classifySlowdown(Math.max(best.mbit_s / link.mbit_s, link.rtt_ms / (best.rtt_ms + 5)));
+  const bandwidthRatio = Math.max(best.mbit_s, medianBandwidth) / link.mbit_s;
+  return classifySlowdown(Math.max(bandwidthRatio, link.rtt_ms / (best.rtt_ms + RTT_NOISE_MS)));
 }
 
-function drawLink(link, positions, isLabeled) {
+function drawLink(link, positions, medianBandwidth) {
   const [from, to] = link.regions.map((region) => positions.get(region));
-  const label =
+  const labels =
     link.mbit_s === 0
-      ? "down"
-      : `${formatCount(link.rtt_ms)} ms · ${link.mbit_s.toFixed(link.mbit_s < 10 ? 1 : 0)} Mbit/s`;
-  const line = { x1: from.x, y1: from.y, x2: to.x, y2: to.y, class: `link ${classifyLink(link)}` };
-  const middle = { x: (from.x + to.x) / 2, y: (from.y + to.y) / 2 + 3, class: "link-label" };
+      ? ["down"]
+      : [`${formatCount(link.rtt_ms)} ms`, `${link.mbit_s.toFixed(link.mbit_s < 10 ? 1 : 0)} Mbit/s`];
+  const line = { x1: from.x, y1: from.y, x2: to.x, y2: to.y, class: `link ${classifyLink(link, medianBandwidth)}` };
+  const [x, y] = [(from.x + to.x) / 2, (from.y + to.y) / 2];
   return {
-    line: createSvg("line", line, createSvg("title", {}, `${link.regions.join(" ↔ ")}: ${label}`)),
-    label: isLabeled ? [createSvg("text", middle, label)] : [],
+    line: createSvg("line", line, createSvg("title", {}, `${link.regions.join(" ↔ ")}: ${labels.join(", ")}`)),
+    label: [
+      createSvg("rect", { x: x - 25, y: y - 12, width: 50, height: 24, fill: "white" }),
+      ...labels.map((text, index) => createSvg("text", { x, y: y - 2 + 11 * index, class: "link-label" }, text)),
+    ],
   };
 }
 
@@ -115,11 +121,12 @@ export function renderMap(cluster) {
       return [region, { x, y: CENTER.y - scale * RADIUS.y * Math.cos(angle) }];
     }),
   );
-  const shapes = links.map((link) => drawLink(link, positions, links.length <= MAX_LABELED_LINK_COUNT));
+  const bandwidths = links.map((link) => link.mbit_s).sort((left, right) => left - right);
+  const shapes = links.map((link) => drawLink(link, positions, bandwidths[Math.floor(links.length / 2)]));
   replaceContent(
     "map",
     shapes.map((shape) => shape.line),
-    shapes.flatMap((shape) => shape.label),
+    links.length <= MAX_LABELED_LINK_COUNT ? shapes.flatMap((shape) => shape.label) : [],
     regions.map((region) => drawRegion(region, positions.get(region), cluster)),
   );
 }
