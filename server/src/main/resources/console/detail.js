@@ -9,6 +9,7 @@ const CAUSE_LABELS = {
   network: "network",
   node: "Crosswind node",
   planning: "planning",
+  replaced: "replaced plans",
   delivery: "saving or sending the result",
 };
 
@@ -57,9 +58,9 @@ function estimateDispatchMs(query, cluster) {
 
 /**
  * Sums the critical path by cause. Where a stage overlaps its input, the input's time counts. A gap
- * before a stage is the time that the stage or its input was under way.
+ * before a stage is the time of a replaced plan up to the switch, and then network time.
  */
-function attributeTime(path, dispatchMs, elapsedMs) {
+function attributeTime(path, switches, dispatchMs, elapsedMs) {
   const totals = new Map(Object.keys(CAUSE_LABELS).map((cause) => [cause, { cause, totalMs: 0, longestMs: 0 }]));
   let coveredMs = 0;
   const addInterval = (cause, endMs, site) => {
@@ -73,6 +74,8 @@ function attributeTime(path, dispatchMs, elapsedMs) {
   };
   addInterval("planning", dispatchMs);
   for (const segment of path.toReversed().flatMap(listSegments)) {
+    const lastSwitch = switches.findLast((planSwitch) => planSwitch.at_ms <= segment.stage.start_ms);
+    addInterval("replaced", lastSwitch?.at_ms ?? 0);
     addInterval("network", segment.startMs, segment.stage.site);
     addInterval(segment.cause, segment.endMs, segment.stage.site);
   }
@@ -95,7 +98,7 @@ function createVerdict(totals, elapsedMs) {
       "p",
       { class: "legend" },
       "Critical path (bold stages):",
-      totals.flatMap((total) => [
+      totals.filter((total) => total.cause !== "replaced" || total.totalMs > 0).flatMap((total) => [
         createHtml("span", { class: `swatch ${total.cause}` }),
         `${CAUSE_LABELS[total.cause]} ${formatDuration(total.totalMs)}`,
       ]),
@@ -156,7 +159,7 @@ function describeSwitch(planSwitch) {
 export function renderDetail(query, cluster) {
   const elapsedMs = Math.max(1, getElapsedMs(query));
   const path = findCriticalPath(query.stages);
-  const totals = attributeTime(path, estimateDispatchMs(query, cluster), elapsedMs);
+  const totals = attributeTime(path, query.switches, estimateDispatchMs(query, cluster), elapsedMs);
   const times = `${formatDuration(elapsedMs)}, estimated ${formatDuration(query.estimated_ms)}`;
   const selectedStage = query.stages.find((stage) => stage.id === selectedStageId);
   replaceContent("detail-id", `${query.id} · ${query.user} · ${query.state} · ${times}`);

@@ -45,6 +45,11 @@ public final class CancellationToken {
     return Optional.ofNullable(reason);
   }
 
+  /** Returns null unless cancelled. */
+  public @Nullable QueryError getReason() {
+    return reason;
+  }
+
   public void throwIfCancelled() {
     QueryError error = reason;
     if (error != null) {

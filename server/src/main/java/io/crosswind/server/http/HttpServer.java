@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /** Serves a node's HTTP port. */
 public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
-  private static final long MAX_BODY_BYTE_COUNT = 8L << 20;
+
   private static final int MAX_CONNECTION_COUNT = 10_000;
   private static final int LISTEN_BACKLOG = 4096;
   private static final String HEALTH_PATH = "/v1/health";
@@ -66,7 +66,7 @@ public final class HttpServer implements AutoCloseable {
           config.startup.showOldJavalinVersionWarning = false;
           config.startup.startupWatcherEnabled = false;
           config.concurrency.useVirtualThreads = true;
-          config.http.maxRequestSize = MAX_BODY_BYTE_COUNT;
+
           config.http.prefer405over404 = true;
           config.http.compressionStrategy = CompressionStrategy.NONE;
           config.jetty.addConnector(
@@ -154,12 +154,7 @@ public final class HttpServer implements AutoCloseable {
             sendError(
                 context,
                 HttpStatus.forStatus(failure.getStatus()),
-                failure.getStatus() == HttpStatus.CONTENT_TOO_LARGE.getCode()
-                    ? QueryError.of(
-                        SqlState.PROGRAM_LIMIT_EXCEEDED,
-                        "the request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT))
-                    : QueryError.of(
-                        SqlState.PROTOCOL_VIOLATION, String.valueOf(failure.getMessage()))));
+                QueryError.of(SqlState.PROTOCOL_VIOLATION, String.valueOf(failure.getMessage()))));
     routes.exception(
         Exception.class,
         (failure, context) -> {
@@ -173,7 +168,7 @@ public final class HttpServer implements AutoCloseable {
 
   private static HttpStatus getStatus(QueryError error) {
     return switch (error.sqlState()) {
-      case SqlState.INSUFFICIENT_RESOURCES -> HttpStatus.TOO_MANY_REQUESTS;
+      case SqlState.INSUFFICIENT_RESOURCES, SqlState.OUT_OF_MEMORY -> HttpStatus.TOO_MANY_REQUESTS;
       case SqlState.CANNOT_CONNECT_NOW -> HttpStatus.SERVICE_UNAVAILABLE;
       case SqlState.INVALID_PASSWORD, SqlState.INVALID_AUTHORIZATION_SPECIFICATION ->
           HttpStatus.UNAUTHORIZED;

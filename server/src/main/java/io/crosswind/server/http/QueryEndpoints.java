@@ -16,17 +16,23 @@ import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.session.ApiJson;
+import io.crosswind.server.session.MemoryAccount;
 import io.crosswind.server.session.QueryDispatcher;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /** The handlers under {@code /v1/queries}. */
 final class QueryEndpoints {
+  private static final int MAX_BODY_BYTE_COUNT = 8 << 20;
+  private static final int CHUNK_BYTE_COUNT = 8192;
+
   private static final long MAX_WAIT_MILLIS = 600_000;
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
   private static final int DEFAULT_LIST_LENGTH = 100;
@@ -38,7 +44,13 @@ final class QueryEndpoints {
     this.dispatcher = dispatcher;
   }
 
-  void submitQuery(Context context) {
+  void submitQuery(Context context) throws IOException {
+    try (MemoryAccount memory = dispatcher.createMemoryAccount()) {
+      submitBody(context, memory);
+    }
+  }
+
+  private void submitBody(Context context, MemoryAccount memory) throws IOException {
     long receivedNanos = System.nanoTime();
     String idempotencyKey = context.header("Idempotency-Key");
     if (idempotencyKey != null
@@ -47,7 +59,7 @@ final class QueryEndpoints {
           SqlState.INVALID_PARAMETER_VALUE,
           "Idempotency-Key must have 1 to %d characters".formatted(MAX_IDEMPOTENCY_KEY_LENGTH));
     }
-    Submission submission = Submission.parseBody(context.bodyAsBytes());
+    Submission submission = Submission.parseBody(readBody(context, memory));
     QueryReport report =
         dispatcher.submitQuery(
             RequestGuard.getClient(context),
@@ -112,6 +124,24 @@ final class QueryEndpoints {
       json.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
       writePage(page, json);
     }
+  }
+
+  private static byte[] readBody(Context context, MemoryAccount memory) throws IOException {
+    var body = new ByteArrayOutputStream();
+    InputStream input = context.req().getInputStream();
+    for (byte[] chunk = input.readNBytes(CHUNK_BYTE_COUNT);
+        chunk.length > 0;
+        chunk = input.readNBytes(CHUNK_BYTE_COUNT)) {
+      if (body.size() + chunk.length > MAX_BODY_BYTE_COUNT) {
+        throw new ApiException(
+            HttpStatus.CONTENT_TOO_LARGE,
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT));
+      }
+      memory.addBytes(chunk.length);
+      body.writeBytes(chunk);
+    }
+    return body.toByteArray();
   }
 
   private static void writePage(ResultPage page, JsonGenerator json) throws IOException {

@@ -1,6 +1,7 @@
 package io.crosswind.server.operator;
 
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.server.batch.Batch;
@@ -12,8 +13,6 @@ import java.util.List;
 final class HashJoinOperator {
   /** 16^4 partitions. A partition that is still too large consists of one frequent key. */
   private static final int MAX_DEPTH = 4;
-
-  private static final String OUT_OF_MEMORY = "53200";
 
   private final OperatorContext context;
   private final Operation.HashJoin join;
@@ -41,7 +40,7 @@ final class HashJoinOperator {
       if (!tryJoinInMemory(probe, build, buildPartitions)) {
         if (depth == MAX_DEPTH) {
           throw new QueryException(
-              OUT_OF_MEMORY, "the rows of one join key exceed the node's memory budget");
+              SqlState.OUT_OF_MEMORY, "the rows of one join key exceed the node's memory budget");
         }
         build.forEachBatch(buildPartitions::addBatch);
         buildPartitions.finish();

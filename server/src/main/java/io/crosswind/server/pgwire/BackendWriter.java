@@ -97,6 +97,7 @@ final class BackendWriter {
             });
     finishMessage();
     flush();
+    output.shrinkBuffer();
   }
 
   void flush() {

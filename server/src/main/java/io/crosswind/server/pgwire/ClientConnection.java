@@ -1,7 +1,9 @@
 package io.crosswind.server.pgwire;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.session.QueryDispatcher;
 import io.crosswind.server.session.Session;
@@ -17,6 +19,10 @@ import org.slf4j.LoggerFactory;
 
 /** The life of one client connection, from the start-up message to the close. */
 final class ClientConnection {
+  static final QueryError SHUTDOWN =
+      QueryError.of(
+          SqlState.ADMIN_SHUTDOWN, "terminating connection because the node is shutting down");
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -26,6 +32,7 @@ final class ClientConnection {
       AccessControl accessControl,
       CancelRegistry cancelRegistry,
       Semaphore sessionSlots,
+      CancellationToken shutdown,
       @Nullable SSLContext tlsContext) {}
 
   private final ClientSocket socket;
@@ -71,7 +78,14 @@ final class ClientConnection {
     }
     CancelRequest key = services.cancelRegistry().registerSession(session);
     try (session;
-        var messages = new MessageQueue()) {
+        var messages = new MessageQueue(services.dispatcher().createMemoryAccount());
+        var _ =
+            services
+                .shutdown()
+                .onCancel(() -> {
+                  session.cancelAllRequests(SHUTDOWN);
+                  messages.endWithError(SHUTDOWN);
+                })) {
       writer.startMessage('K').writeInt(key.processId()).writeInt(key.secretKey());
       writer.finishMessage();
       writer.sendReady(session.getParameters(), session.getStatus());
@@ -80,10 +94,9 @@ final class ClientConnection {
       var protocol =
           new QueryProtocol(
               session, messages, writer, new BinaryFormat(services.dispatcher().getEvaluator()));
-      for (FrontendMessage message = takeMessage(messages, session);
-          message.getType() != 'X';
-          message = takeMessage(messages, session)) {
-        protocol.processMessage(message);
+      boolean isOpen = true;
+      while (isOpen) {
+        isOpen = protocol.processMessage(takeMessage(messages, session));
       }
     } finally {
       services.cancelRegistry().removeSession(key);
@@ -104,7 +117,9 @@ final class ClientConnection {
     try {
       messages.readMessages(socket.getInput());
     } catch (IOException disconnect) {
-      session.cancelAllRequests();
+      session.cancelAllRequests(
+          QueryError.of(
+              SqlState.QUERY_CANCELED, "canceling statement because the client disconnected"));
     }
   }
 }

@@ -4,7 +4,6 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -16,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One message from a client. Reading past its end is a protocol violation. */
 final class FrontendMessage {
+  private static final int MAX_LOGIN_BYTE_COUNT = 10_000;
+
   private final char type;
   private final ByteBuffer body;
 
@@ -24,31 +25,27 @@ final class FrontendMessage {
     this.body = ByteBuffer.wrap(body);
   }
 
-  static FrontendMessage readMessage(DataInputStream input, int maxLength) throws IOException {
-    return readBody((char) input.readUnsignedByte(), input, maxLength);
+  /** Reads the length and body of a message of the login, which follow its type if it has one. */
+  static FrontendMessage readLoginMessage(DataInputStream input) throws IOException {
+    return readBody(
+        '\0', input, readLength(input, MAX_LOGIN_BYTE_COUNT, SqlState.PROTOCOL_VIOLATION));
   }
 
-  /** Reads a message without a type byte. */
-  static FrontendMessage readStartupMessage(DataInputStream input, int maxLength)
-      throws IOException {
-    return readBody('\0', input, maxLength);
-  }
-
-  private static FrontendMessage readBody(char type, DataInputStream input, int maxLength)
+  /** Reads a length word and returns the length of the body. */
+  static int readLength(DataInputStream input, int maxLength, String excessSqlState)
       throws IOException {
     int length = input.readInt();
     if (length < Integer.BYTES || length > maxLength) {
       throw new QueryException(
-          type != '\0' && length > maxLength
-              ? SqlState.PROGRAM_LIMIT_EXCEEDED
-              : SqlState.PROTOCOL_VIOLATION,
+          length > maxLength ? excessSqlState : SqlState.PROTOCOL_VIOLATION,
           "invalid message length %d: expected 4 to %d bytes".formatted(length, maxLength));
     }
-    // readNBytes allocates as the data arrives, so a length alone reserves no memory.
-    byte[] body = input.readNBytes(length - Integer.BYTES);
-    if (body.length < length - Integer.BYTES) {
-      throw new EOFException();
-    }
+    return length - Integer.BYTES;
+  }
+
+  static FrontendMessage readBody(char type, DataInputStream input, int length) throws IOException {
+    byte[] body = new byte[length];
+    input.readFully(body);
     return new FrontendMessage(type, body);
   }
 

@@ -1,7 +1,10 @@
 package io.crosswind.server.pgwire;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.session.MemoryAccount;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -16,37 +19,61 @@ import org.jspecify.annotations.Nullable;
  * runs.
  */
 final class MessageQueue implements AutoCloseable {
-  /** The maximum size of one message, and of all messages that wait for execution. */
   static final int MAX_MESSAGE_BYTE_COUNT = 16 << 20;
 
+  /** The limit on waiting messages. One larger message may wait alone. */
+  private static final int READ_AHEAD_BYTE_COUNT = 32 * 1024;
+
   /** What a waiting message counts at least, which bounds their number. */
-  private static final int MIN_CHARGED_BYTE_COUNT = 4096;
+  private static final int MIN_CHARGED_BYTE_COUNT = 128;
 
   private final BlockingQueue<Optional<FrontendMessage>> messages = new LinkedBlockingQueue<>();
-  private final Semaphore freeBytes = new Semaphore(MAX_MESSAGE_BYTE_COUNT);
+  private final Semaphore freeBytes = new Semaphore(READ_AHEAD_BYTE_COUNT);
+  private final MemoryAccount memory;
   private volatile boolean isClosed;
-  private volatile @Nullable QueryException framingError;
+  private volatile @Nullable QueryException fatalError;
   private @Nullable FrontendMessage peekedMessage;
+  private int takenByteCount;
+
+  /** The queue closes {@code memory}. */
+  MessageQueue(MemoryAccount memory) {
+    this.memory = memory;
+  }
 
   /** Fills the queue until the client disconnects or the queue is closed. */
   void readMessages(DataInputStream input) throws IOException {
     try {
       while (!isClosed) {
-        FrontendMessage message = FrontendMessage.readMessage(input, MAX_MESSAGE_BYTE_COUNT);
-        freeBytes.acquireUninterruptibly(getChargedByteCount(message));
-        messages.add(Optional.of(message));
+        char type = (char) input.readUnsignedByte();
+        int length =
+            FrontendMessage.readLength(
+                input, MAX_MESSAGE_BYTE_COUNT, SqlState.PROGRAM_LIMIT_EXCEEDED);
+        freeBytes.acquireUninterruptibly(getChargedByteCount(length));
+        memory.addBytes(length);
+        messages.add(Optional.of(FrontendMessage.readBody(type, input, length)));
       }
     } catch (QueryException failure) {
-      framingError = failure;
+      fatalError = failure;
     } finally {
       messages.add(Optional.empty());
     }
   }
 
-  /** Blocks for the next message. Throws QueryException for an invalid message length. */
+  /** Makes {@link #takeMessage} throw {@code error} after the messages that have arrived. */
+  void endWithError(QueryError error) {
+    fatalError = new QueryException(error);
+    messages.add(Optional.empty());
+  }
+
+  /**
+   * Blocks for the next message. Throws QueryException if the connection must end with an error.
+   */
   FrontendMessage takeMessage() throws IOException {
+    memory.addBytes(-takenByteCount);
+    takenByteCount = 0;
     FrontendMessage message = peekMessage();
     peekedMessage = null;
+    takenByteCount = message.getLength();
     return message;
   }
 
@@ -55,14 +82,14 @@ final class MessageQueue implements AutoCloseable {
       Optional<FrontendMessage> message = Uninterruptibles.takeUninterruptibly(messages);
       if (message.isEmpty()) {
         messages.add(message);
-        QueryException failure = framingError;
+        QueryException failure = fatalError;
         if (failure != null) {
           throw failure;
         }
         throw new EOFException();
       }
       peekedMessage = message.get();
-      freeBytes.release(getChargedByteCount(peekedMessage));
+      freeBytes.release(getChargedByteCount(peekedMessage.getLength()));
     }
     return peekedMessage;
   }
@@ -70,10 +97,11 @@ final class MessageQueue implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    freeBytes.release(MAX_MESSAGE_BYTE_COUNT);
+    memory.close();
+    freeBytes.release(READ_AHEAD_BYTE_COUNT);
   }
 
-  private static int getChargedByteCount(FrontendMessage message) {
-    return Math.max(MIN_CHARGED_BYTE_COUNT, message.getLength());
+  private static int getChargedByteCount(int length) {
+    return Math.clamp(length, MIN_CHARGED_BYTE_COUNT, READ_AHEAD_BYTE_COUNT);
   }
 }

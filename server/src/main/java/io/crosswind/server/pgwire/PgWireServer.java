@@ -2,6 +2,7 @@ package io.crosswind.server.pgwire;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.security.AccessControl;
@@ -32,6 +33,7 @@ public final class PgWireServer implements AutoCloseable {
 
   private static final int LISTEN_BACKLOG = 4096;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofMillis(500);
   private static final Logger LOGGER = LoggerFactory.getLogger(PgWireServer.class);
 
   private final Set<ClientSocket> sockets =
@@ -56,6 +58,7 @@ public final class PgWireServer implements AutoCloseable {
             accessControl,
             new CancelRegistry(exchange, membership),
             new Semaphore(MAX_SESSION_COUNT),
+            new CancellationToken(),
             tlsContext);
     try {
       listener = new ServerSocket(address.getPort(), LISTEN_BACKLOG, address.getAddress());
@@ -69,13 +72,18 @@ public final class PgWireServer implements AutoCloseable {
     Thread.ofVirtual().name("sql-listener").start(this::acceptClients);
   }
 
-  /** Stops listening and closes every connection, which cancels their queries. */
+  /** Stops listening, cancels the sessions' queries, tells their clients why and closes them. */
   @Override
   public void close() {
     try {
       listener.close();
     } catch (IOException failure) {
       LOGGER.warn("Closing the SQL port failed", failure);
+    }
+    services.shutdown().cancel(ClientConnection.SHUTDOWN);
+    long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
+    while (!sockets.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
     timer.shutdownNow();
     sockets.forEach(ClientSocket::abort);

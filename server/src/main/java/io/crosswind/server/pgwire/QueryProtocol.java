@@ -46,15 +46,21 @@ final class QueryProtocol {
     objects = session.getObjects();
   }
 
-  /** Executes one message. Throws QueryException only if the connection must end. */
-  void processMessage(FrontendMessage message) throws IOException {
+  /**
+   * Executes one message; false for Terminate. Throws QueryException only if the connection must
+   * end.
+   */
+  boolean processMessage(FrontendMessage message) throws IOException {
     char type = message.getType();
+    if (type == 'X') {
+      return false;
+    }
     if ("QPBDECHSFdcf".indexOf(type) < 0) {
       throw new QueryException(
           SqlState.PROTOCOL_VIOLATION, "invalid frontend message type %d".formatted((int) type));
     }
     if (isSkippingToSync && type != 'S') {
-      return;
+      return true;
     }
     if (!isRequestOpen) {
       isRequestOpen = true;
@@ -79,6 +85,7 @@ final class QueryProtocol {
       session.finishRequest();
       writer.sendReady(session.getParameters(), session.getStatus());
     }
+    return true;
   }
 
   private void dispatchMessage(FrontendMessage message) throws IOException {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a new connection through encryption, the start-up message and authentication. */
 final class StartupHandler {
-  private static final int MAX_MESSAGE_BYTE_COUNT = 10_000;
+
   private static final int CANCEL_REQUEST_CODE = 80877102;
   private static final int SSL_REQUEST_CODE = 80877103;
   private static final int GSS_REQUEST_CODE = 80877104;
@@ -60,7 +60,7 @@ final class StartupHandler {
   Optional<Login> acceptClient(Consumer<CancelRequest> cancelHandler) throws IOException {
     Set<Integer> negotiatedCodes = new HashSet<>();
     while (true) {
-      var message = FrontendMessage.readStartupMessage(socket.getInput(), MAX_MESSAGE_BYTE_COUNT);
+      var message = FrontendMessage.readLoginMessage(socket.getInput());
       int code = message.readInt();
       if (code == CANCEL_REQUEST_CODE) {
         cancelHandler.accept(new CancelRequest(message.readInt(), message.readInt()));
@@ -171,13 +171,13 @@ final class StartupHandler {
   }
 
   private FrontendMessage readSaslMessage() throws IOException {
-    var message = FrontendMessage.readMessage(socket.getInput(), MAX_MESSAGE_BYTE_COUNT);
-    if (message.getType() != 'p') {
+    int type = socket.getInput().readUnsignedByte();
+    if (type != 'p') {
       throw new QueryException(
           SqlState.PROTOCOL_VIOLATION,
-          "expected SASL response, got message type %d".formatted((int) message.getType()));
+          "expected SASL response, got message type %d".formatted(type));
     }
-    return message;
+    return FrontendMessage.readLoginMessage(socket.getInput());
   }
 
   private void sendAuthentication(int code, String data) {

@@ -78,6 +78,13 @@ public final class MessageWriter {
             : buffer.clear();
   }
 
+  /** Frees a flushed buffer that has grown, for a connection that may stay idle. */
+  public void shrinkBuffer() {
+    if (buffer.position() == 0 && buffer.capacity() > INITIAL_CAPACITY) {
+      buffer = ByteBuffer.allocate(INITIAL_CAPACITY);
+    }
+  }
+
   private ByteBuffer reserveBytes(int byteCount) {
     if (buffer.remaining() < byteCount) {
       int capacity = Math.max(2 * buffer.capacity(), buffer.position() + byteCount + 1024);

@@ -44,6 +44,7 @@ final class CatalogRewriter {
   private final StringBuilder rewrittenSql = new StringBuilder();
   private List<SqlToken> tokens = List.of();
   private int copiedEnd;
+  private boolean dependsOnRole;
 
   CatalogRewriter(AnalyzedQuery query, User user) {
     this.query = query;
@@ -58,7 +59,8 @@ final class CatalogRewriter {
 
   /** Returns empty if the query needs no change. */
   Optional<String> rewriteSql() {
-    if (sql.contains("crosswind.") || sql.contains("pg_") || sql.contains("_privilege")) {
+    if (Stream.of("crosswind.", "information_schema.", "pg_", "_privilege")
+        .anyMatch(sql::contains)) {
       tokens = SqlLexer.tokenizeSql(sql);
     }
     for (int index = 1; index < tokens.size(); index++) {
@@ -67,6 +69,11 @@ final class CatalogRewriter {
       }
     }
     return copiedEnd == 0 ? Optional.empty() : Optional.of(rewrittenSql + sql.substring(copiedEnd));
+  }
+
+  /** Returns whether the rewritten query is right only under the user's role. */
+  boolean dependsOnRole() {
+    return dependsOnRole;
   }
 
   /** Returns the system tables whose rows are the added parameters, in order. */
@@ -82,8 +89,11 @@ final class CatalogRewriter {
 
   private void rewriteName(int index) {
     String name = tokens.get(index).value();
-    if (name.matches("has_\\w+_privilege|pg_has_role")) {
+    if (name.matches("has_\\w+_privilege|pg_has_role") && isSymbolAt(index + 1, "(")) {
+      dependsOnRole = true;
       removeUserArgument(index);
+    } else if (name.equals("information_schema") && isSymbolAt(index + 1, ".")) {
+      dependsOnRole |= isFromItem(index, index + 2);
     } else if (name.equals("crosswind") && isSymbolAt(index + 1, ".")) {
       String table = tokens.get(index + 2).value();
       if (SystemTables.hasTable(table) && isFromItem(index, index + 2)) {
@@ -99,6 +109,7 @@ final class CatalogRewriter {
     } else if (RELATION_OIDS.containsKey(name)
         && !user.canReadAllTables()
         && isFromItem(index, index)) {
+      dependsOnRole = true;
       String condition =
           "%s NOT IN (%s UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid IN (%s))"
               .formatted(RELATION_OIDS.get(name), HIDDEN_TABLES, HIDDEN_TABLES);

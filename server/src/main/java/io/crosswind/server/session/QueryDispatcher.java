@@ -7,6 +7,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
@@ -37,9 +38,14 @@ public final class QueryDispatcher {
   private static final int MAX_LISTED_QUERY_COUNT = 1000;
   private static final int MAX_SCANNED_QUERY_COUNT = 10_000;
 
+  /** Low enough that the copies which decoding and analysis make of a request also fit. */
+  private static final int HEAP_BYTES_PER_CLIENT_BYTE = 16;
+
   /** Undefined table, undefined column, and a source that has not been imported yet. */
   private static final Set<String> UNKNOWN_NAME_STATES = Set.of("42P01", "42703", "57P03");
 
+  private final ByteBudget clientMemory =
+      new ByteBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CLIENT_BYTE);
   private final Supplier<ClusterConfig> config;
   private final QueryService queryService;
   private final LocalDatabase database;
@@ -66,6 +72,10 @@ public final class QueryDispatcher {
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));
     database.addSetupStatement(SystemTables.formatDefinitions());
     database.setGrants(accessControl::canReadTable);
+  }
+
+  public MemoryAccount createMemoryAccount() {
+    return new MemoryAccount(clientMemory);
   }
 
   public LocalEvaluator getEvaluator() {
@@ -249,6 +259,11 @@ public final class QueryDispatcher {
     User user = accessControl.getUser(client);
     var rewriter = new CatalogRewriter(query, user);
     Optional<String> rewrittenSql = rewriter.rewriteSql();
+    if (rewriter.dependsOnRole() && !query.tables().isEmpty()) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a query cannot read both source tables and a catalog that depends on grants, such as information_schema");
+    }
     if (rewrittenSql.isEmpty()) {
       return request;
     }

@@ -7,6 +7,7 @@ import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class RowStream implements AutoCloseable {
    */
   long transferRows(long maxRowCount, RowSink sink, CancellationToken request) {
     long rowCount = 0;
-    try (var _ = request.onCancel(() -> cancellation.cancel(Session.CANCELLED_BY_USER))) {
+    try (var _ = forwardCancellation(request, cancellation)) {
       while (rowCount < maxRowCount && !isClosed) {
         cancellation.throwIfCancelled();
         if (batch == null || nextRow == batch.rowCount()) {
@@ -67,6 +68,12 @@ final class RowStream implements AutoCloseable {
       throw failure;
     }
     return rowCount;
+  }
+
+  /** Cancels {@code query} with the reason of {@code request}, until the registration is closed. */
+  static CancellationToken.Registration forwardCancellation(
+      CancellationToken request, CancellationToken query) {
+    return request.onCancel(() -> query.cancel(Objects.requireNonNull(request.getReason())));
   }
 
   boolean isClosed() {

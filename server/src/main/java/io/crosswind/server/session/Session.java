@@ -31,10 +31,10 @@ public final class Session implements AutoCloseable {
   private final Client client;
   private final Consumer<Notice> notices;
   private final SessionParameters initialParameters;
-  private final SessionObjects objects = new SessionObjects();
+  private final SessionObjects objects;
   private final Transaction transaction;
   private volatile CancellationToken request = new CancellationToken();
-  private volatile boolean isDisconnected;
+  private volatile @Nullable QueryError endReason;
   private long receivedNanos;
 
   /** {@code startupParameters} are applied like SET, and become the values that RESET restores. */
@@ -46,6 +46,7 @@ public final class Session implements AutoCloseable {
     this.dispatcher = dispatcher;
     this.client = client;
     this.notices = notices;
+    objects = new SessionObjects(dispatcher.createMemoryAccount());
     initialParameters = dispatcher.createParameters(client, startupParameters);
     transaction = new Transaction(initialParameters, notices, objects::closeTransactionPortals);
   }
@@ -65,16 +66,14 @@ public final class Session implements AutoCloseable {
   /** Starts the work up to the next synchronization point. Earlier cancellations are forgotten. */
   public void startRequest() {
     request = new CancellationToken();
-    if (isDisconnected) {
-      cancelRequest();
-    }
+    Optional.ofNullable(endReason).ifPresent(request::cancel);
     startStatement();
   }
 
   /** Cancels the current request and every later one. Thread-safe. */
-  public void cancelAllRequests() {
-    isDisconnected = true;
-    cancelRequest();
+  public void cancelAllRequests(QueryError reason) {
+    endReason = reason;
+    request.cancel(reason);
   }
 
   /** Cancels the current request, if there is one. Thread-safe. */
@@ -186,6 +185,7 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     objects.closeAllPortals();
+    objects.removeAllStatements();
   }
 
   private void startStatement() {
@@ -261,7 +261,7 @@ public final class Session implements AutoCloseable {
           }
         };
     var cancellation = new CancellationToken();
-    try (var _ = request.onCancel(() -> cancellation.cancel(CANCELLED_BY_USER))) {
+    try (var _ = RowStream.forwardCancellation(request, cancellation)) {
       return dispatcher.startQuery(client, createRequest(portal, query), cancellation, reporter);
     }
   }

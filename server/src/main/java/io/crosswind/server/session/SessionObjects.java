@@ -2,6 +2,7 @@ package io.crosswind.server.session;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.query.AnalyzedQuery;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,34 +12,30 @@ import java.util.Map;
  */
 public final class SessionObjects {
   private static final int MAX_STATEMENT_COUNT = 1000;
-  private static final long MAX_STATEMENT_CHARACTER_COUNT = 8L * StatementParser.MAX_SQL_LENGTH;
+
   private static final int MAX_PORTAL_COUNT = 32;
 
   private final Map<String, PreparedStatement> statements = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
+  private final MemoryAccount memory;
 
-  SessionObjects() {}
+  SessionObjects(MemoryAccount memory) {
+    this.memory = memory;
+  }
 
   public void addStatement(String name, PreparedStatement statement) {
-    if (!name.isEmpty()) {
-      if (statements.containsKey(name)) {
-        throw new QueryException(
-            SqlState.DUPLICATE_PREPARED_STATEMENT,
-            "prepared statement \"%s\" already exists".formatted(name));
-      }
-      long characterCount =
-          statements.values().stream()
-              .map(PreparedStatement::query)
-              .mapToLong(query -> query == null ? 0 : query.sql().length())
-              .sum();
-      if (statements.size() > MAX_STATEMENT_COUNT
-          || characterCount > MAX_STATEMENT_CHARACTER_COUNT) {
-        throw new QueryException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "a session may prepare at most %d statements with %d characters in total"
-                .formatted(MAX_STATEMENT_COUNT, MAX_STATEMENT_CHARACTER_COUNT));
-      }
+    if (name.isEmpty()) {
+      removeStatement(name);
+    } else if (statements.containsKey(name)) {
+      throw new QueryException(
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          "prepared statement \"%s\" already exists".formatted(name));
+    } else if (countNamed(statements) >= MAX_STATEMENT_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session may have at most %d prepared statements".formatted(MAX_STATEMENT_COUNT));
     }
+    memory.addBytes(estimateByteCount(name, statement));
     statements.put(name, statement);
   }
 
@@ -53,11 +50,14 @@ public final class SessionObjects {
   }
 
   public void removeStatement(String name) {
-    statements.remove(name);
+    PreparedStatement statement = statements.remove(name);
+    if (statement != null) {
+      memory.addBytes(-estimateByteCount(name, statement));
+    }
   }
 
   void removeAllStatements() {
-    statements.clear();
+    List.copyOf(statements.keySet()).forEach(this::removeStatement);
   }
 
   void addPortal(String name, Portal portal) {
@@ -66,11 +66,12 @@ public final class SessionObjects {
     } else if (portals.containsKey(name)) {
       throw new QueryException(
           SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(name));
-    } else if (portals.size() - (portals.containsKey("") ? 1 : 0) >= MAX_PORTAL_COUNT) {
+    } else if (countNamed(portals) >= MAX_PORTAL_COUNT) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session may have at most %d open cursors".formatted(MAX_PORTAL_COUNT));
     }
+    memory.addBytes(estimateByteCount(name, portal));
     portals.put(name, portal);
   }
 
@@ -86,6 +87,7 @@ public final class SessionObjects {
   public void closePortal(String name) {
     Portal portal = portals.remove(name);
     if (portal != null) {
+      memory.addBytes(-estimateByteCount(name, portal));
       portal.closeRows();
     }
   }
@@ -109,5 +111,24 @@ public final class SessionObjects {
   public boolean hasUnreadRows() {
     return portals.values().stream()
         .anyMatch(portal -> portal.rows != null && !portal.rows.isClosed());
+  }
+
+  private static int countNamed(Map<String, ?> objects) {
+    return objects.size() - (objects.containsKey("") ? 1 : 0);
+  }
+
+  /** A statement's record prints all the text that it holds. */
+  private static long estimateByteCount(String name, PreparedStatement prepared) {
+    AnalyzedQuery query = prepared.query();
+    return (long) name.length()
+        + prepared.statement().toString().length()
+        + (query == null ? 0 : query.canonicalSql().length());
+  }
+
+  private static long estimateByteCount(String name, Portal portal) {
+    return estimateByteCount(name, portal.prepared)
+        + portal.parameterValues.stream()
+            .mapToLong(value -> value == null ? 0 : value.length())
+            .sum();
   }
 }

@@ -150,6 +150,11 @@ class HttpApiTest {
   }
 
   @Test
+  void refusesOversizedBody() {
+    assertThat(first.postSql(" ".repeat(8 << 20)).status()).isEqualTo(413);
+  }
+
+  @Test
   void refusesCrossSiteRequests() {
     assertThat(first.postSql("SELECT 1", "Origin", "https://other.example").status())
         .isEqualTo(403);
