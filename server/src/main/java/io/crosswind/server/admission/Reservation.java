@@ -7,21 +7,34 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The work that one admitted query has charged. Every method is a no-op after {@link #close}. */
 public final class Reservation implements AutoCloseable {
-  private record Charge(Stage stage, Telemetry.StageReservation siteReservation) {}
-
   private final Telemetry telemetry;
-  private final UserLedger.Account account;
-  private final Map<Long, Charge> charges = new HashMap<>();
+  private final UserLedger ledger;
+  private final String user;
+  private final String coordinatorNode;
+  private final Runnable onClose;
+  private final Map<Long, List<Demand>> demandsByStage = new HashMap<>();
+  private final Map<Long, Telemetry.StageReservation> stageReservations = new HashMap<>();
   private final Set<Long> releasedStageIds = new HashSet<>();
   private boolean isClosed;
 
-  Reservation(Telemetry telemetry, UserLedger.Account account) {
+  Reservation(
+      Telemetry telemetry,
+      UserLedger ledger,
+      String user,
+      String coordinatorNode,
+      Runnable onClose) {
     this.telemetry = telemetry;
-    this.account = account;
+    this.ledger = ledger;
+    this.user = user;
+    this.coordinatorNode = coordinatorNode;
+    this.onClose = onClose;
+    ledger.addQueries(user, 1);
   }
 
   /** Charges the stages that {@code plan} adds, and releases those that it drops. */
@@ -29,14 +42,25 @@ public final class Reservation implements AutoCloseable {
     if (isClosed) {
       return;
     }
-    Set<Long> droppedIds = new HashSet<>(charges.keySet());
-    for (Stage stage : plan.stages()) {
-      if (!droppedIds.remove(stage.id()) && !releasedStageIds.contains(stage.id())) {
-        charges.put(stage.id(), new Charge(stage, telemetry.reserveStage(stage)));
-        account.addWork(stage.site().getName(), stage.work().expected().idleSeconds());
+    Map<Long, List<Demand>> planned =
+        Demand.listDemands(plan, coordinatorNode).stream()
+            .filter(demand -> !releasedStageIds.contains(demand.stageId()))
+            .collect(Collectors.groupingBy(Demand::stageId));
+    for (long stageId : List.copyOf(demandsByStage.keySet())) {
+      if (stageId == Demand.RESULT_ID || !planned.containsKey(stageId)) {
+        removeCharge(stageId);
       }
     }
-    droppedIds.forEach(this::removeCharge);
+    for (Stage stage : plan.stages()) {
+      if (planned.containsKey(stage.id())) {
+        stageReservations.computeIfAbsent(stage.id(), _ -> telemetry.reserveStage(stage));
+      }
+    }
+    planned.forEach((stageId, demands) -> {
+      if (demandsByStage.putIfAbsent(stageId, demands) == null) {
+        demands.forEach(demand -> ledger.addDemand(user, demand));
+      }
+    });
   }
 
   /** Releases a stage that has ended. */
@@ -49,17 +73,18 @@ public final class Reservation implements AutoCloseable {
   public synchronized void close() {
     if (!isClosed) {
       isClosed = true;
-      List.copyOf(charges.keySet()).forEach(this::removeCharge);
-      account.closeQuery();
+      List.copyOf(demandsByStage.keySet()).forEach(this::removeCharge);
+      ledger.addQueries(user, -1);
+      onClose.run();
     }
   }
 
   private void removeCharge(long stageId) {
-    Charge charge = charges.remove(stageId);
-    if (charge != null) {
-      charge.siteReservation().release();
-      account.addWork(
-          charge.stage().site().getName(), -charge.stage().work().expected().idleSeconds());
-    }
+    Optional.ofNullable(stageReservations.remove(stageId))
+        .ifPresent(Telemetry.StageReservation::release);
+    demandsByStage
+        .getOrDefault(stageId, List.of())
+        .forEach(demand -> ledger.removeDemand(user, demand));
+    demandsByStage.remove(stageId);
   }
 }

@@ -1,44 +1,37 @@
 package io.crosswind.server.admission;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
+import io.crosswind.planner.cost.Backlog;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The unfinished queries and work of each user at this coordinator. */
+/** The unfinished queries and demands of each user at this coordinator. */
 final class UserLedger {
-  private final Map<String, Account> accounts = new HashMap<>();
+  private final Map<String, Integer> queryCountsByUser = new HashMap<>();
+  private final Map<Resource, Multimap<String, Demand>> demands = new HashMap<>();
   private int queryCount;
 
-  /** One user's entry. It exists while the user has an unfinished query. */
-  final class Account {
-    private final String user;
-    private final Map<String, Double> idleSecondsBySite = new HashMap<>();
-    private int userQueryCount;
+  /** The demands at one resource, as one user competes with them. */
+  record Usage(Backlog ownBacklog, Backlog totalBacklog, int otherUserCount) {}
 
-    private Account(String user) {
-      this.user = user;
-    }
-
-    void addWork(String site, double idleSeconds) {
-      synchronized (UserLedger.this) {
-        idleSecondsBySite.merge(site, idleSeconds, Double::sum);
-      }
-    }
-
-    void closeQuery() {
-      synchronized (UserLedger.this) {
-        queryCount--;
-        if (--userQueryCount == 0) {
-          accounts.remove(user);
-        }
-      }
-    }
+  synchronized void addQueries(String user, int count) {
+    queryCount += count;
+    queryCountsByUser.merge(user, count, (old, added) -> old + added == 0 ? null : old + added);
   }
 
-  synchronized Account openQuery(String user) {
-    Account account = accounts.computeIfAbsent(user, Account::new);
-    account.userQueryCount++;
-    queryCount++;
-    return account;
+  synchronized void addDemand(String user, Demand demand) {
+    demands.computeIfAbsent(demand.resource(), _ -> ArrayListMultimap.create()).put(user, demand);
+  }
+
+  synchronized void removeDemand(String user, Demand demand) {
+    demands.computeIfPresent(
+        demand.resource(),
+        (_, byUser) -> {
+          byUser.remove(user, demand);
+          return byUser.isEmpty() ? null : byUser;
+        });
   }
 
   synchronized int getQueryCount() {
@@ -46,21 +39,25 @@ final class UserLedger {
   }
 
   synchronized int getQueryCount(String user) {
-    Account account = accounts.get(user);
-    return account == null ? 0 : account.userQueryCount;
+    return queryCountsByUser.getOrDefault(user, 0);
   }
 
-  /** Returns the user's fraction of the work that this coordinator has at {@code site}. */
-  synchronized double computeWorkShare(String user, String site) {
-    Account account = accounts.get(user);
-    double userSeconds = account == null ? 0 : account.idleSecondsBySite.getOrDefault(site, 0.0);
-    if (userSeconds < 1e-6) {
-      return 0;
+  /** {@code secondsPerUnit} converts the resource's amounts to seconds. */
+  synchronized Usage getUsage(String user, Resource resource, double secondsPerUnit) {
+    Multimap<String, Demand> byUser = demands.get(resource);
+    if (byUser == null) {
+      return new Usage(Backlog.EMPTY, Backlog.EMPTY, 0);
     }
-    double totalSeconds = 0;
-    for (Account other : accounts.values()) {
-      totalSeconds += other.idleSecondsBySite.getOrDefault(site, 0.0);
-    }
-    return Math.min(1, userSeconds / totalSeconds);
+    return new Usage(
+        toBacklog(byUser.get(user), secondsPerUnit),
+        toBacklog(byUser.values(), secondsPerUnit),
+        byUser.keySet().size() - (byUser.containsKey(user) ? 1 : 0));
+  }
+
+  private static Backlog toBacklog(Collection<Demand> demands, double secondsPerUnit) {
+    return Backlog.mergeGroups(
+        demands.stream()
+            .map(demand -> new Backlog.Group(1, demand.amount() * secondsPerUnit))
+            .toList());
   }
 }

@@ -3,6 +3,7 @@ package io.crosswind.server.query;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,11 @@ public interface QueryService {
 
   /** Returns a page of a succeeded query; empty if the result is lost, expired or was streamed. */
   Optional<ResultPage> readResultPage(String id, @Nullable String cursor);
+
+  /** Runs the analysis of {@code sql}, or refuses at once if overload is already known. */
+  default AnalyzedQuery admitAnalysis(String user, String sql, Supplier<AnalyzedQuery> analysis) {
+    return analysis.get();
+  }
 
   /** Cancels a query unless its state is final. */
   void cancelQuery(String id);

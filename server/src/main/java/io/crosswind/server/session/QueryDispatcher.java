@@ -167,11 +167,13 @@ public final class QueryDispatcher {
     AnalyzedQuery query;
     try {
       query =
-          analyzeWithRefresh(
+          queryService.admitAnalysis(
+              client.userName(),
+ text.sql(), () ->           analyzeWithRefresh(
               text.sql(),
               () ->
                   database.analyzeQuery(
-                      text.sql(), parameterTypeOids, settings, client.userName()));
+                      text.sql(), parameterTypeOids, settings, client.userName())));
     } catch (QueryException failure) {
       throw text.relocateError(failure);
     }

@@ -56,6 +56,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().name("telemetry-", 0).daemon().factory());
   private final EstimateCalibrator calibrator = new EstimateCalibrator();
+  private final SchedulerDelay schedulerDelay = new SchedulerDelay();
   private final ClusterView view = new ClusterView();
   private final Map<String, Long> changeCountsByNode = new HashMap<>();
   private final AtomicLong changeCount = new AtomicLong();
@@ -86,6 +87,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   public void start() {
     scheduleTask(this::runTick, TICK_MILLIS);
+    scheduleTask(schedulerDelay::startSample, TICK_MILLIS);
     scheduleTask(sites::pollNode, 5 * TICK_MILLIS);
     scheduleTask(workModelFile::saveModel, SAVE_INTERVAL_MILLIS);
   }
@@ -164,6 +166,11 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   @Override
   public synchronized void recordQuery(QueryEstimate estimate, double actualSeconds) {
     calibrator.recordQuery(estimate, actualSeconds);
+  }
+
+  @Override
+  public boolean isCpuSaturated() {
+    return schedulerDelay.isSaturated();
   }
 
   @Override

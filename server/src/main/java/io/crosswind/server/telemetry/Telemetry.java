@@ -42,6 +42,9 @@ public interface Telemetry {
   /** Records the time from arrival to the last row of a query that succeeded. */
   void recordQuery(QueryEstimate estimate, double actualSeconds);
 
+  /** Returns whether threads of this node have been waiting for a core over the last second. */
+  boolean isCpuSaturated();
+
   ClusterStatus getClusterStatus();
 
   /** The charge for one stage. */

@@ -1,5 +1,7 @@
 package io.crosswind.testbed.experiment;
 
+
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.crosswind.testbed.benchmark.Scenario;
@@ -64,7 +66,10 @@ public final class ExperimentCommand implements Callable<Integer> {
   @Option(names = "--rate", description = "Queries per hour in STEADY, SHIFTING and TRACKING.")
   private double queriesPerHour = 30_000;
 
-  @Option(names = "--duration-s", description = "Length of each run.")
+  @Option(names = "--multiple", split = ",", description = "Multiples of the capacity in OVERLOAD.")
+ private List<Integer> multiples = List.of(2, 5, 10);
+
+ @Option(names = "--duration-s", description = "Length of each run.")
   private int durationSeconds = 250;
 
   @Option(names = "--warmup-s", description = "Length of the warm-up.")
@@ -109,7 +114,7 @@ public final class ExperimentCommand implements Callable<Integer> {
         case OVERHEAD -> new OverheadExperiment(session).measureOverhead();
         case REGRET -> new RegretExperiment(session).measureRegret();
         case HERDING -> new HerdingExperiment(session).measureShares(durationSeconds);
-        case OVERLOAD -> new OverloadExperiment(session).measureOverload(durationSeconds);
+        case OVERLOAD -> new OverloadExperiment(session).measureOverload(durationSeconds, multiples);
       }
     }
   }

@@ -16,7 +16,7 @@ record OverloadExperiment(Session session) {
   private static final double RECOVERY_DELAY_SECONDS = 10;
   private static final double RECOVERY_SECONDS = 5;
 
-  void measureOverload(double seconds) {
+  void measureOverload(double seconds, List<Integer> multiples) {
     List<CrosswindNode> nodes = session.getFleet().getNodes();
     double normalSeconds =
         computePercentile(50, session.warmUp(RECOVERY_SECONDS), Session.Execution::seconds);
@@ -28,7 +28,7 @@ record OverloadExperiment(Session session) {
             seconds);
     System.out.printf(
         "capacity %.1f queries/s; median latency %.3f s without load%n", capacity, normalSeconds);
-    for (int multiple : new int[] {2, 5, 10}) {
+    for (int multiple : multiples) {
       Trace trace = session.generateTrace(Scenario.STEADY, seconds, 3600 * capacity * multiple);
       startSeconds = session.readSeconds();
       List<Session.Execution> executions = session.runTrace(nodes, trace);

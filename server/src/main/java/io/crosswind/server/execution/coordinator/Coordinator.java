@@ -8,6 +8,7 @@ import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.cluster.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
@@ -18,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts queries on this node, and takes over those of nodes that have failed. */
@@ -113,6 +115,15 @@ public final class Coordinator implements QueryService {
   }
 
   @Override
+  public AnalyzedQuery admitAnalysis(String user, String sql, Supplier<AnalyzedQuery> analysis) {
+    try {
+      return services.admission().prepareQuery(user, sql, analysis);
+    } catch (QueryException failure) {
+      throw countRefusal(failure);
+    }
+  }
+
+  @Override
   public void refreshSchema(String sql) {
     services.catalogService().refreshMentionedSources(sql);
   }
@@ -131,6 +142,13 @@ public final class Coordinator implements QueryService {
         : Optional.of("the cluster has no quorum, so queries cannot be saved");
   }
 
+  private static QueryException countRefusal(QueryException failure) {
+    if (failure.getError().retryAfterMillis() > 0) {
+      QueryMetrics.recordRefusal(failure.getError());
+    }
+    return failure;
+  }
+
   private Submission submit(
       QueryRequest request, boolean isStored, @Nullable String idempotencyKey) {
     Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
@@ -143,15 +161,15 @@ public final class Coordinator implements QueryService {
                 QueryError.ofRefusal(
                     SqlState.CANNOT_CONNECT_NOW, reason, UNAVAILABLE_RETRY_MILLIS));
           });
-      services.admission().checkUser(request.user());
-      query = PlannedQuery.planQuery(request, now, services);
-      reservation =
-          services.admission().admitQuery(request.user(), query.plan(), query.prediction());
+      String sql = request.query().sql();
+      query =
+          services
+              .admission()
+              .prepareQuery(
+                  request.user(), sql, () -> PlannedQuery.planQuery(request, now, services));
+      reservation = services.admission().admitQuery(request.user(), sql, query.plan());
     } catch (QueryException failure) {
-      if (failure.getError().retryAfterMillis() > 0) {
-        QueryMetrics.recordRefusal(failure.getError());
-      }
-      throw failure;
+      throw countRefusal(failure);
     }
     QueryEstimate estimate = estimateQuery(query, isStored);
     QueryReport report =

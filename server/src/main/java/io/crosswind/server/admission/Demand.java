@@ -1,0 +1,58 @@
+package io.crosswind.server.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Stage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The work that a plan needs from one resource, until the stage {@code stageId} has ended.
+ *
+ * @param amount idle seconds at a site, or bytes of text on a link
+ */
+record Demand(long stageId, Resource resource, double amount) {
+  /** The stage ID of the result's transfer, which ends with the query. */
+  static final long RESULT_ID = 0;
+
+  /** Smaller transfers overtake the queue of a link. */
+  private static final double MIN_QUEUED_BYTE_COUNT = 30_000;
+
+  static List<Demand> listDemands(Plan plan, String coordinatorNode) {
+    Map<Long, Stage> stages = new HashMap<>();
+    List<Demand> demands = new ArrayList<>();
+    for (Stage stage : plan.stages()) {
+      stages.put(stage.id(), stage);
+      demands.add(
+          new Demand(
+              stage.id(),
+              new Resource.SiteResource(stage.site().withGeneration(0)),
+              stage.work().expected().idleSeconds()));
+      for (Input input : stage.inputs()) {
+        addTransfers(demands, stages, input, stage.id(), stage.site().node());
+      }
+    }
+    addTransfers(demands, stages, plan.result(), RESULT_ID, coordinatorNode);
+    return demands;
+  }
+
+  private static void addTransfers(
+      List<Demand> demands, Map<Long, Stage> stages, Input input, long consumerId, String toNode) {
+    for (long producerId : input.producerIds()) {
+      Stage producer = requireNonNull(stages.get(producerId));
+      double byteCount =
+          producer.work().expected().byteCount()
+              * input.projection().columns().size()
+              / Math.max(1, producer.columnCount());
+      if (byteCount >= MIN_QUEUED_BYTE_COUNT && !producer.site().node().equals(toNode)) {
+        demands.add(
+            new Demand(
+                consumerId, new Resource.LinkResource(producer.site().node(), toNode), byteCount));
+      }
+    }
+  }
+}

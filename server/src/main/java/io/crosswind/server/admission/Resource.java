@@ -1,0 +1,24 @@
+package io.crosswind.server.admission;
+
+import io.crosswind.planner.plan.Site;
+
+/** A site or a directed link at which queries can wait. */
+sealed interface Resource {
+  /** Returns the text that names the resource in a refusal. */
+  String formatName();
+
+  /** {@code site} is at generation 0. */
+  record SiteResource(Site site) implements Resource {
+    @Override
+    public String formatName() {
+      return "%s \"%s\"".formatted(site instanceof Site.Server ? "server" : "node", site.getName());
+    }
+  }
+
+  record LinkResource(String fromNode, String toNode) implements Resource {
+    @Override
+    public String formatName() {
+      return "the link from \"%s\" to \"%s\"".formatted(fromNode, toNode);
+    }
+  }
+}

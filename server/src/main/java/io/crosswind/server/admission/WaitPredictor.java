@@ -1,0 +1,92 @@
+package io.crosswind.server.admission;
+
+import io.crosswind.planner.cost.Backlog;
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.Route;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Predicts how long one user's new query would wait behind other queries at each resource. */
+record WaitPredictor(
+    ClusterCostModel model, UserLedger ledger, String user, double maxQueueSeconds) {
+  /**
+   * Only the start of a stage, this fraction of {@code max_queue_ms}, counts. That a long stage
+   * then shares its site is a slower execution, which the estimate covers, and not a wait.
+   */
+  private static final double START_FRACTION = 0.2;
+
+  record Wait(Resource resource, double seconds) {}
+
+  /**
+   * Returns the longest wait. Queues serve by the query's arrival, so waits in sequence overlap.
+   */
+  Optional<Wait> findLongestWait(Plan plan) {
+    Map<Resource, Double> amounts = new HashMap<>();
+    for (Demand demand : Demand.listDemands(plan, model.getCoordinatorNode())) {
+      amounts.merge(demand.resource(), demand.amount(), Math::max);
+    }
+    return amounts.entrySet().stream()
+        .map(entry -> new Wait(entry.getKey(), predictWait(entry.getKey(), entry.getValue())))
+        .max(Comparator.comparingDouble(Wait::seconds));
+  }
+
+  private double predictWait(Resource resource, double amount) {
+    return switch (resource) {
+      case Resource.SiteResource(Site site) -> predictSiteWait(resource, site, amount);
+      case Resource.LinkResource link -> predictLinkWait(link, amount);
+    };
+  }
+
+  /**
+   * A gateway serves users in turn, so a user waits for no more than the user's own backlog, slowed
+   * by the number of users. Other coordinators are assumed to have as many users as this one.
+   */
+  private double predictSiteWait(Resource resource, Site site, double idleSeconds) {
+    LoadState load = model.getLoad(site);
+    double waitSeconds = computeWait(load, idleSeconds);
+    if (waitSeconds <= maxQueueSeconds || site instanceof Site.Node) {
+      return waitSeconds;
+    }
+    UserLedger.Usage usage = ledger.getUsage(user, resource, 1);
+    double userCount = (usage.otherUserCount() + 1.0) * model.listNodes().size();
+    List<Backlog.Group> competitors = new ArrayList<>();
+    competitors.add(new Backlog.Group(userCount - 1, idleSeconds));
+    for (Backlog.Group group : usage.ownBacklog().groups()) {
+      competitors.add(new Backlog.Group(group.stageCount() * userCount, group.idleSeconds()));
+    }
+    return Math.min(
+        waitSeconds, computeWait(load.withBacklog(new Backlog(competitors)), idleSeconds));
+  }
+
+  /** The sender reports only its send window; the rest of the backlog is this coordinator's own. */
+  private double predictLinkWait(Resource.LinkResource resource, double textByteCount) {
+    ClusterState state = model.getState();
+    LinkState link =
+        Route.chooseRoute(
+                state,
+                resource.fromNode(),
+                resource.toNode(),
+                textByteCount * state.compressionRatio())
+            .link();
+    double secondsPerByte = state.compressionRatio() / link.bytesPerSecond();
+    Backlog backlog = ledger.getUsage(user, resource, secondsPerByte).totalBacklog();
+    return Math.max(
+        link.queuedByteCount() / link.bytesPerSecond(),
+        computeWait(LoadState.of(1, 1, 1).withBacklog(backlog), textByteCount * secondsPerByte));
+  }
+
+  private double computeWait(LoadState load, double idleSeconds) {
+    double slowdown = load.computeSlowdown(1);
+    double startSeconds = Math.min(idleSeconds, START_FRACTION * maxQueueSeconds / slowdown);
+    return load.predictSeconds(startSeconds) - startSeconds * slowdown;
+  }
+}

@@ -1,0 +1,171 @@
+package io.crosswind.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.config.LimitsConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControllerTest {
+  private static final Site.Server ORDERS = new Site.Server("orders", "orders", "eu", 0);
+  private static final Site.Server CRM = new Site.Server("crm", "crm", "us", 0);
+  private static final LoadState IDLE = LoadState.of(1, 4, 1);
+
+  private final FixedTelemetry telemetry = new FixedTelemetry();
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final AdmissionController admission =
+      new AdmissionController(telemetry, () -> new LimitsConfig(10_000, 1, 1, 1), nowNanos::get);
+  private final List<Reservation> reservations = new ArrayList<>();
+
+  @BeforeEach
+  void buildCluster() {
+    telemetry
+        .cluster
+        .addNode("us", "us", IDLE)
+        .addNode("eu", "eu", IDLE)
+        .addServer(ORDERS, "eu", IDLE, LinkState.of(0.002, 1e9))
+        .addServer(CRM, "us", IDLE, LinkState.of(0.002, 1e9))
+        .addSymmetricLink("us", "eu", LinkState.of(0.1, 1e6));
+  }
+
+  @Test
+  void refusesBeyondMaxQueueTimeOnlyAtTheSaturatedServer() {
+    assertThat(admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100)).message())
+        .contains("server \"orders\"");
+    assertThat(reservations).hasSize(41);
+    assertThat(findRefusal("ann", "SELECT 2 FROM customers", createPlan(CRM, 0.25, 100))).isNull();
+    assertThat(findRefusal("ann", "SELECT 3 AS lookup", createPlan(ORDERS, 0.001, 100))).isNull();
+  }
+
+  @Test
+  void refusesAtSaturatedLink() {
+    assertThat(admitUntilRefusal("ann", createPlan(ORDERS, 0.001, 1e6)).message())
+        .contains("link from \"eu\" to \"us\"");
+    assertThat(reservations).hasSize(11);
+  }
+
+  @Test
+  void admitsOtherUserWhileOneUserFillsTheQueue() {
+    Plan plan = createPlan(ORDERS, 0.25, 100);
+    var _ = admitUntilRefusal("ann", plan);
+    assertThat(findRefusal("bob", "SELECT 1", plan)).isNull();
+    assertThat(findRefusal("ann", "SELECT 1", plan)).isNotNull();
+  }
+
+  @Test
+  void admitsLongStageBesideAnotherLongStage() {
+    Plan plan = createPlan(ORDERS, 1e9, 100);
+    assertThat(findRefusal("ann", "SELECT 1", plan)).isNull();
+    assertThat(findRefusal("ann", "SELECT 1", plan)).isNull();
+  }
+
+  @Test
+  void refusesSimilarStatementWithoutPreparationUntilTheQueueHasDrained() {
+    var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100));
+    Set<Long> hints = new HashSet<>();
+    for (int index = 0; index < 20; index++) {
+      QueryError error =
+          catchThrowableOfType(
+                  QueryException.class,
+                  () -> admission.prepareQuery("ann", "SELECT 99", () -> "prepared"))
+              .getError();
+      assertThat(error.sqlState()).isEqualTo("53000");
+      assertThat(error.retryAfterMillis()).isBetween(5000L, 16_000L);
+      hints.add(error.retryAfterMillis());
+    }
+    assertThat(hints).hasSizeGreaterThan(10);
+    nowNanos.addAndGet(Duration.ofSeconds(3).toNanos());
+    assertThat(admission.prepareQuery("ann", "SELECT 99", () -> "prepared")).isEqualTo("prepared");
+  }
+
+  @Test
+  void plansSimilarStatementWhoseConstantsChooseTheSource() {
+    assertThat(findRefusal("ann", "SELECT 7", createPlan(CRM, 0.25, 100))).isNull();
+    var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100));
+    assertThat(findRefusal("ann", "SELECT 7", createPlan(CRM, 0.25, 100))).isNull();
+  }
+
+  @Test
+  void limitsUnfinishedQueriesOnlyWhileTheCpuIsSaturated() {
+    Plan plan = createPlan(ORDERS, 0.001, 100);
+    telemetry.isCpuSaturated = true;
+    assertThat(admitUntilRefusal("ann", plan).message()).contains("this node");
+    assertThat(reservations).hasSize(CoordinatorLoad.MIN_REFUSED_QUERY_COUNT);
+    assertThat(findRefusal("bob", "SELECT 1", plan)).isNull();
+    telemetry.isCpuSaturated = false;
+    assertThat(findRefusal("ann", "SELECT 1", plan)).isNull();
+  }
+
+  @Test
+  void releasesEachChargeOnce() {
+    Plan first = createPlan(ORDERS, 1, 1e6);
+    Plan second = createPlan(CRM, 1, 1e6);
+    Reservation reservation = admission.reserveQuery("ann", first);
+    reservation.updatePlan(second);
+    assertThat(telemetry.reservedStages).isEqualTo(second.stages());
+    reservation.releaseStage(second.stages().getFirst().id());
+    reservation.updatePlan(second);
+    assertThat(telemetry.reservedStages).isEmpty();
+    reservation.close();
+    reservation.updatePlan(first);
+    assertThat(telemetry.reservedStages).isEmpty();
+  }
+
+  private QueryError admitUntilRefusal(String user, Plan plan) {
+    return IntStream.range(0, 1000)
+        .mapToObj(_ -> findRefusal(user, "SELECT 1", plan))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private QueryError findRefusal(String user, String sql, Plan plan) {
+    try {
+      reservations.add(
+          admission.admitQuery(user, sql, admission.prepareQuery(user, sql, () -> plan)));
+      return null;
+    } catch (QueryException refusal) {
+      return refusal.getError();
+    }
+  }
+
+  private static Plan createPlan(Site site, double idleSeconds, double byteCount) {
+    var work = new WorkEstimate.Work(10, byteCount, idleSeconds);
+    Stage stage =
+        Stage.create(
+            site,
+            new Operation.SourceSql("", List.of()),
+            List.of(),
+            1,
+            new WorkEstimate(1, 1, work, work));
+    return new Plan(
+        List.of(stage),
+        new Input(
+            List.of(stage.id()),
+            Projection.ofAllColumns(1),
+            List.of(ValueType.of("text")),
+            false,
+            List.of()));
+  }
+}

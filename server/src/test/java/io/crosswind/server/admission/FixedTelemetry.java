@@ -1,0 +1,95 @@
+package io.crosswind.server.admission;
+
+import io.crosswind.planner.cost.Backlog;
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.QueryEstimate;
+import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.server.telemetry.ClusterStatus;
+import io.crosswind.server.telemetry.StageTracker;
+import io.crosswind.server.telemetry.Telemetry;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reports the cluster that a test builds, with every reserved stage added to its site's backlog.
+ */
+final class FixedTelemetry implements Telemetry {
+  final ClusterState.Builder cluster = ClusterState.builder().setCompressionRatio(1);
+  final List<Stage> reservedStages = new ArrayList<>();
+  boolean isCpuSaturated;
+
+  @Override
+  public ClusterCostModel getCostModel() {
+    ClusterState state = cluster.build();
+    for (Stage stage : reservedStages) {
+      state
+          .servers()
+          .computeIfPresent(
+              stage.site().getName(),
+              (_, server) ->
+                  new ClusterState.ServerState(
+                      server.site(),
+                      server.region(),
+                      server
+                          .load()
+                          .withBacklog(
+                              server
+                                  .load()
+                                  .backlog()
+                                  .addBacklog(
+                                      Backlog.of(1, stage.work().expected().idleSeconds()))),
+                      server.path()));
+    }
+    return new ClusterCostModel("us", state, new WorkModel());
+  }
+
+  @Override
+  public StageReservation reserveStage(Stage stage) {
+    reservedStages.add(stage);
+    return () -> reservedStages.remove(stage);
+  }
+
+  @Override
+  public boolean isCpuSaturated() {
+    return isCpuSaturated;
+  }
+
+  @Override
+  public long getChangeCount() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public StageTracker trackStage(Stage stage) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public int chooseCompressionLevel(String toNode) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void recordCompression(long textByteCount, long wireByteCount) {}
+
+  @Override
+  public QueryEstimate estimateQuery(
+      Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void recordCommit(double seconds) {}
+
+  @Override
+  public void recordQuery(QueryEstimate estimate, double actualSeconds) {}
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    throw new UnsupportedOperationException();
+  }
+}
