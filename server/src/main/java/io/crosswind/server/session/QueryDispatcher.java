@@ -169,11 +169,13 @@ public final class QueryDispatcher {
       query =
           queryService.admitAnalysis(
               client.userName(),
- text.sql(), () ->           analyzeWithRefresh(
               text.sql(),
               () ->
-                  database.analyzeQuery(
-                      text.sql(), parameterTypeOids, settings, client.userName())));
+                  analyzeWithRefresh(
+                      text.sql(),
+                      () ->
+                          database.analyzeQuery(
+                              text.sql(), parameterTypeOids, settings, client.userName())));
     } catch (QueryException failure) {
       throw text.relocateError(failure);
     }

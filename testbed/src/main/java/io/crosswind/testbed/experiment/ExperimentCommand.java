@@ -1,7 +1,5 @@
 package io.crosswind.testbed.experiment;
 
-
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.crosswind.testbed.benchmark.Scenario;
@@ -67,9 +65,9 @@ public final class ExperimentCommand implements Callable<Integer> {
   private double queriesPerHour = 30_000;
 
   @Option(names = "--multiple", split = ",", description = "Multiples of the capacity in OVERLOAD.")
- private List<Integer> multiples = List.of(2, 5, 10);
+  private List<Integer> multiples = List.of(2, 5, 10);
 
- @Option(names = "--duration-s", description = "Length of each run.")
+  @Option(names = "--duration-s", description = "Length of each run.")
   private int durationSeconds = 250;
 
   @Option(names = "--warmup-s", description = "Length of the warm-up.")
@@ -114,7 +112,8 @@ public final class ExperimentCommand implements Callable<Integer> {
         case OVERHEAD -> new OverheadExperiment(session).measureOverhead();
         case REGRET -> new RegretExperiment(session).measureRegret();
         case HERDING -> new HerdingExperiment(session).measureShares(durationSeconds);
-        case OVERLOAD -> new OverloadExperiment(session).measureOverload(durationSeconds, multiples);
+        case OVERLOAD ->
+            new OverloadExperiment(session).measureOverload(durationSeconds, multiples);
       }
     }
   }
