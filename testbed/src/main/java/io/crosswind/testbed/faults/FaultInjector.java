@@ -2,6 +2,7 @@ package io.crosswind.testbed.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.Range;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.PostgresServer;
@@ -28,8 +29,6 @@ record FaultInjector(
     FaultTimeline timeline,
     EventLog log,
     RandomGenerator random) {
-  private static final int MIN_HOLD_MILLIS = 200;
-  private static final int MAX_HOLD_MILLIS = 8_000;
   private static final Duration OLD_DISK_AGE = Duration.ofSeconds(4);
 
   /** Returns why this machine cannot inject {@code fault}, if it cannot. */
@@ -44,8 +43,9 @@ record FaultInjector(
   }
 
   /** Returns once the fault is undone and every node is healthy; throws if one stays unhealthy. */
-  void injectFault(Fault fault) {
-    Duration hold = Duration.ofMillis(random.nextInt(MIN_HOLD_MILLIS, MAX_HOLD_MILLIS));
+  void injectFault(Fault fault, Range<Integer> holdMillis) {
+    Duration hold =
+        Duration.ofMillis(random.nextInt(holdMillis.lowerEndpoint(), holdMillis.upperEndpoint()));
     if (fault.scope == Fault.Scope.SOURCE) {
       injectSourceFault(fault, hold);
     } else {
@@ -87,6 +87,10 @@ record FaultInjector(
               .descendants()
               .toList()
               .forEach(ProcessHandle::destroyForcibly);
+      case FULL_DISK -> {
+        node.setFileWritesAllowed(false);
+        undo = () -> node.setFileWritesAllowed(true);
+      }
       case CLOCK_SKEW -> {
         restartWithSkew(node);
         undo = node::kill;

@@ -4,6 +4,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import io.crosswind.testbed.faults.QueryHistory.Protocol;
 import io.crosswind.testbed.fleet.BackgroundClient;
 import io.crosswind.testbed.fleet.ClusterSpec;
@@ -24,6 +25,9 @@ import java.util.random.RandomGenerator;
 
 /** One run: writers and open-loop clients, a series of faults, and a final audit of every query. */
 final class FaultRun implements AutoCloseable {
+  /** Which faults to inject, how many, and the range of their durations. */
+  record Schedule(List<Fault> kinds, int faultCount, Range<Integer> holdMillis) {}
+
   private static final double WRITES_PER_SECOND = 40;
   private static final double HTTP_SHARE = 0.7;
   private static final int AUDIT_CONCURRENCY = 128;
@@ -50,7 +54,7 @@ final class FaultRun implements AutoCloseable {
     driver = new QueryDriver(fleet.getNodes(), http, timeline);
   }
 
-  FaultSummary runFaults(List<Fault> kinds, int faultCount, double queriesPerSecond, long seed) {
+  FaultSummary runFaults(Schedule schedule, double queriesPerSecond, long seed) {
     List<BackgroundClient> writerClients =
         writers.entrySet().stream()
             .map(e ->
@@ -61,7 +65,7 @@ final class FaultRun implements AutoCloseable {
         new FaultInjector(fleet, generator.listAllTables(), timeline, log, random.split());
     CompletableFuture<Boolean> isRecovered =
         CompletableFuture.supplyAsync(
-            () -> injectFaults(injector, kinds, faultCount), Thread.ofPlatform()::start);
+            () -> injectFaults(injector, schedule), Thread.ofPlatform()::start);
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
       while (!isRecovered.isDone()) {
         startQuery(clients, random);
@@ -80,9 +84,9 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Injects the kinds in random order, each once before any repeats. */
-  private boolean injectFaults(FaultInjector injector, List<Fault> kinds, int faultCount) {
+  private boolean injectFaults(FaultInjector injector, Schedule schedule) {
     var available = new ArrayList<Fault>();
-    for (Fault kind : kinds) {
+    for (Fault kind : schedule.kinds()) {
       injector
           .findUnavailabilityReason(kind)
           .ifPresentOrElse(
@@ -90,13 +94,13 @@ final class FaultRun implements AutoCloseable {
               () -> available.add(kind));
     }
     sleepUninterruptibly(WARMUP);
-    for (int index = 0; index < faultCount && !available.isEmpty(); index++) {
+    for (int index = 0; index < schedule.faultCount() && !available.isEmpty(); index++) {
       if (index % available.size() == 0) {
         Collections.shuffle(available, injector.random());
       }
       Fault fault = available.get(index % available.size());
       try {
-        injector.injectFault(fault);
+        injector.injectFault(fault, schedule.holdMillis());
       } catch (TestbedException e) {
         log.reportViolation(Promise.RECOVERY, fault.name(), String.valueOf(e.getMessage()));
         return false;

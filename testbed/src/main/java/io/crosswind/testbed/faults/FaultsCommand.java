@@ -2,6 +2,7 @@ package io.crosswind.testbed.faults;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Range;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.Layout;
@@ -26,6 +27,12 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--kind", split = ",", description = "Kinds of fault.")
   private List<Fault> kinds = List.of(Fault.values());
 
+  @Option(names = "--min-hold-ms", description = "Shortest duration of a fault.")
+  private int minHoldMillis = 200;
+
+  @Option(names = "--max-hold-ms", description = "Longest duration of a fault.")
+  private int maxHoldMillis = 8_000;
+
   @Option(names = "--rate", description = "Queries per second.")
   private double queriesPerSecond = 15;
 
@@ -45,6 +52,12 @@ public final class FaultsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(queriesPerSecond > 0, "--rate must be positive, got %s", queriesPerSecond);
     checkArgument(layout != Layout.SINGLE_NODE, "--layout must be regional or central");
+    // A client of the failed node waits for the whole fault, which must not look like a stall.
+    checkArgument(
+        0 <= minHoldMillis && minHoldMillis < maxHoldMillis && maxHoldMillis <= 60_000,
+        "expected 0 <= --min-hold-ms < --max-hold-ms <= 60000, got %s and %s",
+        minHoldMillis,
+        maxHoldMillis);
     Files.createDirectories(outputDirectory);
     Path runDirectory = Files.createTempDirectory(outputDirectory, "seed-" + seed + "-");
     ClusterSpec cluster = FaultFleet.createClusterSpec(layout);
@@ -59,7 +72,10 @@ public final class FaultsCommand implements Callable<Integer> {
     try (var log = new EventLog(runDirectory.resolve("events.jsonl"));
         Fleet fleet = Fleet.start(FaultFleet.createFleetSpec(runDirectory));
         var run = new FaultRun(fleet, cluster, log)) {
-      return run.runFaults(kinds, faultCount, queriesPerSecond, seed);
+      return run.runFaults(
+          new FaultRun.Schedule(kinds, faultCount, Range.closedOpen(minHoldMillis, maxHoldMillis)),
+          queriesPerSecond,
+          seed);
     }
   }
 }

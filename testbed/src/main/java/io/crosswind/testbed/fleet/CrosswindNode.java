@@ -182,6 +182,15 @@ public final class CrosswindNode {
     Commands.sendSignal("CONT", getProcessId());
   }
 
+  /** Sets the soft file size limit of the node and its private PostgreSQL to 0, or lifts it. */
+  public void setFileWritesAllowed(boolean isAllowed) {
+    Commands.runForProcessTree(
+        getProcess().process().toHandle(),
+        processId ->
+            Commands.runCommand(
+                "prlimit", "--pid=" + processId, isAllowed ? "--fsize=unlimited:" : "--fsize=0:"));
+  }
+
   /** Kills the node and its private PostgreSQL, as the failure of its machine would. */
   public synchronized void killWithDescendants() {
     if (process != null) {
