@@ -3,7 +3,7 @@
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <pattern>time=%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} level=%level logger=%logger{0}%replace( %mdc %kvp{NONE}){'[\s,]+', ' '}message="%replace(%replace(%msg){'["\\]', '\\$0'}){'[\r\n]+', '\\n'}"%n</pattern>
+      <pattern>time=%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} level=%level logger=%logger{0}%replace( %mdc %kvp{NONE} ){'[\s,]+', ' '}message="%replace(%replace(%msg){'["\\]', '\\$0'}){'[\r\n]+', '\\n'}"%n</pattern>
     </encoder>
   </appender>
   <logger name="org.apache.ratis" level="${CROSSWIND_LIBRARY_LOG_LEVEL:-ERROR}"/>

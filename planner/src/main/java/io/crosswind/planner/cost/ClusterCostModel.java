@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The cost model of one coordinator over a {@link ClusterState} and a {@link WorkModel}. */
 public final class ClusterCostModel implements CostModel {
@@ -24,6 +25,7 @@ public final class ClusterCostModel implements CostModel {
   private final ClusterState state;
   private final WorkModel workModel;
   private final List<String> nodes;
+  private final Map<RouteKey, Route> routes = new ConcurrentHashMap<>();
   private final Map<String, List<Site.Server>> serversBySource = new HashMap<>();
 
   public ClusterCostModel(String coordinatorNode, ClusterState state, WorkModel workModel) {
@@ -87,9 +89,7 @@ public final class ClusterCostModel implements CostModel {
     }
     double wireByteCount = computeWireByteCount(byteCount);
     return byteCount / CODEC_BYTES_PER_SECOND
-        + Route.chooseRoute(state, fromNode, toNode, wireByteCount)
-            .link()
-            .predictSeconds(wireByteCount);
+        + findRoute(fromNode, toNode, wireByteCount).link().predictSeconds(wireByteCount);
   }
 
   @Override
@@ -128,4 +128,14 @@ public final class ClusterCostModel implements CostModel {
   public static double computeProtocolByteCount(double textByteCount) {
     return MESSAGE_BYTE_COUNT + textByteCount * 1.5;
   }
+
+  /** A search asks for the same routes thousands of times, and each tries every node as a relay. */
+  private Route findRoute(String fromNode, String toNode, double wireByteCount) {
+    return routes.computeIfAbsent(
+        new RouteKey(fromNode, toNode, Math.getExponent(wireByteCount)),
+        key ->
+            Route.chooseRoute(state, fromNode, toNode, Math.scalb(1.5, key.byteCountExponent())));
+  }
+
+  private record RouteKey(String fromNode, String toNode, int byteCountExponent) {}
 }

@@ -27,8 +27,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -39,6 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
   private static final long TICK_MILLIS = 50;
+  private static final int MAX_QUEUED_UPDATE_COUNT = 4_096;
   private static final double ENCODER_BYTES_PER_SECOND = 250e6;
   private static final long SAVE_INTERVAL_MILLIS = 30_000;
 
@@ -55,6 +59,15 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().name("telemetry-", 0).daemon().factory());
+  private final Executor updateExecutor =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MAX_QUEUED_UPDATE_COUNT),
+          Thread.ofPlatform().name("telemetry-updates").daemon().factory(),
+          new ThreadPoolExecutor.DiscardOldestPolicy());
   private final EstimateCalibrator calibrator = new EstimateCalibrator();
   private final SchedulerDelay schedulerDelay = new SchedulerDelay();
   private final ClusterView view = new ClusterView();
@@ -79,7 +92,10 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     gossip = new Gossip(exchange, membership, workModel);
     links = new LinkMonitor(exchange);
     sites = new LocalSites(config, gateway, workModel, gossip::shareEstimate);
-    exchange.registerHandler(ReportScheduler.Update.class, this::applyUpdate);
+    // An update waits for the view's lock, which the exchange's event loop must never do.
+    exchange.registerHandler(
+        ReportScheduler.Update.class,
+        (node, update) -> updateExecutor.execute(() -> applyUpdate(node, update)));
     exchange.setRouter((node, byteCount) ->
         Route.chooseRoute(recentState, membership.getLocalNode(), node, (double) byteCount)
             .relayNode());

@@ -173,7 +173,11 @@ final class Execution {
     } else if (!isPlanFinal
         && !hasLostNode
         && query.allowsSwitches(services.config().get().planner())) {
-      reviewPlan();
+      if (query.request().options().forceSwitches()) {
+        reviewPlan();
+      } else {
+        PlanningGate.tryRunReview(this::reviewPlan);
+      }
     }
   }
 
@@ -276,7 +280,10 @@ final class Execution {
     ExecutionProgress progress = graph.getProgress(System.nanoTime());
     Plan newPlan;
     try {
-      newPlan = query.planSpace().choosePlan(costModel, progress, query.random());
+      newPlan =
+          PlanningGate.runSearch(
+              services.config().get().limits(),
+              () -> query.planSpace().choosePlan(costModel, progress, query.random()));
     } catch (QueryException noPlan) {
       unrecoveredError = noPlan.getError().withKind(QueryError.Kind.TRANSIENT);
       return;

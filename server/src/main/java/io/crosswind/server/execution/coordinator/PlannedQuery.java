@@ -54,20 +54,24 @@ record PlannedQuery(
         options.randomPlanSeed() == 0
             ? new SplittableRandom()
             : new SplittableRandom(options.randomPlanSeed());
-    CostModel costModel = services.telemetry().getCostModel();
-    Plan plan;
-    try {
-      plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
-    } catch (QueryException failure) {
-      throw new QueryException(
-          services.catalogService().addSourceCause(failure.getError()), failure);
-    }
-    return new PlannedQuery(
-        request,
-        planSpace,
-        random,
-        plan,
-        costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
+    return PlanningGate.runSearch(
+        services.config().get().limits(),
+        () -> {
+          CostModel costModel = services.telemetry().getCostModel();
+          Plan plan;
+          try {
+            plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
+          } catch (QueryException failure) {
+            throw new QueryException(
+                services.catalogService().addSourceCause(failure.getError()), failure);
+          }
+          return new PlannedQuery(
+              request,
+              planSpace,
+              random,
+              plan,
+              costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
+        });
   }
 
   /** Returns whether the coordinator may leave the first plan when nothing has failed. */

@@ -1,0 +1,59 @@
+package io.crosswind.server.execution.coordinator;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.config.LimitsConfig;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the plan searches that run at once in this process. Virtual threads are not preempted, so
+ * a burst of searches would otherwise hold every carrier thread, and saves and rows would wait
+ * behind them for seconds. See journal/scale-bursts.md.
+ */
+final class PlanningGate {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final Semaphore SEARCHES = new Semaphore(Math.max(1, CORE_COUNT * 3 / 4), true);
+  private static final Semaphore REVIEWS = new Semaphore(Math.max(1, CORE_COUNT / 4));
+  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+
+  private PlanningGate() {}
+
+  /** Runs a search that a query cannot do without. Refuses it after {@code max_queue_ms}. */
+  static <T> T runSearch(LimitsConfig limits, Supplier<T> search) {
+    long timeoutMillis = Math.max(MIN_TIMEOUT.toMillis(), limits.maxQueueMs());
+    if (!Uninterruptibles.tryAcquireUninterruptibly(SEARCHES, Duration.ofMillis(timeoutMillis))) {
+      throw new QueryException(
+          QueryError.ofRefusal(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "the node is overloaded with queries to plan",
+              timeoutMillis));
+    }
+    try {
+      return search.get();
+    } finally {
+      SEARCHES.release();
+    }
+  }
+
+  /** Reviews a running plan, unless that would delay a search; its next safe point tries again. */
+  static void tryRunReview(Runnable review) {
+    if (SEARCHES.hasQueuedThreads() || !REVIEWS.tryAcquire()) {
+      return;
+    }
+    try {
+      if (SEARCHES.tryAcquire()) {
+        try {
+          review.run();
+        } finally {
+          SEARCHES.release();
+        }
+      }
+    } finally {
+      REVIEWS.release();
+    }
+  }
+}
