@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest report on each node, link and server, from which one node builds its cluster state.
@@ -30,7 +31,7 @@ public final class ClusterView {
   private static final LoadState UNMEASURED_LOAD = LoadState.of(1, 4, 1);
   private static final LinkState UNMEASURED_PATH = LinkState.of(0.002, 1e8);
 
-  /** A report and when it arrived. */
+  /** A report and when its sender last confirmed it. */
   public record Received<R extends Report>(R report, double receiveSeconds) {}
 
   /** A server that has a live gateway. */
@@ -38,33 +39,45 @@ public final class ClusterView {
 
   private record ServerKey(String gatewayNode, String server) {}
 
-  private final Map<String, Received<NodeReport>> nodes = new HashMap<>();
-  private final Map<String, Map<String, Received<LinkReport>>> links = new HashMap<>();
-  private final Map<ServerKey, Received<ServerReport>> servers = new HashMap<>();
+  private final Map<String, NodeReport> nodes = new HashMap<>();
+  private final Map<String, Map<String, LinkReport>> links = new HashMap<>();
+  private final Map<ServerKey, ServerReport> servers = new HashMap<>();
+  private final Map<String, Double> updateSecondsByNode = new HashMap<>();
   private final ReservationLedger reservations = new ReservationLedger();
 
   public ReservationLedger getReservations() {
     return reservations;
   }
 
-  public void applyReport(double nowSeconds, String fromNode, Report report) {
+  /** Applies a node's changed reports, which also confirms its others. */
+  public void applyReports(double nowSeconds, String fromNode, List<Report> reports) {
+    updateSecondsByNode.put(fromNode, nowSeconds);
+    reports.forEach(report -> applyReport(fromNode, report));
+  }
+
+  private <R extends Report> @Nullable Received<R> toReceived(String fromNode, @Nullable R report) {
+    return report == null
+        ? null
+        : new Received<>(report, updateSecondsByNode.getOrDefault(fromNode, 0.0));
+  }
+
+  private void applyReport(String fromNode, Report report) {
     switch (report) {
-      case NodeReport node -> nodes.put(fromNode, new Received<>(node, nowSeconds));
+      case NodeReport node -> nodes.put(fromNode, node);
       case LinkReport link ->
-          links
-              .computeIfAbsent(fromNode, _ -> new HashMap<>())
-              .put(link.toNode(), new Received<>(link, nowSeconds));
-      case ServerReport server ->
-          servers.put(new ServerKey(fromNode, server.server()), new Received<>(server, nowSeconds));
+          links.computeIfAbsent(fromNode, _ -> new HashMap<>()).put(link.toNode(), link);
+      case ServerReport server -> servers.put(new ServerKey(fromNode, server.server()), server);
     }
   }
 
   public Optional<Received<LinkReport>> findLink(String fromNode, String toNode) {
-    return Optional.ofNullable(links.getOrDefault(fromNode, Map.of()).get(toNode));
+    return Optional.ofNullable(
+        toReceived(fromNode, links.getOrDefault(fromNode, Map.of()).get(toNode)));
   }
 
   public Optional<Received<ServerReport>> findServer(String gatewayNode, String server) {
-    return Optional.ofNullable(servers.get(new ServerKey(gatewayNode, server)));
+    return Optional.ofNullable(
+        toReceived(gatewayNode, servers.get(new ServerKey(gatewayNode, server))));
   }
 
   /**
@@ -81,7 +94,7 @@ public final class ClusterView {
       boolean isLoadIgnored) {
     ClusterState.Builder state = ClusterState.builder();
     regionsByNode.forEach((node, region) -> {
-      Received<NodeReport> received = nodes.get(node);
+      Received<NodeReport> received = toReceived(node, nodes.get(node));
       LoadState load =
           received == null
               ? UNMEASURED_LOAD
@@ -90,8 +103,7 @@ public final class ClusterView {
           node, region, adjustLoad(nowSeconds, new Site.Node(node, 0), load, isLoadIgnored));
     });
     links.forEach((fromNode, outgoingLinks) ->
-        outgoingLinks.forEach(
-            (toNode, received) -> state.addLink(fromNode, toNode, received.report().link())));
+        outgoingLinks.forEach((toNode, report) -> state.addLink(fromNode, toNode, report.link())));
     Set<String> usableSources = new HashSet<>();
     for (ServerPlacement placement : placements) {
       if (isUsable(placement.site())) {
@@ -100,7 +112,7 @@ public final class ClusterView {
     }
     for (ServerPlacement placement : placements) {
       Site.Server site = placement.site();
-      Received<ServerReport> received = servers.get(new ServerKey(site.node(), site.server()));
+      Received<ServerReport> received = findServer(site.node(), site.server()).orElse(null);
       if (received == null) {
         state.addServer(
             site,
@@ -121,7 +133,7 @@ public final class ClusterView {
   }
 
   private boolean isUsable(Site.Server site) {
-    Received<ServerReport> received = servers.get(new ServerKey(site.node(), site.server()));
+    Received<ServerReport> received = findServer(site.node(), site.server()).orElse(null);
     return received == null || (received.report().path().isUp() && !received.report().isLagging());
   }
 

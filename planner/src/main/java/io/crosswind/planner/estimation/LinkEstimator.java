@@ -27,6 +27,7 @@ public final class LinkEstimator {
 
   private static final double LOSS_HALF_LIFE_SECONDS = 4;
   private static final double LOSS_PRIOR_SEGMENT_COUNT = 100;
+  private static final double DEGRADED_FRACTION = 0.6;
   private static final double MIN_BYTES_PER_SECOND = 2000;
   private static final double STARTUP_PACING_GAIN = 2.89;
 
@@ -58,6 +59,10 @@ public final class LinkEstimator {
   private double burstInitialBytesPerSecond = Double.POSITIVE_INFINITY;
   private SampleKind lastSampleKind = SampleKind.NONE;
   private long changeCount;
+  private long hintCount;
+  private double hintRoundTripSeconds;
+  private double deliveredByteCount;
+  private double peakBytesPerSecond;
 
   public void recordRoundTrip(double nowSeconds, double seconds) {
     roundTripSampleSeconds = nowSeconds;
@@ -75,6 +80,11 @@ public final class LinkEstimator {
     }
     roundTrips.addSample(seconds);
     double updated = getRoundTripSeconds();
+    if (Math.abs(updated - hintRoundTripSeconds)
+        > 0.004 + 0.08 * hintRoundTripSeconds + getNoiseSeconds()) {
+      hintRoundTripSeconds = updated;
+      hintCount++;
+    }
     if (Double.isNaN(settledRoundTripSeconds)
         || Math.abs(updated - settledRoundTripSeconds)
             > 0.02 + 0.5 * Math.min(updated, settledRoundTripSeconds)) {
@@ -85,10 +95,14 @@ public final class LinkEstimator {
 
   /** Records a message that was acknowledged now, {@code elapsedSeconds} after it was sent. */
   public void recordDelivery(double nowSeconds, double byteCount, double elapsedSeconds) {
+    deliveredByteCount += byteCount;
     if (byteCount < MIN_QUEUED_BYTE_COUNT
         && byteCount / getBytesPerSecond() < 3 * getNoiseSeconds()) {
+      double excessSeconds = Math.max(0, elapsedSeconds - getRoundTripSeconds());
       lastSmallAckSeconds = nowSeconds;
-      recordLowerBound(nowSeconds, byteCount, Math.max(0, elapsedSeconds - getRoundTripSeconds()));
+      hintCount +=
+          excessSeconds > 2 * getNoiseSeconds() + 2 * byteCount / getBytesPerSecond() ? 1 : 0;
+      recordLowerBound(nowSeconds, byteCount, excessSeconds);
       return;
     }
     double earliestAckSeconds = nowSeconds - elapsedSeconds + getRoundTripSeconds();
@@ -203,6 +217,20 @@ public final class LinkEstimator {
     initialBytesPerSecond *= STARTUP_PACING_GAIN;
   }
 
+  /** Counts events that often accompany a change of bandwidth: delay shifts and late messages. */
+  long getHintCount() {
+    return hintCount;
+  }
+
+  double getDeliveredByteCount() {
+    return deliveredByteCount;
+  }
+
+  /** Returns whether the link is well below the highest rate it has had. */
+  boolean isDegraded() {
+    return getBytesPerSecond() < DEGRADED_FRACTION * peakBytesPerSecond;
+  }
+
   /** Returns the uncertainty of one acknowledgement's time. */
   double getNoiseSeconds() {
     return Math.max(MIN_TIMING_NOISE_SECONDS, 1.5 * jitters.computeQuantile(0.5, 0));
@@ -241,6 +269,7 @@ public final class LinkEstimator {
               deviation,
               linkSeconds > getLossRepairSeconds());
       changeCount += isStep ? 1 : 0;
+      peakBytesPerSecond = Math.max(peakBytesPerSecond, getBytesPerSecond());
     }
     pendingByteCount = 0;
     pendingSeconds = 0;
@@ -251,8 +280,11 @@ public final class LinkEstimator {
     double logLowerBound = Math.log(byteCount / (seconds + 2 * getNoiseSeconds()));
     logBandwidth.refuteDrop(logLowerBound);
     if (logLowerBound > logBandwidth.getMean()) {
-      changeCount += logLowerBound > logBandwidth.getMean() + Math.log(2) ? 1 : 0;
-      logBandwidth.reset(nowSeconds, logLowerBound, 1);
+      // A link that proves much faster than its congested rate is taken to be back at its peak.
+      boolean isStep = logLowerBound > logBandwidth.getMean() + Math.log(1.5);
+      changeCount += isStep ? 1 : 0;
+      peakBytesPerSecond = Math.max(peakBytesPerSecond, Math.exp(logLowerBound));
+      logBandwidth.reset(nowSeconds, isStep ? Math.log(peakBytesPerSecond) : logLowerBound, 1);
       lastSampleKind = SampleKind.LOWER_BOUND;
     }
   }

@@ -24,6 +24,15 @@ public final class LoadEstimator {
   /** Smaller residuals are more likely errors of the work model than I/O contention. */
   private static final double MIN_LOG_RESIDUAL = Math.log(1.6);
 
+  /**
+   * Stage times are divided by the work factor before the work model learns them, so an unbounded
+   * factor would let one absurd estimate corrupt every shape at the server.
+   */
+  private static final double MAX_LOG_RESIDUAL = Math.log(16);
+
+  private static final double MAX_LOG_SPEEDUP = Math.log(1.5);
+  private static final double MAX_LOG_SPEED_FACTOR = Math.log(3);
+  private static final double MAX_SLOWDOWN = 200;
   private static final double SPEED_LEARNING_RATE = 0.01;
 
   private final StepFilter logSlowdown = new StepFilter(0, VARIANCE_PER_SECOND);
@@ -52,7 +61,8 @@ public final class LoadEstimator {
     if (ownStageCount >= getCoreCount() - 0.5) {
       coreCountBounds.addSample((ownStageCount + 1) / slowdown);
     }
-    double backgroundSlowdown = Math.max(1, slowdown - ownStageCount / getCoreCount());
+    double backgroundSlowdown =
+        Math.clamp(slowdown - ownStageCount / getCoreCount(), 1, MAX_SLOWDOWN);
     boolean isStep =
         logSlowdown.addSample(
             nowSeconds,
@@ -79,12 +89,16 @@ public final class LoadEstimator {
       logResidual.reset(nowSeconds, decayedMean, logResidual.getVariance(nowSeconds));
     }
     residualSeconds = nowSeconds;
-    if (logResidual.addSample(nowSeconds, logRatio + appliedLogResidual, deviation, false)) {
+    double sample = Math.clamp(logRatio + appliedLogResidual, -MAX_LOG_SPEEDUP, MAX_LOG_RESIDUAL);
+    if (logResidual.addSample(nowSeconds, sample, deviation, false)) {
       changeCount++;
     }
-    logSpeedFactor +=
-        SPEED_LEARNING_RATE
-            * (Math.clamp(logRatio + appliedLogResidual, -0.5, 0.5) - 0.1 * logSpeedFactor);
+    logSpeedFactor =
+        Math.clamp(
+            logSpeedFactor
+                + SPEED_LEARNING_RATE * (Math.clamp(sample, -0.5, 0.5) - 0.1 * logSpeedFactor),
+            -MAX_LOG_SPEED_FACTOR,
+            MAX_LOG_SPEED_FACTOR);
   }
 
   public LoadState getState(double nowSeconds, int slotCount, Backlog backlog) {
@@ -104,7 +118,7 @@ public final class LoadEstimator {
 
   /** Returns the slowdown of a single stage that CPU contention and recent residuals explain. */
   public double getSlowdown(double nowSeconds) {
-    return Math.exp(logSlowdown.getMean() + Math.max(0, getLogResidual(nowSeconds)));
+    return Math.exp(logSlowdown.getMean() + getLogResidual(nowSeconds));
   }
 
   /**
@@ -135,7 +149,7 @@ public final class LoadEstimator {
 
   private double getLogResidual(double nowSeconds) {
     double mean = logResidual.getMean() * computeResidualDecay(nowSeconds);
-    return Math.abs(mean) < MIN_LOG_RESIDUAL ? 0 : mean;
+    return mean < MIN_LOG_RESIDUAL ? 0 : mean;
   }
 
   private double computeResidualDecay(double nowSeconds) {

@@ -15,7 +15,11 @@ import java.util.Optional;
  */
 public final class ReportScheduler {
   private static final double BUDGET_FRACTION = 0.0025;
-  private static final double REFRESH_INTERVAL_SECONDS = 3;
+  private static final double REFRESH_INTERVAL_SECONDS = 30;
+
+  /** A message, even an empty one, tells the receiver that the values it omits have not changed. */
+  private static final double KEEPALIVE_INTERVAL_SECONDS = 2;
+
   private static final double MESSAGE_BYTE_COUNT = 200;
   private static final double REPORT_BYTE_COUNT = 90;
   private static final double SHAPE_BYTE_COUNT = 90;
@@ -55,7 +59,7 @@ public final class ReportScheduler {
     }
     // Refreshes leave half of the budget untouched, so that a change is never held up by them.
     boolean isRefreshDue =
-        nowSeconds - lastRefreshSeconds >= REFRESH_INTERVAL_SECONDS / 3 && balance > 2000;
+        nowSeconds - lastRefreshSeconds >= KEEPALIVE_INTERVAL_SECONDS && balance > 2000;
     List<Report> chosenReports = new ArrayList<>();
     for (Report report : reports) {
       var key = new Key(report.getClass(), report.getSubject());
@@ -78,7 +82,7 @@ public final class ReportScheduler {
         iterator.remove();
       }
     }
-    if (chosenReports.isEmpty() && shapes.isEmpty()) {
+    if (chosenReports.isEmpty() && !isRefreshDue) {
       return Optional.empty();
     }
     budget.spendTokens(

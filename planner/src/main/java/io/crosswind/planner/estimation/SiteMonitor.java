@@ -21,6 +21,16 @@ public final class SiteMonitor {
   /** Scheduling and timer noise, which dominates the time of shorter stages. */
   private static final double TIMING_NOISE_SECONDS = 0.003;
 
+  /**
+   * A stage whose work is less certain than this, as that of a new shape is, says nothing on load.
+   */
+  private static final double MAX_LOAD_SAMPLE_DEVIATION = 0.7;
+
+  /**
+   * A stage that has just started counts as backlog for at most this long, whatever its estimate.
+   */
+  private static final double MAX_UNPROVEN_SECONDS = 60;
+
   private static final double SURPRISE_DEVIATION_COUNT = 2.5;
   private static final double MAX_DEFERRAL_SECONDS = 2.5;
 
@@ -169,7 +179,10 @@ public final class SiteMonitor {
           new Backlog.Group(
               1,
               RemainingWork.estimateIdleSeconds(
-                  stage.work.expected().idleSeconds(), getAttainedService(stage))));
+                  Math.min(
+                      stage.work.expected().idleSeconds(),
+                      MAX_UNPROVEN_SECONDS + 2 * getAttainedService(stage)),
+                  getAttainedService(stage))));
     }
     return load.getState(nowSeconds, slotCount, Backlog.mergeGroups(groups));
   }
@@ -202,7 +215,9 @@ public final class SiteMonitor {
   }
 
   private void learnSample(double nowSeconds, Sample sample, boolean isTimeReliable) {
-    if (isTimeReliable && sample.work().expected().idleSeconds() > 3 * TIMING_NOISE_SECONDS) {
+    if (isTimeReliable
+        && sample.work().expected().idleSeconds() > 3 * TIMING_NOISE_SECONDS
+        && computeDeviation(sample) < MAX_LOAD_SAMPLE_DEVIATION) {
       load.recordResidual(nowSeconds, computeLogRatio(sample), computeDeviation(sample));
     }
     var actual =

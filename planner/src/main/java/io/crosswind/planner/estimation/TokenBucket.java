@@ -20,6 +20,10 @@ final class TokenBucket {
     return balance;
   }
 
+  void addTokens(double tokenCount) {
+    balance = Math.min(capacity, balance + tokenCount);
+  }
+
   void spendTokens(double tokenCount) {
     balance -= tokenCount;
   }

@@ -24,10 +24,10 @@ class ClusterViewTest {
 
   @Test
   void leavesOutUnusableCopiesUnlessNoOtherIsLeft() {
-    view.applyReport(0, "eu", createReport(PRIMARY, 1, DOWN, false));
-    view.applyReport(0, "eu", createReport(REPLICA, 1, UP, false));
+    view.applyReports(0, "eu", List.of(createReport(PRIMARY, 1, DOWN, false)));
+    view.applyReports(0, "eu", List.of(createReport(REPLICA, 1, UP, false)));
     assertThat(buildState(0, false).servers()).containsOnlyKeys("orders_r1");
-    view.applyReport(0, "eu", createReport(REPLICA, 1, UP, true));
+    view.applyReports(0, "eu", List.of(createReport(REPLICA, 1, UP, true)));
     assertThat(buildState(0, false).servers()).containsOnlyKeys("orders");
   }
 
@@ -48,7 +48,7 @@ class ClusterViewTest {
 
   @Test
   void widensDeviationWithAgeAndIgnoresLoadWithoutLiveCosts() {
-    view.applyReport(0, "eu", createReport(PRIMARY, 4, UP, false));
+    view.applyReports(0, "eu", List.of(createReport(PRIMARY, 4, UP, false)));
     assertThat(getPrimaryLoad(60, false).logDeviation())
         .isGreaterThan(3 * getPrimaryLoad(0, false).logDeviation());
     assertThat(getPrimaryLoad(0, false).computeSlowdown(1)).isEqualTo(4);

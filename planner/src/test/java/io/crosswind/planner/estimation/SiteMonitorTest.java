@@ -79,6 +79,18 @@ class SiteMonitorTest {
   }
 
   @Test
+  void staysBoundedAfterAbsurdEstimates() {
+    var absurd = new WorkEstimate.Work(100, 1000, 1e30);
+    for (int index = 0; index < 200; index++) {
+      runStage(new WorkEstimate(SHAPE + 1, 0, absurd, absurd), 0.001, 0);
+      runStage(0.1, 0);
+      recordProbes(1, 0, 1);
+    }
+    assertThat(getExpectedSeconds() * getLoad().computeSlowdown(1))
+        .isCloseTo(0.1, withinPercentage(30));
+  }
+
+  @Test
   void countsStageAsBacklogUntilFinalState() {
     SiteMonitor.TrackedStage stage = site.addStage(new WorkEstimate(SHAPE, 0, PRIOR, PRIOR));
     assertThat(getLoad().backlog().sumIdleSeconds()).isEqualTo(0.1);
@@ -109,8 +121,14 @@ class SiteMonitorTest {
   }
 
   private void runStage(double executionSeconds, double networkSeconds) {
-    SiteMonitor.TrackedStage stage =
-        site.addStage(new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR)));
+    runStage(
+        new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR)),
+        executionSeconds,
+        networkSeconds);
+  }
+
+  private void runStage(WorkEstimate work, double executionSeconds, double networkSeconds) {
+    SiteMonitor.TrackedStage stage = site.addStage(work);
     site.recordProgress(nowSeconds, stage, createProgress(StageProgress.State.RUNNING, 0, 0));
     nowSeconds += executionSeconds;
     site.recordProgress(

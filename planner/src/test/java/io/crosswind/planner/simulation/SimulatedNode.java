@@ -85,7 +85,7 @@ final class SimulatedNode {
 
   ClusterCostModel getCostModel() {
     if (cluster.getPolicy().reportIntervalSeconds() <= TICK_SECONDS) {
-      listReports().forEach(report -> view.applyReport(events.getNowSeconds(), name, report));
+      view.applyReports(events.getNowSeconds(), name, listReports());
     }
     ClusterState state =
         view.buildState(
@@ -125,7 +125,7 @@ final class SimulatedNode {
     peers.forEach((toNode, peer) -> probeLink(nowSeconds, toNode, peer));
     if (tickCount++ % Math.round(cluster.getPolicy().reportIntervalSeconds() / TICK_SECONDS) == 0) {
       List<Report> reports = listReports();
-      reports.forEach(report -> view.applyReport(nowSeconds, name, report));
+      view.applyReports(nowSeconds, name, reports);
       peers.forEach((toNode, peer) -> sendReports(nowSeconds, toNode, peer, reports));
     }
     events.scheduleAfter(TICK_SECONDS, this::runTick);
@@ -180,7 +180,7 @@ final class SimulatedNode {
 
   private void applyUpdate(String fromNode, ReportScheduler.Update update) {
     update.shapes().forEach(workModel::mergeEstimate);
-    update.reports().forEach(report -> view.applyReport(events.getNowSeconds(), fromNode, report));
+    view.applyReports(events.getNowSeconds(), fromNode, update.reports());
   }
 
   private List<Report> listReports() {

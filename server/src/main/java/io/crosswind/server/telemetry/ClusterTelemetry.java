@@ -242,7 +242,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private void applyReports(String fromNode, List<Report> reports) {
     double nowSeconds = MonotonicClock.readSeconds();
     synchronized (view) {
-      reports.forEach(report -> view.applyReport(nowSeconds, fromNode, report));
+      view.applyReports(nowSeconds, fromNode, reports);
     }
   }
 
