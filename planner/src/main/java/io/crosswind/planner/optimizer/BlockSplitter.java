@@ -278,6 +278,7 @@ final class BlockSplitter {
         Grouping.of(List.copyOf(groupKeys))
             .withHaving(groupKeys.isEmpty() ? List.of(PartialAggregator.HAS_ROWS) : List.of());
     replaceGroup(group, outputs, keys, targets -> group.createBody(targets).withGrouping(grouping));
+    decomposer.markLastFragmentAsPartialAggregate();
     return true;
   }
 

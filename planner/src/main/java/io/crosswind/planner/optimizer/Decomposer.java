@@ -167,8 +167,12 @@ final class Decomposer {
         inputIds.add(id);
       }
     }
-    fragments.add(new Fragment(fragments.size(), body, sources, types, inputIds));
+    fragments.add(new Fragment(fragments.size(), body, sources, types, inputIds, false));
     return fragments.size() - 1;
+  }
+
+  void markLastFragmentAsPartialAggregate() {
+    fragments.add(fragments.removeLast().asPartialAggregate());
   }
 
   Fragment getFragment(int id) {

@@ -11,9 +11,20 @@ import java.util.List;
  * @param sources each runs {@code body} on its own partitions, and the fragment is the UNION ALL of
  *     their rows; empty if a node runs it
  * @param inputIds the fragments that {@code body} reads, once for each reference
+ * @param isPartialAggregate whether its reader merges its groups, so that any split of the rows
+ *     works
  */
 record Fragment(
-    int id, Query body, List<String> sources, List<ValueType> types, List<Integer> inputIds) {
+    int id,
+    Query body,
+    List<String> sources,
+    List<ValueType> types,
+    List<Integer> inputIds,
+    boolean isPartialAggregate) {
+  Fragment asPartialAggregate() {
+    return new Fragment(id, body, sources, types, inputIds, true);
+  }
+
   boolean isAtSources() {
     return !sources.isEmpty();
   }

@@ -23,9 +23,12 @@ import java.util.stream.Stream;
 final class NodeStagePrinter extends StagePrinter {
   private final Predicate<Step> isInlined;
   private final Map<Integer, Set<List<Integer>>> lookupColumns = new HashMap<>();
+  private final int firstInputIndex;
   private Step currentStep;
 
-  NodeStagePrinter(Step step, Predicate<Step> isInlined) {
+  /** {@code firstInputIndex} is 1 if input 0 is the output of an {@link OperatorPipeline}. */
+  NodeStagePrinter(Step step, Predicate<Step> isInlined, int firstInputIndex) {
+    this.firstInputIndex = firstInputIndex;
     this.currentStep = step;
     this.isInlined = isInlined;
   }
@@ -37,6 +40,10 @@ final class NodeStagePrinter extends StagePrinter {
 
   @Override
   protected void appendFragment(FromEntry entry, int fragmentId) {
+    if (fragmentId == OperatorPipeline.FRAGMENT_ID) {
+      output.append(Operation.LocalSql.formatInputPlaceholder(0));
+      return;
+    }
     Step consumer = currentStep;
     Step input = Objects.requireNonNull(consumer.inputs().get(fragmentId));
     if (isInlined.test(input)) {
@@ -45,7 +52,7 @@ final class NodeStagePrinter extends StagePrinter {
       currentStep = consumer;
       return;
     }
-    int index = addInput(InputUse.ofAllColumns(input));
+    int index = firstInputIndex + addInput(InputUse.ofAllColumns(input));
     output.append(Operation.LocalSql.formatInputPlaceholder(index));
     List<Integer> columns = findCorrelatedColumns(consumer.getFragment().body(), entry);
     if (!columns.isEmpty()) {

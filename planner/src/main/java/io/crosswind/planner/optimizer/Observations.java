@@ -2,7 +2,9 @@ package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +42,22 @@ final class Observations {
               : Math.max((double) stage.progress().rowCount(), prior * expectedRatio);
     }
     return priorRowCount == 0 ? expectedRatio : Math.max(0.5, actualRowCount) / priorRowCount;
+  }
+
+  /** Returns the stages without inputs at {@code site} whose rows have all reached a consumer. */
+  Map<Operation, Stage> listDeliveredScans(Site site) {
+    Map<Operation, Stage> scans = new HashMap<>();
+    for (List<DispatchedStage> stages : stagesByKey.values()) {
+      for (DispatchedStage dispatched : stages) {
+        Stage stage = dispatched.stage();
+        if (stage.inputs().isEmpty()
+            && stage.site().withGeneration(0).equals(site)
+            && !listDeliveredNodes(List.of(dispatched)).isEmpty()) {
+          scans.put(stage.operation(), stage);
+        }
+      }
+    }
+    return scans;
   }
 
   /** Returns the dispatched stages of a step at {@code site}. */

@@ -21,6 +21,7 @@ import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry.FragmentReference;
 import io.crosswind.planner.sql.FromEntry.Relation;
 import io.crosswind.planner.sql.FromEntry.Table;
+import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.Select;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -38,11 +40,18 @@ final class PlanEmitter {
   private final QueryContext context;
   private final Shippability shippability;
   private final Map<String, Site.Server> servers;
+  private final Observations observations;
+  private final Map<Long, Optional<OperatorPipeline>> pipelines = new HashMap<>();
   private final Map<Long, Stage> stages = new LinkedHashMap<>();
   private final Map<Long, List<Long>> stageIdsByStep = new HashMap<>();
   private final Set<Long> inlinedKeys = new HashSet<>();
 
-  PlanEmitter(QueryContext context, Shippability shippability, Map<String, Site.Server> servers) {
+  PlanEmitter(
+      QueryContext context,
+      Shippability shippability,
+      Map<String, Site.Server> servers,
+      Observations observations) {
+    this.observations = observations;
     this.context = context;
     this.shippability = shippability;
     this.servers = servers;
@@ -85,7 +94,9 @@ final class PlanEmitter {
         boolean isOnSameNode =
             !step.getFragment().isAtSources()
                 && !input.getFragment().isAtSources()
-                && getNode(step).equals(getNode(input));
+                && getNode(step).equals(getNode(input))
+                && findPipeline(step).isEmpty()
+                && findPipeline(input).isEmpty();
         useCounts.merge(
             input.key(), isOnSameNode && !isInSublink(step, inputId) ? 1 : 2, Integer::sum);
       }
@@ -170,10 +181,70 @@ final class PlanEmitter {
                 .toList();
       }
       double size = computeRelativeSize(step, partitions);
-      stageIds.add(
-          addStage(Objects.requireNonNull(servers.get(source)), operation, inputs, step, size));
+      Site.Server server = Objects.requireNonNull(servers.get(source));
+      List<Long> chunkIds = emitChunks(step, server, inputs, size);
+      stageIds.addAll(
+          chunkIds.isEmpty() ? List.of(addStage(server, operation, inputs, step, size)) : chunkIds);
     }
     return stageIds;
+  }
+
+  /**
+   * Returns the chunks of a long scan; empty if one statement does all of it. A reduction is
+   * optional, so chunks that an earlier plan finished without one stay, and only the rest is
+   * reduced.
+   */
+  private List<Long> emitChunks(Step step, Site.Server server, List<Input> inputs, double size) {
+    boolean isLongScan = ScanChunks.isLongScan(context, step);
+    Map<Operation, Stage> deliveredScans =
+        step.keys().isEmpty() ? Map.of() : observations.listDeliveredScans(server);
+    if (!isLongScan && deliveredScans.isEmpty()) {
+      return List.of();
+    }
+    List<Expression> ranges = ScanChunks.listRangeConditions(context, step, server.source());
+    List<Long> stageIds = new ArrayList<>();
+    List<Expression> remainingRanges = new ArrayList<>();
+    for (Expression range : ranges) {
+      Stage delivered =
+          deliveredScans.isEmpty()
+              ? null
+              : deliveredScans.get(printChunk(step.withoutKeys(), server, range));
+      if (delivered == null) {
+        remainingRanges.add(range);
+      } else {
+        stageIds.add(
+            addStage(
+                Stage.create(
+                    server,
+                    delivered.operation(),
+                    List.of(),
+                    delivered.columnCount(),
+                    delivered.work())));
+      }
+    }
+    if (isLongScan) {
+      remainingRanges.forEach(range ->
+          stageIds.add(
+              addStage(
+                  server, printChunk(step, server, range), inputs, step, size / ranges.size())));
+    } else if (!stageIds.isEmpty() && !remainingRanges.isEmpty()) {
+      stageIds.add(
+          addStage(
+              server,
+              printChunk(step, server, new Expression.Or(remainingRanges)),
+              inputs,
+              step,
+              size * remainingRanges.size() / ranges.size()));
+    }
+    return stageIds;
+  }
+
+  private Operation printChunk(Step step, Site.Server server, Expression range) {
+    SourceStagePrinter printer =
+        new SourceStagePrinter(context, shippability, step, server.source());
+    return new Operation.SourceSql(
+        printer.printQuery(ScanChunks.restrictBody(step.getFragment(), range)),
+        List.copyOf(printer.tables));
   }
 
   /** Returns the size of a source's partitions, relative to those that the estimate is for. */
@@ -187,14 +258,61 @@ final class PlanEmitter {
   }
 
   private long emitNodeStage(Step step) {
-    NodeStagePrinter printer =
-        new NodeStagePrinter(step, input -> inlinedKeys.contains(input.key()));
-    Operation operation = new Operation.LocalSql(printer.printQuery(step.getFragment().body()));
+    Query body = step.getFragment().body();
     List<Input> inputs = new ArrayList<>();
+    OperatorPipeline pipeline = findPipeline(step).orElse(null);
+    if (pipeline != null) {
+      inputs.add(emitOperators(step, pipeline));
+      if (pipeline.residual() == null) {
+        return inputs.getFirst().producerIds().getFirst();
+      }
+      body = pipeline.residual();
+    }
+    NodeStagePrinter printer =
+        new NodeStagePrinter(step, input -> inlinedKeys.contains(input.key()), inputs.size());
+    Operation operation = new Operation.LocalSql(printer.printQuery(body));
     for (InputUse use : printer.inputUses) {
       inputs.add(createInput(use, isRequired(step, use), printer.listLookupColumns(inputs.size())));
     }
     return addStage(new Site.Node(getNode(step), 0), operation, inputs, step, 1);
+  }
+
+  private Optional<OperatorPipeline> findPipeline(Step step) {
+    return pipelines.computeIfAbsent(step.key(), _ -> OperatorPipeline.findPipeline(context, step));
+  }
+
+  /** Returns the output of the last operator. */
+  private Input emitOperators(Step step, OperatorPipeline pipeline) {
+    Input output = createInput(InputUse.ofAllColumns(pipeline.probe()), false, List.of());
+    long shape = step.shape();
+    for (OperatorPipeline.OperatorStage operator : pipeline.stages()) {
+      List<Input> inputs =
+          operator.build() == null
+              ? List.of(output)
+              : List.of(
+                  output, createInput(InputUse.ofAllColumns(operator.build()), false, List.of()));
+      shape = FragmentGraph.mixHashes(shape, 1);
+      WorkEstimate work =
+          new WorkEstimate(
+              shape, FragmentGraph.mixHashes(step.key(), shape), operator.work(), operator.work());
+      int columnCount = operator.types().size();
+      long stageId =
+          addStage(
+              Stage.create(
+                  new Site.Node(getNode(step), 0),
+                  operator.operation(),
+                  inputs,
+                  columnCount,
+                  work));
+      output =
+          new Input(
+              List.of(stageId),
+              Projection.ofAllColumns(columnCount),
+              operator.types(),
+              false,
+              List.of());
+    }
+    return output;
   }
 
   /** Returns whether {@code step} has no rows if the input has none. */
@@ -228,8 +346,11 @@ final class PlanEmitter {
             step.key(),
             scaleWork(step.prior(), size),
             scaleWork(step.expected(), size));
-    Stage stage =
-        Stage.create(site, operation, inputs, step.getFragment().body().getColumnCount(), work);
+    return addStage(
+        Stage.create(site, operation, inputs, step.getFragment().body().getColumnCount(), work));
+  }
+
+  private long addStage(Stage stage) {
     stages.putIfAbsent(stage.id(), stage);
     return stage.id();
   }

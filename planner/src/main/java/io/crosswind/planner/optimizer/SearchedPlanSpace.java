@@ -144,7 +144,11 @@ final class SearchedPlanSpace implements PlanSpace {
   }
 
   private Plan emitPlan(Candidate candidate) {
-    return new PlanEmitter(context, shippability, candidate.evaluator().servers)
+    return new PlanEmitter(
+            context,
+            shippability,
+            candidate.evaluator().servers,
+            candidate.evaluator().observations)
         .emitPlan(candidate.getRoot(), candidate.evaluator().getCoordinatorNode());
   }
 }

@@ -58,6 +58,11 @@ record Step(
     return Objects.requireNonNull(keys.get(keySourceId));
   }
 
+  Step withoutKeys() {
+    return new Step(
+        key, shape, vertex, inputs, Map.of(), rows, prior, expected, locations, costSeconds);
+  }
+
   Fragment getFragment() {
     return vertex.fragment();
   }

@@ -51,7 +51,7 @@ final class StepEvaluator {
   private final QueryContext context;
   private final QueryEstimator estimator;
   private final CostModel costModel;
-  private final Observations observations;
+  final Observations observations;
   private final @Nullable RandomGenerator siteRandom;
   private final Map<Site.Server, Double> nominalSeconds = new HashMap<>();
   private final Map<Long, Step> steps = new HashMap<>();

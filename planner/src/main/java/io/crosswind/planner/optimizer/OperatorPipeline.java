@@ -1,0 +1,270 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.optimizer.JoinLowering.Join;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.Column;
+import io.crosswind.planner.sql.Expressions;
+import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.FromEntry.FragmentReference;
+import io.crosswind.planner.sql.Query.Select;
+import io.crosswind.planner.sql.Trees;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Java operators that compute the first part of a node step, and the block that PostgreSQL runs
+ * on their output.
+ *
+ * @param probe the input of the first operator; each later one reads the one before it
+ * @param residual reads the last operator as fragment {@link #FRAGMENT_ID}; null if the last
+ *     operator's output is the step's
+ */
+record OperatorPipeline(Step probe, List<OperatorStage> stages, @Nullable Select residual) {
+  static final int FRAGMENT_ID = -1;
+  private static final String ALIAS = "operator output";
+
+  /** Below this, the private PostgreSQL takes a few milliseconds and extra stages gain nothing. */
+  private static final double MIN_INPUT_ROW_COUNT = 5_000;
+
+  private static final double VALUE_BYTES = 9;
+
+  /** {@code build} is input 1 of a join, and null for an aggregate. */
+  record OperatorStage(
+      Operation operation, @Nullable Step build, List<ValueType> types, Work work) {}
+
+  /** Returns the pipeline of a node step, if it has one that is faster than PostgreSQL alone. */
+  static Optional<OperatorPipeline> findPipeline(QueryContext context, Step step) {
+    if (!context.isEnabled(Rewrite.JAVA_OPERATORS)
+        || !(step.getFragment().body() instanceof Select block)
+        || block.hasFullJoin()) {
+      return Optional.empty();
+    }
+    Optional<FromEntry> probe =
+        block.from().stream()
+            .filter(entry -> entry.isInner() && JoinLowering.findInput(step, entry) != null)
+            .max(Comparator.comparingDouble(entry -> getInput(step, entry).rows().rowCount()));
+    boolean isWorthTrying =
+        context.isRandom()
+            ? (step.key() ^ context.request.options().randomPlanSeed()) % 3 != 0
+            : probe.isPresent()
+                && getInput(step, probe.get()).rows().rowCount() >= MIN_INPUT_ROW_COUNT;
+    if (probe.isEmpty() || !isWorthTrying || context.functions.isVolatile(block)) {
+      return Optional.empty();
+    }
+    return new Builder(context, step, block, probe.get()).buildPipeline();
+  }
+
+  private static Step getInput(Step step, FromEntry entry) {
+    return Objects.requireNonNull(JoinLowering.findInput(step, entry));
+  }
+
+  private static final class Builder {
+    private final QueryContext context;
+    private final Step probe;
+    private final JoinLowering lowering;
+    private final List<OperatorStage> stages = new ArrayList<>();
+    private Select block;
+
+    /** The columns and rows that the last stage outputs. */
+    private List<Expression> columns;
+
+    private double rowCount;
+
+    /** The time that PostgreSQL would take for the work of {@code stages}, less their own. */
+    private double savedSeconds;
+
+    Builder(QueryContext context, Step step, Select original, FromEntry probeEntry) {
+      this.context = context;
+      probe = getInput(step, probeEntry);
+      lowering = new JoinLowering(context, step, original, probeEntry);
+      columns = probeEntry.listColumns();
+      rowCount = probe.rows().rowCount();
+      savedSeconds = WorkFormulas.estimateInputSeconds(rowCount, columns.size());
+      // The output takes the position of the first joined entry, which later entries may refer to.
+      List<FromEntry> from = new ArrayList<>(original.from());
+      int position =
+          IntStream.range(0, from.size())
+              .filter(index -> lowering.joinedAliases.contains(from.get(index).alias()))
+              .findFirst()
+              .orElseThrow();
+      from.removeIf(entry -> lowering.joinedAliases.contains(entry.alias()));
+      from.add(position, FromEntry.of(ALIAS, new FragmentReference(FRAGMENT_ID), List.of()));
+      block = original.withFrom(from).withWhere(lowering.remainingConjuncts);
+    }
+
+    Optional<OperatorPipeline> buildPipeline() {
+      boolean isPassThrough =
+          !lowering.joins.isEmpty()
+              && block.from().size() == 1
+              && block.equals(Select.of(block.targets(), block.from(), List.of()))
+              && !block.targets().isEmpty()
+              && block.targets().stream().allMatch(Column.class::isInstance);
+      for (int index = 0; index < lowering.joins.size(); index++) {
+        List<Join> laterJoins = lowering.joins.subList(index + 1, lowering.joins.size());
+        Set<Expression> neededColumns = listUsedColumns(block);
+        laterJoins.forEach(later -> neededColumns.addAll(later.probeKeys()));
+        addJoin(
+            lowering.joins.get(index),
+            isPassThrough && laterJoins.isEmpty() ? block.targets() : List.copyOf(neededColumns));
+      }
+      if (block.from().size() == 1) {
+        addAggregate();
+      }
+      if (!isPassThrough) {
+        savedSeconds -= WorkFormulas.estimateInputSeconds(rowCount, columns.size());
+      }
+      if (stages.isEmpty() || (savedSeconds <= 0 && !context.isRandom())) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          new OperatorPipeline(probe, stages, isPassThrough ? null : createResidual()));
+    }
+
+    private void addJoin(Join join, List<Expression> neededColumns) {
+      List<Expression> buildColumns = join.entry().listColumns();
+      List<Expression> available = Expressions.concat(columns, buildColumns);
+      List<Expression> outputs = neededColumns.stream().filter(available::contains).toList();
+      if (outputs.isEmpty()) {
+        outputs = List.of(columns.getFirst());
+      }
+      double buildRowCount = join.input().rows().rowCount();
+      double outputRowCount = Math.max(1, rowCount * join.fanOut());
+      savedSeconds +=
+          WorkFormulas.estimateInputSeconds(buildRowCount, buildColumns.size())
+              + WorkFormulas.estimateJoinSeconds(rowCount, buildRowCount, outputRowCount);
+      addStage(
+          new Operation.HashJoin(
+              join.type(),
+              findIndexes(join.probeKeys(), columns),
+              findIndexes(join.buildKeys(), buildColumns),
+              findIndexes(outputs, available)),
+          join.input(),
+          outputs,
+          outputs.stream().map(context.types::getType).toList(),
+          buildRowCount,
+          outputRowCount);
+    }
+
+    private void addAggregate() {
+      AggregateLowering aggregates = new AggregateLowering(context, ALIAS);
+      Select residual = aggregates.splitAggregates(block).orElse(null);
+      if (residual == null) {
+        return;
+      }
+      List<Expression> groupColumns = List.copyOf(listUsedColumns(residual));
+      double groupCount =
+          Math.min(
+              rowCount,
+              groupColumns.stream()
+                  .mapToDouble(lowering::getDistinctCount)
+                  .reduce(1, (product, count) -> product * count));
+      // Without group columns there is a row even for no input, which only a plain aggregate
+      // absorbs.
+      boolean isPlainAggregate =
+          residual.where().isEmpty()
+              && Objects.requireNonNull(residual.grouping()).keys().isEmpty()
+              && !aggregates.partialColumns.isEmpty()
+              && !Expressions.contains(
+                  residual,
+                  node ->
+                      node instanceof Expression.Call call
+                          && context.functions.isAggregate(call)
+                          && Expressions.findFreeColumns(call).isEmpty());
+      if ((groupColumns.isEmpty() && !isPlainAggregate)
+          || (groupCount > rowCount / 2 && !context.isRandom())) {
+        return;
+      }
+      Set<AggregateLowering.Partial> partials = aggregates.partialColumns.keySet();
+      List<Operation.AggregateCall> calls =
+          partials.stream()
+              .map(partial ->
+                  new Operation.AggregateCall(
+                      partial.function(),
+                      partial.argument() == null ? 0 : columns.indexOf(partial.argument())))
+              .toList();
+      savedSeconds += WorkFormulas.estimateAggregateSeconds(rowCount, groupCount, calls.size());
+      block = residual;
+      addStage(
+          new Operation.Aggregate(findIndexes(groupColumns, columns), calls),
+          null,
+          Expressions.concat(groupColumns, List.copyOf(aggregates.partialColumns.values())),
+          Stream.concat(
+                  groupColumns.stream().map(context.types::getType),
+                  partials.stream().map(aggregates::getType))
+              .toList(),
+          groupCount,
+          groupCount);
+    }
+
+    private void addStage(
+        Operation operation,
+        @Nullable Step build,
+        List<Expression> outputs,
+        List<ValueType> types,
+        double buildRowCount,
+        double outputRowCount) {
+      double seconds =
+          WorkFormulas.estimateOperatorSeconds(
+              buildRowCount, rowCount, outputRowCount, outputs.size());
+      stages.add(
+          new OperatorStage(
+              operation,
+              build,
+              types,
+              new Work(outputRowCount, outputRowCount * outputs.size() * VALUE_BYTES, seconds)));
+      savedSeconds -= seconds;
+      columns = outputs;
+      rowCount = outputRowCount;
+    }
+
+    private Select createResidual() {
+      List<String> names =
+          IntStream.range(0, columns.size()).mapToObj(index -> "c" + index).toList();
+      Map<Column, Expression> renamed = new HashMap<>();
+      for (int index = 0; index < columns.size(); index++) {
+        renamed.put((Column) columns.get(index), new Column(ALIAS, names.get(index)));
+      }
+      Select residual = Expressions.substitute(block, renamed);
+      return residual.withFrom(
+          Trees.mapList(
+              residual.from(),
+              entry ->
+                  entry.alias().equals(ALIAS)
+                      ? entry.withRelation(entry.relation(), names)
+                      : entry));
+    }
+
+    private Set<Expression> listUsedColumns(Select select) {
+      Set<Expression> used = new LinkedHashSet<>();
+      Expressions.visit(
+          select,
+          node -> {
+            if (node instanceof Column column
+                && lowering.joinedAliases.contains(column.relation())) {
+              used.add(column);
+            }
+          },
+          _ -> {});
+      return used;
+    }
+
+    private static List<Integer> findIndexes(
+        List<? extends Expression> selected, List<Expression> available) {
+      return selected.stream().map(available::indexOf).toList();
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.schema.SourceProfile;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.Column;
+import io.crosswind.planner.sql.Expression.Constant;
+import io.crosswind.planner.sql.Expression.Operator;
+import io.crosswind.planner.sql.Expressions;
+import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.FromEntry.FragmentReference;
+import io.crosswind.planner.sql.FromEntry.Table;
+import io.crosswind.planner.sql.Query;
+import io.crosswind.planner.sql.Query.Select;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a source's part of a fragment into ranges of row addresses, which run as separate stages
+ * under one snapshot.
+ *
+ * <p>The ranges partition every address, whatever the statistics say, and the fragment distributes
+ * over UNION ALL of its one table, so the chunks together return the fragment's rows. The ranges
+ * depend on the table alone, so that plans with different reductions share them.
+ */
+final class ScanChunks {
+  /** 64 MiB, which an idle server scans in 0.1 to 1 s. */
+  private static final long MIN_CHUNK_PAGE_COUNT = 8_192;
+
+  private static final int MAX_CHUNK_COUNT = 32;
+  private static final int MAX_FRAGMENT_STAGE_COUNT = 256;
+
+  /** Shorter stages lose more to the exported snapshot than they can gain. */
+  private static final double MIN_SCAN_SECONDS = 0.4;
+
+  /** Earlier versions read the whole table for each range. */
+  private static final int MIN_MAJOR_VERSION = 14;
+
+  private ScanChunks() {}
+
+  /** Returns one condition for each chunk; empty if the step cannot be split at {@code source}. */
+  static List<Expression> listRangeConditions(QueryContext context, Step step, String source) {
+    FromEntry entry =
+        context.isEnabled(Rewrite.CHUNKING)
+            ? findChunkableEntry(context, step.getFragment())
+            : null;
+    if (entry == null || !(entry.relation() instanceof Table table)) {
+      return List.of();
+    }
+    SourceTable partition = context.getPartition(table.name(), source);
+    SourceProfile profile = context.request.catalog().sources().get(source);
+    if (!partition.isHeap() || profile == null || profile.majorVersion() < MIN_MAJOR_VERSION) {
+      return List.of();
+    }
+    List<String> boundaries =
+        context.isRandom()
+            ? listTestBoundaries(context)
+            : listBoundaries(partition, step.getFragment().sources().size());
+    Column address = new Column(entry.alias(), "ctid");
+    List<Expression> conditions = new ArrayList<>();
+    for (int index = 0; index <= boundaries.size() && !boundaries.isEmpty(); index++) {
+      List<Expression> bounds = new ArrayList<>();
+      if (index > 0) {
+        bounds.add(new Operator(">=", address, new Constant(boundaries.get(index - 1), "tid")));
+      }
+      if (index < boundaries.size()) {
+        bounds.add(new Operator("<", address, new Constant(boundaries.get(index), "tid")));
+      }
+      conditions.add(Expressions.combineConjuncts(bounds));
+    }
+    return conditions;
+  }
+
+  /** Returns whether the step reads its whole table. A selective index scan is not split. */
+  static boolean isLongScan(QueryContext context, Step step) {
+    TableModel model = step.vertex().largestTable();
+    if (model == null || context.isRandom()) {
+      return context.isRandom() && step.key() % 2 == 0;
+    }
+    double scanSeconds =
+        WorkFormulas.estimateScanSeconds(model.rowCount, (double) model.table.pageCount(), 0);
+    return step.prior().idleSeconds() >= Math.max(MIN_SCAN_SECONDS, scanSeconds)
+        && model.accessSeconds >= scanSeconds
+        && !hasIndexedKeyFilter(step, model);
+  }
+
+  /** Returns the body of a fragment for which {@link #listRangeConditions} is not empty. */
+  static Query restrictBody(Fragment fragment, Expression condition) {
+    Select select = (Select) fragment.body();
+    return select.withWhere(Expressions.concat(select.where(), List.of(condition)));
+  }
+
+  private static boolean hasIndexedKeyFilter(Step step, TableModel model) {
+    return Expressions.contains(
+        step.getFragment().body(),
+        node ->
+            node instanceof Expression.KeyFilter(var id, var operand)
+                && step.keys().containsKey(id)
+                && Double.isFinite(model.estimateLookupSeconds(operand, 1, 1)));
+  }
+
+  /** Each chunk would repeat the work on a second table or a subquery, so there may be none. */
+  private static @Nullable FromEntry findChunkableEntry(QueryContext context, Fragment fragment) {
+    if (!(fragment.body() instanceof Select select)
+        || select.limit() != null
+        || !select.orderBy().isEmpty()
+        || select.hasFullJoin()
+        || !(fragment.isPartialAggregate() || context.functions.isRowPreserving(select))
+        || Expressions.contains(select, Expression.Sublink.class::isInstance)) {
+      return null;
+    }
+    List<FromEntry> entries =
+        select.from().stream()
+            .filter(entry -> !(entry.relation() instanceof FragmentReference))
+            .toList();
+    return entries.size() == 1
+            && entries.getFirst().isInner()
+            && entries.getFirst().relation() instanceof Table table
+            && table.sample() == null
+        ? entries.getFirst()
+        : null;
+  }
+
+  private static List<String> listBoundaries(SourceTable partition, int sourceCount) {
+    int chunkCount =
+        (int)
+            Math.min(
+                partition.pageCount() / MIN_CHUNK_PAGE_COUNT,
+                Math.clamp(MAX_FRAGMENT_STAGE_COUNT / sourceCount, 1, MAX_CHUNK_COUNT));
+    return IntStream.range(1, chunkCount)
+        .mapToObj(index -> "(" + partition.pageCount() * index / chunkCount + ",0)")
+        .toList();
+  }
+
+  /** Random plans split inside the first page, so that the smallest tables have chunks. */
+  private static List<String> listTestBoundaries(QueryContext context) {
+    return context.request.options().randomPlanSeed() % 2 == 0
+        ? List.of("(0,4)")
+        : List.of("(0,2)", "(0,9)");
+  }
+}
