@@ -2,7 +2,6 @@ package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
 import io.crosswind.planner.plan.Site;
@@ -62,8 +61,7 @@ final class ServerSelector {
         candidates = all.isEmpty() ? Stream.ofNullable(serversInUse.get(source)).toList() : all;
       }
       if (candidates.isEmpty()) {
-        throw new QueryException(
-            SqlState.CONNECTION_FAILURE, "source \"%s\" has no reachable server".formatted(source));
+        throw new QueryException(UnreachableSource.createError(source));
       }
       candidatesBySource.put(source, candidates);
     }

@@ -17,6 +17,7 @@ import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.RunningQuery;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -82,7 +83,8 @@ public final class Coordinator implements QueryService {
         localNode,
         toMillis(estimate.seconds()),
         toMillis(estimate.p90Seconds()),
-        ExecutionSummary.create(graph, List.of(), request.receivedNanos(), false).stages());
+        ExecutionSummary.create(graph, Map.of(), List.of(), request.receivedNanos(), false)
+            .stages());
   }
 
   @Override
@@ -163,10 +165,7 @@ public final class Coordinator implements QueryService {
           });
       String sql = request.query().sql();
       query =
-          services
-              .admission()
-              .prepareQuery(
-                  request.user(), sql, () -> PlannedQuery.planQuery(request, now, services));
+          PlannedQuery.planWhenReachable(() -> services.admission().prepareQuery(request.user(), sql, () -> PlannedQuery.planQuery(request, now, services)));
       reservation = services.admission().admitQuery(request.user(), sql, query.plan());
     } catch (QueryException failure) {
       throw countRefusal(failure);

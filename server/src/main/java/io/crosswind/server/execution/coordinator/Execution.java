@@ -15,10 +15,12 @@ import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.WorkerReport;
+import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.query.SwitchReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
@@ -34,7 +36,7 @@ final class Execution {
   private static final long TICK_MILLIS = 50;
 
   /** How long the reports of stages may trail the last row. */
-  private static final long FINAL_REPORT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long FINAL_REPORT_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
 
   private static final QueryError SUPERSEDED =
       QueryError.of(SqlState.QUERY_CANCELED, "the plan was switched");
@@ -65,6 +67,7 @@ final class Execution {
   private @Nullable String changedSource;
   private boolean isStopped;
   private long stopNanos;
+  private Map<Site, SnapshotReport> finalSnapshots = Map.of();
 
   Execution(
       Assignment.QueryContext context,
@@ -109,8 +112,7 @@ final class Execution {
   }
 
   /**
-   * Releases the workers after the last row. The future tells whether every stage's report, and so
-   * every snapshot, has arrived.
+   * Releases the workers. The future completes once their last reports have arrived or are late.
    */
   synchronized CompletableFuture<Boolean> finish() {
     stop();
@@ -132,13 +134,19 @@ final class Execution {
   }
 
   synchronized ExecutionSummary summarize() {
-    return ExecutionSummary.create(graph, switches, query.request().receivedNanos(), isStopped);
+    return ExecutionSummary.create(
+        graph,
+        isStopped ? finalSnapshots : services.worker().getSnapshots(id),
+        switches,
+        query.request().receivedNanos(),
+        isStopped);
   }
 
   private void stop() {
     if (!isStopped) {
       isStopped = true;
       stopNanos = System.nanoTime();
+      finalSnapshots = services.worker().getSnapshots(id);
       dispatcher.releaseWorkers();
     }
   }

@@ -2,6 +2,7 @@ package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.query.StageReport;
@@ -10,17 +11,21 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
 /** The reportable state of an execution. */
 record ExecutionSummary(
     List<StageReport> stages, List<SnapshotReport> snapshots, List<SwitchReport> switches) {
-  static final ExecutionSummary EMPTY = new ExecutionSummary(List.of(), List.of(), List.of());
 
   /** Stage start times count from {@code submittedNanos}. */
   static ExecutionSummary create(
-      StageGraph graph, List<SwitchReport> switches, long submittedNanos, boolean isStopped) {
+      StageGraph graph,
+      Map<Site, SnapshotReport> snapshotsBySite,
+      List<SwitchReport> switches,
+      long submittedNanos,
+      boolean isStopped) {
     Set<StageEntry> planEntries = new HashSet<>(graph.listPlanStages());
     long nowNanos = System.nanoTime();
     List<StageReport> stages = new ArrayList<>();
@@ -36,7 +41,7 @@ record ExecutionSummary(
     }
     List<SnapshotReport> snapshots =
         graph.listPlanStages().stream()
-            .map(StageEntry::getSnapshot)
+            .map(entry -> snapshotsBySite.get(entry.stage.site()))
             .filter(Objects::nonNull)
             .distinct()
             .toList();

@@ -1,18 +1,25 @@
 package io.crosswind.server.execution.coordinator;
 
+import java.util.function.Supplier;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.optimizer.PlannerOptions;
 import io.crosswind.planner.optimizer.PlanningRequest;
 import io.crosswind.planner.optimizer.QueryPlanner;
+import io.crosswind.planner.optimizer.UnreachableSource;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.ResultColumn;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +33,8 @@ record PlannedQuery(
     RandomGenerator random,
     Plan plan,
     Prediction prediction) {
+  private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(6);
+
   /** Plans a query against the conditions now. {@code now} is the value of {@code now()}. */
   static PlannedQuery planQuery(QueryRequest request, Instant now, CoordinatorServices services) {
     AnalyzedQuery query = request.query();
@@ -72,6 +81,29 @@ record PlannedQuery(
               plan,
               costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
         });
+  }
+
+  /**
+   * Plans a new query. If a source is unreachable for a known cause, that cause is the error. If it
+   * only lacks a gateway, this waits for the new one, and refuses the query if none comes.
+   */
+  static PlannedQuery planWhenReachable(Supplier<PlannedQuery> planner) {
+    long deadlineNanos = System.nanoTime() + GATEWAY_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return planner.get();
+      } catch (QueryException failure) {
+        if (!UnreachableSource.isCauseUnknown(failure.getError())) { throw failure; }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new QueryException(
+              QueryError.ofRefusal(
+                  SqlState.CANNOT_CONNECT_NOW,
+                  failure.getError().message(),
+                  GATEWAY_TIMEOUT.toMillis()));
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+      }
+    }
   }
 
   /** Returns whether the coordinator may leave the first plan when nothing has failed. */

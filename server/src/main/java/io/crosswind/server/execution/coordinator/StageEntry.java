@@ -10,7 +10,6 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.WorkerReport;
-import io.crosswind.server.query.SnapshotReport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,6 @@ final class StageEntry {
   private StageProgress progress = StageProgress.DISPATCHED;
   private long reportedNanos = System.nanoTime();
   private long readyNanos = reportedNanos;
-  private @Nullable SnapshotReport snapshot;
 
   StageEntry(
       int number,
@@ -45,7 +43,6 @@ final class StageEntry {
       progress = status.progress();
       reportedNanos = System.nanoTime();
       readyNanos = status.readyNanos() - clockOffsetNanos;
-      snapshot = status.snapshot();
     }
   }
 
@@ -55,10 +52,6 @@ final class StageEntry {
 
   long getReadyNanos() {
     return readyNanos;
-  }
-
-  @Nullable SnapshotReport getSnapshot() {
-    return snapshot;
   }
 
   StageProgress getReportedProgress() {

@@ -2,7 +2,6 @@ package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.query.QueryReport;
@@ -44,13 +43,7 @@ final class StoredQuery {
       for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
         writer.appendBatch(batch);
       }
-      if (!attempt.getCancellation().await(attempt.finishExecution())) {
-        throw new QueryException(
-            QueryError.of(
-                    SqlState.CONNECTION_FAILURE,
-                    "a node failed before it reported the query's snapshots")
-                .withKind(QueryError.Kind.TRANSIENT));
-      }
+      var _ = attempt.finishExecution();
       return writer.commit();
     }
   }

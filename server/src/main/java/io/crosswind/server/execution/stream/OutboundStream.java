@@ -1,13 +1,17 @@
 package io.crosswind.server.execution.stream;
 
+import io.crosswind.planner.plan.Site;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The sending end of a stream. */
 public final class OutboundStream {
@@ -60,7 +64,7 @@ public final class OutboundStream {
   }
 
   /** Returns once the last chunk is in the window, which resends it until it is acknowledged. */
-  public void sendAll(BatchSource source) {
+  public void sendAll(BatchSource source, Supplier<Map<Site, SnapshotReport>> snapshots) {
     long sentByteCount = 0;
     boolean isLast = false;
     for (int sequence = 0; !isLast; sequence++) {
@@ -75,9 +79,16 @@ public final class OutboundStream {
               BatchCodec.encodeBatch(batch, telemetry.chooseCompressionLevel(targetNode)));
         }
       }
-      StreamChunk chunk = new StreamChunk(executionId, streamId, sequence, isLast, encodedBatches);
-      telemetry.recordCompression(textByteCount, chunk.getWireByteCount());
       cancellation.await(resumption);
+      StreamChunk chunk =
+          new StreamChunk(
+              executionId,
+              streamId,
+              sequence,
+              isLast,
+              encodedBatches,
+              isLast ? snapshots.get() : Map.of());
+      telemetry.recordCompression(textByteCount, chunk.getWireByteCount());
       hasStarted = true;
       cancellation.await(
           window.sendChunk(chunk, sentByteCount < SHORT_STREAM_WIRE_BYTES, cancellation));

@@ -7,14 +7,17 @@ import io.crosswind.server.source.SourceGateway;
 
 /** The snapshot of one server site, open while any of the site's stages is unfinished. */
 final class SiteSnapshot {
-  private final String source;
+  private final Site.Server site;
+  private final SnapshotLedger ledger;
   private final SnapshotLease lease;
   private final boolean isSingleStatement;
   private int activeStageCount;
   private boolean acceptsStages = true;
 
-  SiteSnapshot(SourceGateway gateway, Site.Server site, long firstStageCount) {
-    source = site.source();
+  SiteSnapshot(
+      SourceGateway gateway, Site.Server site, long firstStageCount, SnapshotLedger ledger) {
+    this.site = site;
+    this.ledger = ledger;
     isSingleStatement = firstStageCount == 1;
     lease = gateway.openSnapshot(site.server(), isSingleStatement);
   }
@@ -38,6 +41,11 @@ final class SiteSnapshot {
     }
   }
 
+  /** Must be called after a statement, before its output finishes. */
+  void recordReport() {
+    lease.findReport().ifPresent(report -> ledger.addSnapshot(site, report));
+  }
+
   SnapshotLease getLease() {
     return lease;
   }
@@ -45,7 +53,7 @@ final class SiteSnapshot {
   QueryError createReleasedError() {
     return QueryError.of(
             WorkerReport.SNAPSHOT_RELEASED,
-            "the snapshot of source \"%s\" has been released".formatted(source))
+            "the snapshot of source \"%s\" has been released".formatted(site.source()))
         .withKind(QueryError.Kind.TRANSIENT);
   }
 }

@@ -9,7 +9,6 @@ import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
 import java.util.ArrayList;
@@ -36,7 +35,6 @@ final class StageRun {
   private final CancellationToken cancellation = new CancellationToken();
   private final @Nullable SiteSnapshot snapshot;
   private volatile @Nullable QueryError error;
-  private volatile @Nullable SnapshotReport snapshotReport;
 
   StageRun(
       Assignment.StageTask task,
@@ -74,8 +72,7 @@ final class StageRun {
   }
 
   WorkerReport.StageStatus getStatus() {
-    return new WorkerReport.StageStatus(
-        number, clock.getProgress(), clock.getReadyNanos(), error, snapshotReport);
+    return new WorkerReport.StageStatus(number, clock.getProgress(), clock.getReadyNanos(), error);
   }
 
   /** Stops the stage if it is unfinished. Its output never finishes, so no consumer uses a part. */
@@ -171,7 +168,7 @@ final class StageRun {
             stage.work().expected().byteCount(),
             context.timeoutMillis());
     clock.applyTiming(lease.execute(statement, clock::markRunning, output::append, cancellation));
-    snapshotReport = lease.findReport().orElse(null);
+    Objects.requireNonNull(snapshot).recordReport();
   }
 
   private void executeLocally(Operation.LocalSql sql, List<List<Spool>> inputs) {

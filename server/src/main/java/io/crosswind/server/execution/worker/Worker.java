@@ -3,6 +3,7 @@ package io.crosswind.server.execution.worker;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -10,6 +11,7 @@ import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.stream.StreamChunk;
 import io.crosswind.server.execution.stream.StreamSender;
+import io.crosswind.server.query.SnapshotReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +88,12 @@ public final class Worker implements AutoCloseable {
       throw new QueryException(WorkerExecution.RELEASED);
     }
     return SpoolUnion.openUnion(execution.getSpools(streamIds), cancellation);
+  }
+
+  /** Returns the snapshots behind the streams that have ended at this node. */
+  public Map<Site, SnapshotReport> getSnapshots(long executionId) {
+    WorkerExecution execution = executions.get(executionId);
+    return execution == null ? Map.of() : execution.getSnapshots();
   }
 
   public void releaseExecution(long executionId) {

@@ -12,6 +12,7 @@ import io.crosswind.server.execution.stream.InboundStream;
 import io.crosswind.server.execution.stream.OutboundStream;
 import io.crosswind.server.execution.stream.StreamChunk;
 import io.crosswind.server.execution.stream.StreamSender;
+import io.crosswind.server.query.SnapshotReport;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ final class WorkerExecution {
   private final Map<Integer, InboundStream> inboundStreams = new HashMap<>();
   private final Map<Integer, OutboundStream> outboundStreams = new HashMap<>();
   private final Set<Integer> startedTransferIds = new HashSet<>();
+  private final SnapshotLedger ledger = new SnapshotLedger();
   private volatile @Nullable Reporter reporter;
   private int version;
 
@@ -105,7 +107,12 @@ final class WorkerExecution {
       }
       stream = getInboundStream(chunk.streamId());
     }
+    ledger.addReceivedSnapshots(chunk.snapshots());
     stream.receiveChunk(chunk);
+  }
+
+  Map<Site, SnapshotReport> getSnapshots() {
+    return ledger.getSnapshots();
   }
 
   synchronized List<Spool> getSpools(List<Integer> streamIds) {
@@ -142,7 +149,7 @@ final class WorkerExecution {
     stageCounts.forEach((site, stageCount) -> {
       if (site instanceof Site.Server server) {
         snapshots.computeIfAbsent(
-            site, _ -> new SiteSnapshot(services.gateway(), server, stageCount));
+            site, _ -> new SiteSnapshot(services.gateway(), server, stageCount, ledger));
       }
     });
   }
@@ -175,7 +182,7 @@ final class WorkerExecution {
           streamSender.createStream(
               executionId, transfer.streamId(), transfer.targetNode(), cancellation);
       outboundStreams.put(transfer.streamId(), stream);
-      sink = stream::sendAll;
+      sink = rows -> stream.sendAll(rows, () -> ledger.takeUnsentSnapshots(transfer.targetNode()));
     }
     Thread.startVirtualThread(() -> {
       try {

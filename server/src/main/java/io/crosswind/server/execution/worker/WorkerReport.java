@@ -3,7 +3,6 @@ package io.crosswind.server.execution.worker;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.execution.stream.StreamStatus;
-import io.crosswind.server.query.SnapshotReport;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +38,5 @@ public record WorkerReport(
    * then.
    */
   public record StageStatus(
-      int number,
-      StageProgress progress,
-      long readyNanos,
-      @Nullable QueryError error,
-      @Nullable SnapshotReport snapshot) {}
+      int number, StageProgress progress, long readyNanos, @Nullable QueryError error) {}
 }

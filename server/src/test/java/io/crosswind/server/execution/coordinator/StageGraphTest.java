@@ -100,11 +100,7 @@ class StageGraphTest {
         .getStage(number)
         .applyStatus(
             new WorkerReport.StageStatus(
-                number,
-                new StageProgress(StageProgress.State.FINISHED, 1, 1, 0, 0, 0, 0),
-                0,
-                null,
-                null),
+                number, new StageProgress(StageProgress.State.FINISHED, 1, 1, 0, 0, 0, 0), 0, null),
             0);
   }
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -65,7 +66,7 @@ class ReliableStreamTest {
       builder.flush();
       var _ =
           window.sendChunk(
-              new StreamChunk(seed, 0, sequence, sequence == chunkCount - 1, batches),
+              new StreamChunk(seed, 0, sequence, sequence == chunkCount - 1, batches, Map.of()),
               true,
               cancellation);
     }
@@ -137,6 +138,6 @@ class ReliableStreamTest {
   }
 
   private static StreamChunk createChunk(int sequence, int byteCount) {
-    return new StreamChunk(1, 0, sequence, false, List.of(new byte[byteCount]));
+    return new StreamChunk(1, 0, sequence, false, List.of(new byte[byteCount]), Map.of());
   }
 }
