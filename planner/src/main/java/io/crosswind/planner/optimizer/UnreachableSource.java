@@ -2,7 +2,6 @@ package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
-import java.util.Optional;
 
 /** The error of a query that needs a source for which the cost model lists no server. */
 public final class UnreachableSource {
@@ -16,6 +15,7 @@ public final class UnreachableSource {
   }
 
   /** Returns whether {@code error} is this error, with no cause appended to its message. */
- public static boolean isCauseUnknown(QueryError error) { return error.message().startsWith(PREFIX) && error.message().endsWith(SUFFIX);
+  public static boolean isCauseUnknown(QueryError error) {
+    return error.message().startsWith(PREFIX) && error.message().endsWith(SUFFIX);
   }
 }

@@ -165,7 +165,11 @@ public final class Coordinator implements QueryService {
           });
       String sql = request.query().sql();
       query =
-          PlannedQuery.planWhenReachable(() -> services.admission().prepareQuery(request.user(), sql, () -> PlannedQuery.planQuery(request, now, services)));
+          PlannedQuery.planWhenReachable(() ->
+              services
+                  .admission()
+                  .prepareQuery(
+                      request.user(), sql, () -> PlannedQuery.planQuery(request, now, services)));
       reservation = services.admission().admitQuery(request.user(), sql, query.plan());
     } catch (QueryException failure) {
       throw countRefusal(failure);

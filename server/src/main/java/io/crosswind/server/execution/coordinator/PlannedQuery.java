@@ -1,7 +1,5 @@
 package io.crosswind.server.execution.coordinator;
 
-import java.util.function.Supplier;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
@@ -24,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A query with its plan space and the plan to start with. */
@@ -93,7 +92,9 @@ record PlannedQuery(
       try {
         return planner.get();
       } catch (QueryException failure) {
-        if (!UnreachableSource.isCauseUnknown(failure.getError())) { throw failure; }
+        if (!UnreachableSource.isCauseUnknown(failure.getError())) {
+          throw failure;
+        }
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new QueryException(
               QueryError.ofRefusal(
