@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.And;
 import io.crosswind.planner.sql.Expression.ArrayComparison;
@@ -49,6 +50,10 @@ final class BlockSimplifier {
         });
   }
 
+  Query flattenQuery(Query query) {
+    return context.isEnabled(Rewrite.SUBQUERY_FLATTENING) ? Trees.rewriteBlocks(query, this::flattenDerivedTables) : query;
+  }
+
   /** Inlines the WITH queries that PostgreSQL inlines, and drops those that nothing reads. */
   private Query inlineCommonTables(Query query) {
     Query result = Trees.mapSubqueries(query, this::inlineCommonTables);
@@ -57,19 +62,11 @@ final class BlockSimplifier {
     }
     Query body = with.body();
     for (CommonTable table : with.tables().reversed()) {
-      Relation reference = new CommonTableReference(table.name());
-      long referenceCount =
-          Expressions.listEntries(body).stream()
-              .filter(entry -> entry.relation().equals(reference))
-              .count();
+      int referenceCount = Blocks.countReferences(body, table);
       if (referenceCount == 1
           && !table.isMaterialized()
           && !context.functions.isVolatile(table.query())) {
-        UnaryOperator<FromEntry> inliner =
-            entry -> entry.relation().equals(reference) ? entry.withQuery(table.query()) : entry;
-        body =
-            Trees.rewriteBlocks(
-                body, select -> select.withFrom(Trees.mapList(select.from(), inliner)));
+        body = Blocks.replaceReferences(body, table, table::query);
       } else if (referenceCount > 0) {
         body =
             body instanceof With inner && !inner.isRecursive()

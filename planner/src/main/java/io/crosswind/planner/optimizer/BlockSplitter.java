@@ -1,5 +1,7 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.sql.Expression.Operator;
+
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.Cast;
@@ -97,12 +99,12 @@ final class BlockSplitter {
   private List<Option> listOptions(List<JoinGroup> groups, Select unsplit) {
     List<Option> options = new ArrayList<>();
     boolean canAggregate = canAggregateEarly();
-    if (!block.hasFullJoin()
-        && (canAggregate || block.limit() != null)
+    boolean hasFilter = block.where().stream().anyMatch(each -> !(each instanceof Operator operator && operator.symbol().equals("=")));
+    if (!block.hasFullJoin() && (canAggregate || hasFilter || block.limit() != null)
         && !context.functions.isVolatile(block)) {
       List<JoinGroup> candidates =
           groups.stream()
-              .filter(group -> !group.sources.isEmpty())
+              .filter(JoinGroup::isDistributed)
               .sorted(Comparator.comparingDouble(this::countTableRows).reversed())
               .limit(context.isRandom() ? groups.size() : MAX_CANDIDATE_COUNT)
               .toList();
@@ -121,12 +123,13 @@ final class BlockSplitter {
 
   private double countTableRows(JoinGroup group) {
     double rowCount = 0;
-    for (FromEntry member : group.members) {
-      if (member.relation() instanceof Table table) {
-        rowCount += context.getPartition(table.name(), group.sources.getFirst()).rowCount();
+    for (FromEntry entry : Expressions.listEntries(Select.of(List.of(), group.members, List.of()))) {
+      if (entry.relation() instanceof Table(var name, var _)) {
+        List<String> sources = context.listSources(entry.alias(), name);
+        rowCount += context.getPartition(name, sources.getFirst()).rowCount() * sources.size();
       }
     }
-    return rowCount * group.sources.size();
+    return rowCount;
   }
 
   private boolean canAggregateEarly() {
@@ -140,8 +143,7 @@ final class BlockSplitter {
   /** A join distributes over the partitions of a group that it never extends with NULLs. */
   private boolean canReceiveOthers(JoinGroup group, List<JoinGroup> groups, Select unsplit) {
     if (!context.isEnabled(Rewrite.JOIN_SHIPPING)
-        || !group.isInner()
-        || groups.size() < block.from().size()) {
+        || group.isUnion() || !group.isInner() || groups.size() < block.from().size()) {
       return false;
     }
     List<Expression> original = listJoinConjuncts(unsplit);
@@ -227,11 +229,9 @@ final class BlockSplitter {
   }
 
   private void extractGroup(JoinGroup group) {
-    if (group.sources.isEmpty()) {
-      group.members.replaceAll(decomposer::splitEntry);
-    }
+    
     UnaryOperator<Select> limiter =
-        TopNPushdown.createLimiter(context, shippability, group, block)
+        new TopNPushdown(context, shippability, group, block).createLimiter()
             .orElse(UnaryOperator.identity());
     Set<Expression> outputs = listUsedColumns(group.aliases);
     Map<Integer, Expression> keys = addKeyOutputs(group, outputs);
@@ -294,9 +294,7 @@ final class BlockSplitter {
   private boolean extractCompleteAggregation(JoinGroup group) {
     Grouping grouping = block.grouping();
     List<Expression> outputExpressions = Expressions.listOutputExpressions(block);
-    if (grouping == null
-        || grouping.hasSets()
-        || block.from().size() > 1
+    if (grouping == null || group.isUnion() || grouping.hasSets() || block.from().size() > 1
         || !block.where().isEmpty()
         || (group.sources.size() > 1 && Collections.disjoint(grouping.keys(), group.partitionKeys))
         || !Expressions.concat(grouping.keys(), outputExpressions).stream()
@@ -366,9 +364,8 @@ final class BlockSplitter {
       Map<Integer, Expression> keys,
       Function<List<Expression>, Select> bodyFactory) {
     List<Expression> targets = outputs.isEmpty() ? List.of(Constant.TRUE) : List.copyOf(outputs);
-    int fragmentId =
-        decomposer.addFragment(
-            bodyFactory.apply(targets),
+    Select body = bodyFactory.apply(targets);
+ int fragmentId = decomposer.addFragment(group.sources.isEmpty() ? decomposer.splitNodeGroup(group, body) : body,
             group.sources,
             targets.stream().map(context.types::getType).toList());
     keys.forEach((keySourceId, key) ->

@@ -1,5 +1,10 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.sql.Query.CommonTable;
+import io.crosswind.planner.sql.FromEntry.Relation;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Cast;
@@ -70,6 +75,18 @@ final class Blocks {
           removeDefinedNames(child, names);
           return child;
         });
+  }
+
+  static int countReferences(Query query, CommonTable table) {
+    Relation reference = new CommonTableReference(table.name());
+    return (int) Expressions.listEntries(query).stream().filter(entry -> entry.relation().equals(reference)).count();
+  }
+
+  /** Replaces each reference to {@code table} with a derived table. */
+  static Query replaceReferences(Query query, CommonTable table, Supplier<Query> definition) {
+    Relation reference = new CommonTableReference(table.name());
+    UnaryOperator<FromEntry> inliner = entry -> entry.relation().equals(reference) ? entry.withQuery(definition.get()) : entry;
+    return Trees.rewriteBlocks(query, select -> select.withFrom(Trees.mapList(select.from(), inliner)));
   }
 
   /** Returns whether {@code select} returns no row if its join has none. */

@@ -1,5 +1,8 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.sql.Expression.Constant;
+import io.crosswind.planner.sql.Query.Limit;
+
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Column;
 import io.crosswind.planner.sql.Expression.Sublink;
@@ -49,8 +52,15 @@ final class ColumnPruner {
 
   private Sublink pruneExists(Sublink link) {
     return link.kind() == SublinkKind.EXISTS && isPrunable(link.query(), true)
-        ? link.withQuery(keepColumns(link.query(), List.of()))
+        ? link.withQuery(limitToOneRow(keepColumns(link.query(), List.of())))
         : link;
+  }
+
+  /** Lets each partition of an uncorrelated EXISTS over one table stop at its first row. */
+  private static Query limitToOneRow(Query query) {
+    return query instanceof Select select && select.from().size() == 1 && select.limit() == null && Blocks.isClosed(select)
+        ? select.withOrder(List.of(), new Limit(Constant.ofInteger(1), null, false))
+        : query;
   }
 
   private FromEntry pruneEntry(FromEntry entry, Set<Expression> usedColumns) {

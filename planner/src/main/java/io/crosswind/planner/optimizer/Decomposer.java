@@ -1,5 +1,15 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.sql.Expression.Call;
+import io.crosswind.planner.sql.Expression.Cast;
+import io.crosswind.planner.sql.Expression.Column;
+import java.util.EnumSet;
+import io.crosswind.planner.sql.FromEntry.JoinType;
+import java.util.Objects;
+import io.crosswind.planner.sql.Expression.Operator;
+import io.crosswind.planner.sql.Expression.Sublink;
+import io.crosswind.planner.sql.Expression.Template;
+
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.SublinkKind;
@@ -76,16 +86,26 @@ final class Decomposer {
     };
   }
 
+  /** PostgreSQL may never run a subquery in CASE or COALESCE, so its errors must stay at a node. */
   Expression splitSublinks(Expression expression) {
-    return Trees.mapSublinks(
-        expression,
-        link ->
-            link.withQuery(
-                splitSubquery(
-                    link.query(),
-                    link.kind() == SublinkKind.EXISTS
-                        || link.kind() == SublinkKind.ANY
-                        || link.kind() == SublinkKind.ALL)));
+    boolean isConditional =
+        (expression instanceof Template template && template.texts().getFirst().startsWith("CASE"))
+            || (expression instanceof Call call && call.name().equals("COALESCE"));
+    if (isConditional && Expressions.containsShallow(expression, node -> node instanceof Sublink link && mayFail(link.query()))) {
+      return context.runWithOnlyFilterPushdown(() -> Trees.mapSublinks(expression, this::splitSublink));
+    }
+    Expression mapped = Trees.mapOperands(expression, this::splitSublinks);
+    return mapped instanceof Sublink link ? splitSublink(link) : mapped;
+  }
+
+  private boolean mayFail(Query query) {
+    return Expressions.contains(
+        query, node -> (node instanceof Operator || node instanceof Cast) && FunctionTraits.mayFail(node, context.types));
+  }
+
+  private Sublink splitSublink(Sublink link) {
+    boolean ignoresDuplicates = EnumSet.of(SublinkKind.EXISTS, SublinkKind.ANY, SublinkKind.ALL).contains(link.kind());
+    return link.withQuery(splitSubquery(link.query(), ignoresDuplicates));
   }
 
   /** A plain block is split even if one source holds it, so that its tables can be key sources. */
@@ -158,6 +178,41 @@ final class Decomposer {
               new FragmentReference(commonTableFragmentIds.get(name)), entry.columnNames());
       default -> entry;
     };
+  }
+
+  /**
+   * Returns the query {@code body} of a group that a node computes, with its tables replaced by
+   * fragments. What {@code body} does to a union is partial, so each branch can do it for itself.
+   */
+  Query splitNodeGroup(JoinGroup group, Select body) {
+    FromEntry member = group.members.getFirst();
+    if (!group.isUnion() || body.equals(group.createBody(body.targets()))) {
+      return replaceEntry(body, splitEntry(member), Map.of(), member.alias());
+    }
+    List<Query> branches = new ArrayList<>();
+    for (Query branch : ((SetOperation) ((Derived) member.relation()).query()).branches()) {
+      FromEntry entry = context.createDerivedEntry(branch);
+      Map<Column, Expression> columns = new HashMap<>();
+      for (int i = 0; i < entry.columnNames().size(); i++) {
+        Column unionColumn = new Column(member.alias(), member.columnNames().get(i));
+        Expression column = entry.listColumns().get(i);
+        ValueType type = context.types.getType(unionColumn);
+        if (!Objects.equals(type.collation(), context.types.getType(column).collation())) {
+          return replaceEntry(body, splitEntry(member), Map.of(), member.alias());
+        }
+        columns.put(unionColumn, type.equals(context.types.getType(column)) ? column : new Cast(column, type.name()));
+      }
+      branches.add(new BlockSimplifier(context).flattenQuery(replaceEntry(body, entry, columns, member.alias())));
+    }
+    return splitQuery(new SetOperation("UNION ALL", branches), false);
+  }
+
+  /** Replaces the entry {@code alias}, which is the only one of {@code body} or of its derived table. */
+  private static Select replaceEntry(Select body, FromEntry newEntry, Map<Column, Expression> columns, String alias) {
+    FromEntry entry = body.from().getFirst();
+    return entry.alias().equals(alias)
+        ? Expressions.substitute(body.withFrom(List.of()), columns).withFrom(List.of(newEntry.withJoin(JoinType.INNER, List.of())))
+        : body.withFrom(List.of(entry.withQuery(replaceEntry((Select) ((Derived) entry.relation()).query(), newEntry, columns, alias))));
   }
 
   int addFragment(Query body, List<String> sources, List<ValueType> types) {

@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.ArrayComparison;
@@ -219,6 +220,7 @@ final class FilterPropagator {
     }
     Query query = derived.query();
     for (Expression conjunct : List.copyOf(conjuncts)) {
+ TopNPushdown.recordRankLimit(context, entry, query, conjunct);
       if (entry.alias().equals(Blocks.findOnlyAlias(conjunct))
           && !Expressions.hasSublink(conjunct)
           && !context.functions.isVolatile(conjunct)) {

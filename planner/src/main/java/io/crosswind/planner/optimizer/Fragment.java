@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Query;
 import java.util.List;

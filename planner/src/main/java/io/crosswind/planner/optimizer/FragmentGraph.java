@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Constant;

@@ -1,5 +1,8 @@
 package io.crosswind.planner.optimizer;
 
+import java.util.LinkedHashSet;
+import java.util.Objects;
+
 import io.crosswind.planner.schema.SemanticResolver;
 import io.crosswind.planner.schema.SemanticResolver.FunctionProperties;
 import io.crosswind.planner.schema.SemanticResolver.Volatility;
@@ -118,18 +121,22 @@ final class FunctionTraits {
     return Expressions.listOutputExpressions(select).stream().anyMatch(this::returnsSet);
   }
 
-  static List<Window> listWindows(Select select) {
-    List<Window> windows = new ArrayList<>();
+  static Set<Call> listWindowCalls(Select select) {
+    Set<Call> calls = new LinkedHashSet<>();
     for (Expression output : Expressions.listOutputExpressions(select)) {
       Expressions.visitShallow(
           output,
           node -> {
             if (node instanceof Call call && call.window() != null) {
-              windows.add(call.window());
+              calls.add(call);
             }
           });
     }
-    return windows;
+    return calls;
+  }
+
+  static List<Window> listWindows(Select select) {
+    return listWindowCalls(select).stream().map(call -> Objects.requireNonNull(call.window())).toList();
   }
 
   /** Returns whether each row of the join yields exactly one row, before ORDER BY and LIMIT. */
@@ -181,10 +188,12 @@ final class FunctionTraits {
    * and parsing may not, because queries commonly rely on a join to remove their invalid operands.
    */
   static boolean isSafeToEvaluateEarly(Expression expression, TypeResolver types) {
-    return !Expressions.contains(
-        expression,
-        node ->
-            switch (node) {
+    return !Expressions.contains(expression, node -> mayFail(node, types));
+  }
+
+  /** Returns whether {@code node} itself, not counting its operands, commonly raises errors. */
+  static boolean mayFail(Expression node, TypeResolver types) {
+    return switch (node) {
               case Operator(var symbol, var _, var right) ->
                   !TOTAL_OPERATORS.contains(symbol)
                       && !((symbol.equals("/") || symbol.equals("%")) && isNonZeroConstant(right));
@@ -193,7 +202,7 @@ final class FunctionTraits {
                   !STRICT_FUNCTIONS.contains(call.name()) && !TOTAL_FUNCTIONS.contains(call.name());
               case Sublink _ -> true;
               default -> false;
-            });
+            };
   }
 
   private static boolean isNonZeroConstant(Expression expression) {

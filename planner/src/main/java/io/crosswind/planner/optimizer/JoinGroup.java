@@ -1,5 +1,8 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.sql.FromEntry.Derived;
+import io.crosswind.planner.sql.Query.SetOperation;
+
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expressions;
@@ -37,6 +40,18 @@ final class JoinGroup {
 
   String getAlias() {
     return members.getFirst().alias();
+  }
+
+  /** Returns whether the group is a derived table that is a UNION ALL. */
+  boolean isUnion() {
+    return sources.isEmpty()
+        && members.getFirst().relation() instanceof Derived(SetOperation union)
+        && union.operator().equals("UNION ALL");
+  }
+
+  /** Returns whether work on the group can be done nearer to its tables, on parts of its rows. */
+  boolean isDistributed() {
+    return !sources.isEmpty() || isUnion();
   }
 
   boolean isInner() {

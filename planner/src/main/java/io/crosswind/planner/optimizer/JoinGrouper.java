@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.cost.SelectivityEstimator;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.sql.Expression;

@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.schema.LogicalTable;

@@ -1,5 +1,7 @@
 package io.crosswind.planner.optimizer;
 
+import java.util.function.Supplier;
+
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.LogicalTable.Partition;
 import io.crosswind.planner.schema.SourceTable;
@@ -30,7 +32,11 @@ final class QueryContext {
   final FunctionTraits functions;
   final TypeResolver types;
 
-  private final Set<Rewrite> enabledRewrites = EnumSet.allOf(Rewrite.class);
+/** The largest value of each rank whose rows can pass the filters on it. */
+final Map<Call, Long> rankLimits = new HashMap<>();
+
+
+  private final EnumSet<Rewrite> enabledRewrites = EnumSet.allOf(Rewrite.class);
   private final List<KeySource> keySources = new ArrayList<>();
   private final Map<String, List<String>> sourcesByAlias = new HashMap<>();
   private final Map<TableName, Map<String, SourceTable>> partitionsByTable = new HashMap<>();
@@ -56,6 +62,15 @@ final class QueryContext {
 
   void keepOnlyFilterPushdown() {
     enabledRewrites.retainAll(EnumSet.of(Rewrite.FILTER_PUSHDOWN, Rewrite.PARTITION_PRUNING));
+  }
+
+  /** Returns the result of {@code action} under {@link #keepOnlyFilterPushdown}. */
+  <T> T runWithOnlyFilterPushdown(Supplier<T> action) {
+    Set<Rewrite> enabledBefore = EnumSet.copyOf(enabledRewrites);
+    keepOnlyFilterPushdown();
+    T result = action.get();
+    enabledRewrites.addAll(enabledBefore);
+    return result;
   }
 
   boolean isEnabled(Rewrite rewrite) {

@@ -1,5 +1,9 @@
 package io.crosswind.planner.optimizer;
 
+import java.util.Collections;
+import io.crosswind.planner.sql.FromEntry.CommonTableReference;
+import java.util.Comparator;
+
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
@@ -22,9 +26,34 @@ public final class QueryPlanner {
    */
   public static PlanSpace createPlanSpace(PlanningRequest request) {
     QueryContext context = new QueryContext(request);
-    Query query = SqlParser.parseQuery(request.canonicalSql(), request.catalog(), context.aliases);
-    query = new QueryBinder(context).bindQuery(query);
-    query = new BlockSimplifier(context).simplifyQuery(query);
+    Query query = bindQuery(context);
+    PlanSpace shared = createPlanSpace(context, query);
+    if (Expressions.listEntries(query).stream().noneMatch(entry -> entry.relation() instanceof CommonTableReference)) {
+      return shared;
+    }
+    QueryContext copyContext = new QueryContext(request);
+    return new CommonTableCopier(copyContext)
+        .copyCommonTables(bindQuery(copyContext))
+        .map(copied -> combinePlanSpaces(shared, createPlanSpace(copyContext, copied), context.isRandom()))
+        .orElse(shared);
+  }
+
+  private static PlanSpace combinePlanSpaces(PlanSpace first, PlanSpace second, boolean isRandom) {
+    return (costModel, progress, random) ->
+        isRandom
+            ? (random.nextBoolean() ? first : second).choosePlan(costModel, progress, random)
+            : Collections.min(
+                List.of(first.choosePlan(costModel, progress, random), second.choosePlan(costModel, progress, random)),
+                Comparator.comparingDouble(plan -> costModel.predictPlan(plan, progress).objectiveSeconds()));
+  }
+
+  private static Query bindQuery(QueryContext context) {
+    PlanningRequest request = context.request;
+    return new QueryBinder(context).bindQuery(SqlParser.parseQuery(request.canonicalSql(), request.catalog(), context.aliases));
+  }
+
+  private static PlanSpace createPlanSpace(QueryContext context, Query boundQuery) {
+    Query query = new BlockSimplifier(context).simplifyQuery(boundQuery);
     query = new FilterPropagator(context).propagateFilters(query, List.of());
     query = new ColumnPruner(context).pruneColumns(query);
 

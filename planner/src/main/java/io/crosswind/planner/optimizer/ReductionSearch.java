@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

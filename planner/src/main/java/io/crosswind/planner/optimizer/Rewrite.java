@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import java.util.Locale;
 
 /** The optional rewrites. {@link PlannerOptions#disabledRewrites} names them in lower case. */

@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.cost.DistinctCounts;
 import java.util.ArrayList;
 import java.util.List;

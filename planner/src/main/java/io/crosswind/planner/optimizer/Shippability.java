@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.LogicalTable.Partition;
 import io.crosswind.planner.schema.SemanticResolver.Volatility;

@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import java.util.Collection;
 import java.util.LinkedHashMap;

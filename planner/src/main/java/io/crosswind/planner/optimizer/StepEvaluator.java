@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.optimizer.RowEstimate.ValueEstimate;

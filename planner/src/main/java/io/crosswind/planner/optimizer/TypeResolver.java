@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;

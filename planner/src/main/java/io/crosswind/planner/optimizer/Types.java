@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 import java.util.Set;
