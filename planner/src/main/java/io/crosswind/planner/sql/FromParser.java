@@ -10,6 +10,7 @@ import io.crosswind.planner.sql.FromEntry.*;
 import io.crosswind.planner.sql.Query.*;
 import io.crosswind.planner.sql.TokenStream.Kind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,7 @@ final class FromParser {
   private final AliasGenerator aliases;
   private final Supplier<List<String>> lastOutputNames;
   private final JoinFlattener flattener;
+ private final Set<String> namesWithUsingAlias = new HashSet<>();
 
   FromParser(
       TokenStream tokens,
@@ -98,8 +100,9 @@ final class FromParser {
     Optional<FromEntry> commonTable =
         isQualified ? Optional.empty() : scope.findName(level -> level.commonTables, firstName);
     if (commonTable.isPresent()) {
-      List<String> names = writtenNames.isEmpty() ? commonTable.get().columnNames() : writtenNames;
-      return defineEntry(alias, commonTable.get().relation(), List.copyOf(names));
+      List<String> names = List.copyOf(commonTable.get().columnNames());
+      FromEntry entry = FromEntry.of(aliases.createAlias(alias), commonTable.get().relation(), names);
+      return bindEntry(alias, entry, writtenNames.isEmpty() ? names : writtenNames);
     }
     LogicalTable table = catalog.tables().get(name);
     if (table == null) {
@@ -169,7 +172,7 @@ final class FromParser {
   }
 
   private Item bindEntry(String writtenAlias, FromEntry entry, List<String> writtenNames) {
-    if (writtenNames.size() != entry.columnNames().size()) {
+    if (writtenNames.size() > entry.columnNames().size()) {
       throw tokens.createSyntaxError();
     }
     scope.relations.put(
@@ -215,11 +218,16 @@ final class FromParser {
           keyword.equals("RIGHT")
               ? Call.of("COALESCE", rightColumn, leftColumn)
               : Call.of("COALESCE", leftColumn, rightColumn);
+      if (keyword.equals("FULL") && namesWithUsingAlias.contains(name)) {
+        // PostgreSQL deparses the columns of both joins to the same unqualified name.
+        throw new QueryException(SqlState.FEATURE_NOT_SUPPORTED, "FULL JOIN USING (%s) over a join that has a USING alias is not supported".formatted(name));
+      }
       columns.add(Map.entry(name, merged));
       scope.mergedColumns.put(name, merged);
     }
     if (tokens.accept("AS")) {
       bindJoinAlias(tokens.readName(), List.copyOf(columns));
+ namesWithUsingAlias.addAll(usingNames);
     } else if (tokens.accept("ON")) {
       on.addAll(
           Expressions.splitConjuncts(

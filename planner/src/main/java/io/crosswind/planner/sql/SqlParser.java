@@ -198,7 +198,8 @@ public final class SqlParser {
     ExpressionParser parser = createExpressionParser(scope);
     int targetsStart = tokens.getPosition();
     skipTargets();
-    FromParser fromParser =
+ int targetsEnd = tokens.getPosition();
+ FromParser fromParser =
         new FromParser(tokens, scope, parser, catalog, aliases, () -> outputNames);
     Select select =
         tokens.accept("FROM") ? fromParser.parseFrom() : Select.of(List.of(), List.of(), List.of());
@@ -221,7 +222,10 @@ public final class SqlParser {
     int end = tokens.getPosition();
     tokens.setPosition(targetsStart);
     select = parseTargets(select, parser);
-    tokens.setPosition(end);
+    if (tokens.getPosition() != targetsEnd) {
+ throw tokens.createSyntaxError();
+ }
+ tokens.setPosition(end);
     return fromParser.finishBlock(select);
   }
 

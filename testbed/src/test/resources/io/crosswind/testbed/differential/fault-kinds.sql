@@ -119,3 +119,39 @@ SELECT count(*) FROM one, parts, (SELECT FROM views) v;
 SELECT FROM parts WHERE id = 1;
 SELECT count(*) FROM parts TABLESAMPLE BERNOULLI (100);
 TABLE one EXCEPT ALL TABLE "Mixed Case" ORDER BY 1 LIMIT 2;
+
+-- Work below unions, ranks and shared WITH queries.
+SELECT o.v_text, count(*), sum(u.n), avg(u.n) FROM (SELECT id, v_int4 AS n FROM parts UNION ALL SELECT id, v_int8 FROM views) u JOIN one o USING (id) GROUP BY 1;
+SELECT o.id, count(u.n), count(*), min(u.t) FROM one o LEFT JOIN (SELECT id, v_int4 AS n, v_text AS t FROM parts WHERE id < 9 UNION ALL SELECT 3, 1, 'x') u USING (id) GROUP BY 1;
+SELECT count(*), max(t) FROM (SELECT v_text AS t FROM c_locale UNION ALL SELECT v_varchar FROM parts WHERE false) u;
+SELECT id, n FROM (SELECT id, v_int4 AS n FROM parts UNION ALL SELECT id, v_int8 FROM one) u ORDER BY n DESC, id OFFSET 2 LIMIT 5;
+SELECT t FROM (SELECT v_text AS t FROM c_locale UNION ALL SELECT v_text FROM one) u ORDER BY t LIMIT 9;
+SELECT DISTINCT ON (id % 3) id, v_int4 FROM parts ORDER BY id % 3, v_int4 DESC, id;
+SELECT DISTINCT ON (n) n, id FROM (SELECT id, v_int4 AS n FROM parts UNION ALL SELECT id, v_int4 FROM one) u ORDER BY n, id DESC;
+SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id % 2 ORDER BY v_int4) AS r FROM parts) p WHERE r <= 3;
+SELECT * FROM (SELECT p.id, o.id AS other, dense_rank() OVER (ORDER BY p.v_int4 DESC) AS r FROM parts p LEFT JOIN one o ON o.v_int4 = p.id) p WHERE r = 2;
+SELECT * FROM (SELECT id, rank() OVER (ORDER BY id) AS r, count(*) OVER () FROM parts) p WHERE r < 4;
+SELECT n, r FROM (SELECT n, rank() OVER (ORDER BY n) AS r FROM (SELECT v_int4 AS n FROM parts UNION ALL SELECT v_int4 FROM one) u) p WHERE r < 9;
+SELECT o.id, l.* FROM one o LEFT JOIN LATERAL (SELECT p.id, p.v_int4 FROM parts p WHERE p.v_text = o.v_text ORDER BY 1 DESC, 2 LIMIT 2) l ON true;
+WITH t AS (SELECT id, count(*) AS n, sum(v_int4) AS s FROM parts GROUP BY 1) SELECT * FROM one o JOIN t a ON a.id = o.id LEFT JOIN t b ON b.id = o.v_int4 WHERE o.id < 5;
+WITH t AS (SELECT id FROM parts), u AS (SELECT a.id FROM t a JOIN t b USING (id)) SELECT count(*) FROM u JOIN u v USING (id) WHERE id IN (SELECT id + 1 FROM t WHERE id > 7);
+SELECT id FROM one WHERE EXISTS (SELECT FROM parts WHERE id > 18) AND NOT EXISTS (SELECT FROM views WHERE id > 99);
+SELECT id FROM parts WHERE id IN (SELECT v_int4 FROM one) OR id = 17;
+SELECT CASE WHEN count(*) > 99 THEN (SELECT 100 / count(*) FROM one WHERE id > 99) END FROM parts;
+
+-- Canonical syntax that the parser must keep.
+SELECT '-1'::integer, 10000000000, 1e30, E'a''b\\c\n', B'101', '1'::interval day, v_text::"char", v_timestamptz::timestamp(2), id::numeric(10,2) FROM one JOIN (SELECT id FROM parts) p USING (id);
+SELECT extract(year FROM v_date), substring(v_text FROM 1 FOR 2), trim(BOTH 'a' FROM v_text), position('a' IN v_text), overlay(v_text PLACING 'x' FROM 1), v_timestamptz AT TIME ZONE 'UTC', v_text SIMILAR TO 'a%', v_text COLLATE "C", v_array[1:2], v_array[:1], id IS DISTINCT FROM 1, (id > 1) IS TRUE, -id, make_interval(days => id), concat(VARIADIC v_array), xmlelement(NAME id, id)::text, (id, 1) > (1, 2), CASE id WHEN 1 THEN 2 END, v_text IS NFC NORMALIZED, collation for (v_text) FROM parts;
+SELECT id, count(*) OVER (w ROWS BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES) > 0, sum(id) OVER w, max(id) OVER (PARTITION BY id % 2 ORDER BY id RANGE 2 PRECEDING) FROM parts WINDOW w AS (ORDER BY id) ORDER BY id USING >, 2, 3, 4;
+SELECT id % 2, v_int4, grouping(v_int4), percentile_disc(0.5) WITHIN GROUP (ORDER BY id), count(*) FILTER (WHERE id > 3) FROM parts GROUP BY DISTINCT ROLLUP (id % 2, v_int4), GROUPING SETS ((v_text, v_int4), (v_date), ());
+SELECT id % 2, count(*) FROM parts GROUP BY GROUPING SETS ((id % 2), (), (id % 2, v_int4), CUBE ((v_text, v_date), id));
+SELECT g, u.*, r.*, j.a, v.* FROM generate_series(1, 2) g, unnest(ARRAY[1], ARRAY[2]) WITH ORDINALITY u(p, q), ROWS FROM (generate_series(1, 2), jsonb_to_record('{"b": 1}') AS (b int)) r, jsonb_to_record('{}') j(a int), (VALUES (1, 'a')) v(k, l), parts b(p1) WHERE b.p1 = g;
+SELECT x.k FROM parts, xmltable('/a' PASSING xmlelement(NAME a, xmlelement(NAME b, id)) COLUMNS k int PATH 'b') x;
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT (n + 1) % 4 FROM r JOIN one ON id = n) SEARCH DEPTH FIRST BY n SET o CYCLE n SET c USING p SELECT n, c, p::text, o::text FROM r, parts WHERE id = n;
+WITH RECURSIVE a AS (SELECT n FROM b), b AS (SELECT id AS n FROM parts) SELECT * FROM a JOIN one ON id = n;
+WITH RECURSIVE r AS (SELECT min(id) AS n FROM parts UNION SELECT n + 1 FROM r WHERE n < 5) SELECT r, n FROM r;
+SELECT id FROM one UNION ALL SELECT id FROM parts UNION (SELECT id FROM views ORDER BY 1 LIMIT 1) INTERSECT SELECT 0 EXCEPT VALUES (1), (2) ORDER BY 1 DESC LIMIT 3;
+SELECT id FROM parts WHERE (id, v_int4) IN (SELECT id, v_int4 FROM one) OR (id, 1) > (SELECT max(id), 0 FROM one) OR id = ANY ((SELECT v_array FROM one WHERE id = 2)::int[]) OR id > ALL (VALUES (17)) OR id = (ARRAY(SELECT id FROM one ORDER BY 1))[3];
+SELECT id, b.id FROM (SELECT id::bigint FROM one) a FULL JOIN (SELECT id::numeric FROM parts WHERE id > 5) b USING (id) FULL JOIN (SELECT id + 5 AS id FROM views) c USING (id);
+SELECT a.id, b.id, c.id FROM one a LEFT JOIN (parts b JOIN views c ON c.id = b.v_int4) ON b.id = a.id RIGHT JOIN (VALUES (1), (99)) v(n) ON n = a.id;
+SELECT (SELECT sum(p.id) FROM one WHERE id = 1) FROM parts p;
