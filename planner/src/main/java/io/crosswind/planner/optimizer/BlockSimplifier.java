@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.And;
 import io.crosswind.planner.sql.Expression.ArrayComparison;
@@ -9,10 +8,8 @@ import io.crosswind.planner.sql.Expression.NullTest;
 import io.crosswind.planner.sql.Expression.Or;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
-import io.crosswind.planner.sql.FromEntry.CommonTableReference;
 import io.crosswind.planner.sql.FromEntry.Derived;
 import io.crosswind.planner.sql.FromEntry.JoinType;
-import io.crosswind.planner.sql.FromEntry.Relation;
 import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.CommonTable;
 import io.crosswind.planner.sql.Query.Grouping;
@@ -27,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Rewrites queries into fewer blocks with more inner joins and more conjuncts. */
@@ -51,7 +47,9 @@ final class BlockSimplifier {
   }
 
   Query flattenQuery(Query query) {
-    return context.isEnabled(Rewrite.SUBQUERY_FLATTENING) ? Trees.rewriteBlocks(query, this::flattenDerivedTables) : query;
+    return context.isEnabled(Rewrite.SUBQUERY_FLATTENING)
+        ? Trees.rewriteBlocks(query, this::flattenDerivedTables)
+        : query;
   }
 
   /** Inlines the WITH queries that PostgreSQL inlines, and drops those that nothing reads. */

@@ -1,13 +1,12 @@
 package io.crosswind.planner.optimizer;
 
-import io.crosswind.planner.sql.Expression.Operator;
-
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.Cast;
 import io.crosswind.planner.sql.Expression.Column;
 import io.crosswind.planner.sql.Expression.Constant;
 import io.crosswind.planner.sql.Expression.Not;
+import io.crosswind.planner.sql.Expression.Operator;
 import io.crosswind.planner.sql.Expression.Sublink;
 import io.crosswind.planner.sql.Expression.SublinkKind;
 import io.crosswind.planner.sql.Expressions;
@@ -99,8 +98,12 @@ final class BlockSplitter {
   private List<Option> listOptions(List<JoinGroup> groups, Select unsplit) {
     List<Option> options = new ArrayList<>();
     boolean canAggregate = canAggregateEarly();
-    boolean hasFilter = block.where().stream().anyMatch(each -> !(each instanceof Operator operator && operator.symbol().equals("=")));
-    if (!block.hasFullJoin() && (canAggregate || hasFilter || block.limit() != null)
+    boolean hasFilter =
+        block.where().stream()
+            .anyMatch(
+                each -> !(each instanceof Operator operator && operator.symbol().equals("=")));
+    if (!block.hasFullJoin()
+        && (canAggregate || hasFilter || block.limit() != null)
         && !context.functions.isVolatile(block)) {
       List<JoinGroup> candidates =
           groups.stream()
@@ -123,7 +126,8 @@ final class BlockSplitter {
 
   private double countTableRows(JoinGroup group) {
     double rowCount = 0;
-    for (FromEntry entry : Expressions.listEntries(Select.of(List.of(), group.members, List.of()))) {
+    for (FromEntry entry :
+        Expressions.listEntries(Select.of(List.of(), group.members, List.of()))) {
       if (entry.relation() instanceof Table(var name, var _)) {
         List<String> sources = context.listSources(entry.alias(), name);
         rowCount += context.getPartition(name, sources.getFirst()).rowCount() * sources.size();
@@ -143,7 +147,9 @@ final class BlockSplitter {
   /** A join distributes over the partitions of a group that it never extends with NULLs. */
   private boolean canReceiveOthers(JoinGroup group, List<JoinGroup> groups, Select unsplit) {
     if (!context.isEnabled(Rewrite.JOIN_SHIPPING)
-        || group.isUnion() || !group.isInner() || groups.size() < block.from().size()) {
+        || group.isUnion()
+        || !group.isInner()
+        || groups.size() < block.from().size()) {
       return false;
     }
     List<Expression> original = listJoinConjuncts(unsplit);
@@ -229,9 +235,10 @@ final class BlockSplitter {
   }
 
   private void extractGroup(JoinGroup group) {
-    
+
     UnaryOperator<Select> limiter =
-        new TopNPushdown(context, shippability, group, block).createLimiter()
+        new TopNPushdown(context, shippability, group, block)
+            .createLimiter()
             .orElse(UnaryOperator.identity());
     Set<Expression> outputs = listUsedColumns(group.aliases);
     Map<Integer, Expression> keys = addKeyOutputs(group, outputs);
@@ -294,7 +301,10 @@ final class BlockSplitter {
   private boolean extractCompleteAggregation(JoinGroup group) {
     Grouping grouping = block.grouping();
     List<Expression> outputExpressions = Expressions.listOutputExpressions(block);
-    if (grouping == null || group.isUnion() || grouping.hasSets() || block.from().size() > 1
+    if (grouping == null
+        || group.isUnion()
+        || grouping.hasSets()
+        || block.from().size() > 1
         || !block.where().isEmpty()
         || (group.sources.size() > 1 && Collections.disjoint(grouping.keys(), group.partitionKeys))
         || !Expressions.concat(grouping.keys(), outputExpressions).stream()
@@ -365,7 +375,9 @@ final class BlockSplitter {
       Function<List<Expression>, Select> bodyFactory) {
     List<Expression> targets = outputs.isEmpty() ? List.of(Constant.TRUE) : List.copyOf(outputs);
     Select body = bodyFactory.apply(targets);
- int fragmentId = decomposer.addFragment(group.sources.isEmpty() ? decomposer.splitNodeGroup(group, body) : body,
+    int fragmentId =
+        decomposer.addFragment(
+            group.sources.isEmpty() ? decomposer.splitNodeGroup(group, body) : body,
             group.sources,
             targets.stream().map(context.types::getType).toList());
     keys.forEach((keySourceId, key) ->

@@ -1,10 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-import io.crosswind.planner.sql.Query.CommonTable;
-import io.crosswind.planner.sql.FromEntry.Relation;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Cast;
@@ -13,7 +8,9 @@ import io.crosswind.planner.sql.Expression.Template;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.FromEntry.CommonTableReference;
+import io.crosswind.planner.sql.FromEntry.Relation;
 import io.crosswind.planner.sql.Query;
+import io.crosswind.planner.sql.Query.CommonTable;
 import io.crosswind.planner.sql.Query.Grouping;
 import io.crosswind.planner.sql.Query.Select;
 import io.crosswind.planner.sql.Query.With;
@@ -21,6 +18,8 @@ import io.crosswind.planner.sql.Trees;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Structural questions about queries. */
@@ -79,14 +78,19 @@ final class Blocks {
 
   static int countReferences(Query query, CommonTable table) {
     Relation reference = new CommonTableReference(table.name());
-    return (int) Expressions.listEntries(query).stream().filter(entry -> entry.relation().equals(reference)).count();
+    return (int)
+        Expressions.listEntries(query).stream()
+            .filter(entry -> entry.relation().equals(reference))
+            .count();
   }
 
   /** Replaces each reference to {@code table} with a derived table. */
   static Query replaceReferences(Query query, CommonTable table, Supplier<Query> definition) {
     Relation reference = new CommonTableReference(table.name());
-    UnaryOperator<FromEntry> inliner = entry -> entry.relation().equals(reference) ? entry.withQuery(definition.get()) : entry;
-    return Trees.rewriteBlocks(query, select -> select.withFrom(Trees.mapList(select.from(), inliner)));
+    UnaryOperator<FromEntry> inliner =
+        entry -> entry.relation().equals(reference) ? entry.withQuery(definition.get()) : entry;
+    return Trees.rewriteBlocks(
+        query, select -> select.withFrom(Trees.mapList(select.from(), inliner)));
   }
 
   /** Returns whether {@code select} returns no row if its join has none. */

@@ -1,16 +1,15 @@
 package io.crosswind.planner.optimizer;
 
-import io.crosswind.planner.sql.Expression.Constant;
-import io.crosswind.planner.sql.Query.Limit;
-
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Column;
+import io.crosswind.planner.sql.Expression.Constant;
 import io.crosswind.planner.sql.Expression.Sublink;
 import io.crosswind.planner.sql.Expression.SublinkKind;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.FromEntry.Derived;
 import io.crosswind.planner.sql.Query;
+import io.crosswind.planner.sql.Query.Limit;
 import io.crosswind.planner.sql.Query.Select;
 import io.crosswind.planner.sql.Query.SetOperation;
 import io.crosswind.planner.sql.Query.Values;
@@ -58,7 +57,10 @@ final class ColumnPruner {
 
   /** Lets each partition of an uncorrelated EXISTS over one table stop at its first row. */
   private static Query limitToOneRow(Query query) {
-    return query instanceof Select select && select.from().size() == 1 && select.limit() == null && Blocks.isClosed(select)
+    return query instanceof Select select
+            && select.from().size() == 1
+            && select.limit() == null
+            && Blocks.isClosed(select)
         ? select.withOrder(List.of(), new Limit(Constant.ofInteger(1), null, false))
         : query;
   }

@@ -1,26 +1,28 @@
 package io.crosswind.planner.optimizer;
 
-import java.util.ArrayList;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.Column;
-import io.crosswind.planner.sql.Query.CommonTable;
-import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.FromEntry.Table;
+import io.crosswind.planner.sql.Query;
+import io.crosswind.planner.sql.Query.CommonTable;
+import io.crosswind.planner.sql.Query.SetOperation;
+import io.crosswind.planner.sql.Query.With;
+import io.crosswind.planner.sql.Trees;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.crosswind.planner.sql.Query;
-import io.crosswind.planner.sql.Query.SetOperation;
-import io.crosswind.planner.sql.FromEntry.Table;
-import io.crosswind.planner.sql.Trees;
 import java.util.function.UnaryOperator;
-import io.crosswind.planner.schema.ValueType;
-import io.crosswind.planner.sql.Query.With;
+
 /**
  * Gives each reader of a WITH query its own copy, so that its filters and keys reach the tables.
- * The copies have the same rows because the query is deterministic and each source has one snapshot.
+ * The copies have the same rows because the query is deterministic and each source has one
+ * snapshot.
  */
 final class CommonTableCopier {
   /** Bounds the growth of the query, which is exponential in the depth of its WITH queries. */
@@ -44,7 +46,10 @@ final class CommonTableCopier {
 
   private Query copyInQuery(Query query) {
     Query result = Trees.mapSubqueries(query, this::copyInQuery);
-    for (int index = result instanceof With with && !with.isRecursive() ? with.tables().size() - 1 : -1; index >= 0; index--) {
+    for (int index =
+            result instanceof With with && !with.isRecursive() ? with.tables().size() - 1 : -1;
+        index >= 0;
+        index--) {
       CommonTable table = ((With) result).tables().get(index);
       int referenceCount = Blocks.countReferences(result, table);
       int entryCount = referenceCount * Expressions.listEntries(table.query()).size();
@@ -65,22 +70,34 @@ final class CommonTableCopier {
         query,
         select -> {
           List<Expression> distinctOn = select.distinctOn();
-          List<Expression> keys = select.grouping() != null ? select.grouping().keys() : distinctOn != null ? select.targets() : List.of();
+          List<Expression> keys =
+              select.grouping() != null
+                  ? select.grouping().keys()
+                  : distinctOn != null ? select.targets() : List.of();
           results.add(
               select.limit() == null
                   && (distinctOn == null || distinctOn.isEmpty())
-                  && keys.stream().map(context.types::getType).allMatch(context.types::isByteComparable)
-                  && select.from().stream().noneMatch(entry -> entry.relation() instanceof Table table && table.sample() != null));
+                  && keys.stream()
+                      .map(context.types::getType)
+                      .allMatch(context.types::isByteComparable)
+                  && select.from().stream()
+                      .noneMatch(entry ->
+                          entry.relation() instanceof Table table && table.sample() != null));
           return select;
         });
     return !results.contains(false)
         && !hasWithOrDistinctSet(query)
         && !context.functions.isVolatile(query)
-        && !Expressions.contains(query, node -> node instanceof Call call && dependsOnRowOrder(call));
+        && !Expressions.contains(
+            query, node -> node instanceof Call call && dependsOnRowOrder(call));
   }
 
   private static boolean hasWithOrDistinctSet(Query query) {
-    List<Boolean> results = new ArrayList<>(List.of(query instanceof With || (query instanceof SetOperation set && !set.operator().equals("UNION ALL"))));
+    List<Boolean> results =
+        new ArrayList<>(
+            List.of(
+                query instanceof With
+                    || (query instanceof SetOperation set && !set.operator().equals("UNION ALL"))));
     Trees.mapSubqueries(
         query,
         child -> {
@@ -101,21 +118,33 @@ final class CommonTableCopier {
     return switch (call.name()) {
       case "count", "bool_and", "bool_or" -> false;
       case "sum", "avg" -> call.isDistinct() || !Types.isExactNumber(type);
-      case "min", "max" -> !context.types.isByteComparable(context.types.getType(call.arguments().getFirst()));
+      case "min", "max" ->
+          !context.types.isByteComparable(context.types.getType(call.arguments().getFirst()));
       default -> true;
     };
   }
 
   private Query renameEntries(Query query) {
     Map<String, String> newAliases = new HashMap<>();
-    Expressions.listEntries(query).forEach(entry -> newAliases.put(entry.alias(), context.aliases.createAlias(entry.alias())));
+    Expressions.listEntries(query)
+        .forEach(
+            entry -> newAliases.put(entry.alias(), context.aliases.createAlias(entry.alias())));
     UnaryOperator<FromEntry> renamer =
-        entry -> new FromEntry(newAliases.getOrDefault(entry.alias(), entry.alias()), entry.relation(), entry.columnNames(), entry.joinType(), entry.on());
+        entry ->
+            new FromEntry(
+                newAliases.getOrDefault(entry.alias(), entry.alias()),
+                entry.relation(),
+                entry.columnNames(),
+                entry.joinType(),
+                entry.on());
     Query renamed =
         Trees.rewriteBlocks(
             Trees.rewrite(
                 query,
-                node -> node instanceof Column(var alias, var name) ? new Column(newAliases.getOrDefault(alias, alias), name) : node),
+                node ->
+                    node instanceof Column(var alias, var name)
+                        ? new Column(newAliases.getOrDefault(alias, alias), name)
+                        : node),
             select -> select.withFrom(Trees.mapList(select.from(), renamer)));
     context.types.defineEntries(renamed);
     return renamed;

@@ -1,23 +1,20 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.Cast;
 import io.crosswind.planner.sql.Expression.Column;
-import java.util.EnumSet;
-import io.crosswind.planner.sql.FromEntry.JoinType;
-import java.util.Objects;
 import io.crosswind.planner.sql.Expression.Operator;
 import io.crosswind.planner.sql.Expression.Sublink;
-import io.crosswind.planner.sql.Expression.Template;
-
-import io.crosswind.planner.schema.ValueType;
-import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.SublinkKind;
+import io.crosswind.planner.sql.Expression.Template;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.FromEntry.CommonTableReference;
 import io.crosswind.planner.sql.FromEntry.Derived;
 import io.crosswind.planner.sql.FromEntry.FragmentReference;
+import io.crosswind.planner.sql.FromEntry.JoinType;
 import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.CommonTable;
 import io.crosswind.planner.sql.Query.Select;
@@ -26,10 +23,12 @@ import io.crosswind.planner.sql.Query.Values;
 import io.crosswind.planner.sql.Query.With;
 import io.crosswind.planner.sql.Trees;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToIntBiFunction;
 
 /**
@@ -91,8 +90,11 @@ final class Decomposer {
     boolean isConditional =
         (expression instanceof Template template && template.texts().getFirst().startsWith("CASE"))
             || (expression instanceof Call call && call.name().equals("COALESCE"));
-    if (isConditional && Expressions.containsShallow(expression, node -> node instanceof Sublink link && mayFail(link.query()))) {
-      return context.runWithOnlyFilterPushdown(() -> Trees.mapSublinks(expression, this::splitSublink));
+    if (isConditional
+        && Expressions.containsShallow(
+            expression, node -> node instanceof Sublink link && mayFail(link.query()))) {
+      return context.runWithOnlyFilterPushdown(
+          () -> Trees.mapSublinks(expression, this::splitSublink));
     }
     Expression mapped = Trees.mapOperands(expression, this::splitSublinks);
     return mapped instanceof Sublink link ? splitSublink(link) : mapped;
@@ -100,11 +102,15 @@ final class Decomposer {
 
   private boolean mayFail(Query query) {
     return Expressions.contains(
-        query, node -> (node instanceof Operator || node instanceof Cast) && FunctionTraits.mayFail(node, context.types));
+        query,
+        node ->
+            (node instanceof Operator || node instanceof Cast)
+                && FunctionTraits.mayFail(node, context.types));
   }
 
   private Sublink splitSublink(Sublink link) {
-    boolean ignoresDuplicates = EnumSet.of(SublinkKind.EXISTS, SublinkKind.ANY, SublinkKind.ALL).contains(link.kind());
+    boolean ignoresDuplicates =
+        EnumSet.of(SublinkKind.EXISTS, SublinkKind.ANY, SublinkKind.ALL).contains(link.kind());
     return link.withQuery(splitSubquery(link.query(), ignoresDuplicates));
   }
 
@@ -200,19 +206,32 @@ final class Decomposer {
         if (!Objects.equals(type.collation(), context.types.getType(column).collation())) {
           return replaceEntry(body, splitEntry(member), Map.of(), member.alias());
         }
-        columns.put(unionColumn, type.equals(context.types.getType(column)) ? column : new Cast(column, type.name()));
+        columns.put(
+            unionColumn,
+            type.equals(context.types.getType(column)) ? column : new Cast(column, type.name()));
       }
-      branches.add(new BlockSimplifier(context).flattenQuery(replaceEntry(body, entry, columns, member.alias())));
+      branches.add(
+          new BlockSimplifier(context)
+              .flattenQuery(replaceEntry(body, entry, columns, member.alias())));
     }
     return splitQuery(new SetOperation("UNION ALL", branches), false);
   }
 
-  /** Replaces the entry {@code alias}, which is the only one of {@code body} or of its derived table. */
-  private static Select replaceEntry(Select body, FromEntry newEntry, Map<Column, Expression> columns, String alias) {
+  /**
+   * Replaces the entry {@code alias}, which is the only one of {@code body} or of its derived
+   * table.
+   */
+  private static Select replaceEntry(
+      Select body, FromEntry newEntry, Map<Column, Expression> columns, String alias) {
     FromEntry entry = body.from().getFirst();
     return entry.alias().equals(alias)
-        ? Expressions.substitute(body.withFrom(List.of()), columns).withFrom(List.of(newEntry.withJoin(JoinType.INNER, List.of())))
-        : body.withFrom(List.of(entry.withQuery(replaceEntry((Select) ((Derived) entry.relation()).query(), newEntry, columns, alias))));
+        ? Expressions.substitute(body.withFrom(List.of()), columns)
+            .withFrom(List.of(newEntry.withJoin(JoinType.INNER, List.of())))
+        : body.withFrom(
+            List.of(
+                entry.withQuery(
+                    replaceEntry(
+                        (Select) ((Derived) entry.relation()).query(), newEntry, columns, alias))));
   }
 
   int addFragment(Query body, List<String> sources, List<ValueType> types) {

@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.ArrayComparison;
@@ -220,7 +219,7 @@ final class FilterPropagator {
     }
     Query query = derived.query();
     for (Expression conjunct : List.copyOf(conjuncts)) {
- TopNPushdown.recordRankLimit(context, entry, query, conjunct);
+      TopNPushdown.recordRankLimit(context, entry, query, conjunct);
       if (entry.alias().equals(Blocks.findOnlyAlias(conjunct))
           && !Expressions.hasSublink(conjunct)
           && !context.functions.isVolatile(conjunct)) {

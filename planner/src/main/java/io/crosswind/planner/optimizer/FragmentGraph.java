@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Constant;

@@ -1,8 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-import java.util.LinkedHashSet;
-import java.util.Objects;
-
 import io.crosswind.planner.schema.SemanticResolver;
 import io.crosswind.planner.schema.SemanticResolver.FunctionProperties;
 import io.crosswind.planner.schema.SemanticResolver.Volatility;
@@ -19,10 +16,11 @@ import io.crosswind.planner.sql.Expression.Window;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.Select;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -136,7 +134,9 @@ final class FunctionTraits {
   }
 
   static List<Window> listWindows(Select select) {
-    return listWindowCalls(select).stream().map(call -> Objects.requireNonNull(call.window())).toList();
+    return listWindowCalls(select).stream()
+        .map(call -> Objects.requireNonNull(call.window()))
+        .toList();
   }
 
   /** Returns whether each row of the join yields exactly one row, before ORDER BY and LIMIT. */
@@ -194,15 +194,15 @@ final class FunctionTraits {
   /** Returns whether {@code node} itself, not counting its operands, commonly raises errors. */
   static boolean mayFail(Expression node, TypeResolver types) {
     return switch (node) {
-              case Operator(var symbol, var _, var right) ->
-                  !TOTAL_OPERATORS.contains(symbol)
-                      && !((symbol.equals("/") || symbol.equals("%")) && isNonZeroConstant(right));
-              case Cast(var operand, var type) -> !isTotalCast(types.getType(operand).name(), type);
-              case Call call ->
-                  !STRICT_FUNCTIONS.contains(call.name()) && !TOTAL_FUNCTIONS.contains(call.name());
-              case Sublink _ -> true;
-              default -> false;
-            };
+      case Operator(var symbol, var _, var right) ->
+          !TOTAL_OPERATORS.contains(symbol)
+              && !((symbol.equals("/") || symbol.equals("%")) && isNonZeroConstant(right));
+      case Cast(var operand, var type) -> !isTotalCast(types.getType(operand).name(), type);
+      case Call call ->
+          !STRICT_FUNCTIONS.contains(call.name()) && !TOTAL_FUNCTIONS.contains(call.name());
+      case Sublink _ -> true;
+      default -> false;
+    };
   }
 
   private static boolean isNonZeroConstant(Expression expression) {

@@ -1,14 +1,13 @@
 package io.crosswind.planner.optimizer;
 
-import io.crosswind.planner.sql.FromEntry.Derived;
-import io.crosswind.planner.sql.Query.SetOperation;
-
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.FromEntry.Derived;
 import io.crosswind.planner.sql.FromEntry.JoinType;
 import io.crosswind.planner.sql.Query.Select;
+import io.crosswind.planner.sql.Query.SetOperation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.schema.LogicalTable;

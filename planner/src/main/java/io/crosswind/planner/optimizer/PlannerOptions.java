@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import java.util.Set;
 
 /**

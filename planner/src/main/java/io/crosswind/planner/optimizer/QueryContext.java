@@ -1,7 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-import java.util.function.Supplier;
-
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.LogicalTable.Partition;
 import io.crosswind.planner.schema.SourceTable;
@@ -23,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What all planning steps of one query share. Confined to one thread at a time. */
@@ -32,9 +31,8 @@ final class QueryContext {
   final FunctionTraits functions;
   final TypeResolver types;
 
-/** The largest value of each rank whose rows can pass the filters on it. */
-final Map<Call, Long> rankLimits = new HashMap<>();
-
+  /** The largest value of each rank whose rows can pass the filters on it. */
+  final Map<Call, Long> rankLimits = new HashMap<>();
 
   private final EnumSet<Rewrite> enabledRewrites = EnumSet.allOf(Rewrite.class);
   private final List<KeySource> keySources = new ArrayList<>();

@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.optimizer.RowEstimate.ValueEstimate;
 import io.crosswind.planner.schema.TableName;

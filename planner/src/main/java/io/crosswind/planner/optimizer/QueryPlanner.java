@@ -1,16 +1,15 @@
 package io.crosswind.planner.optimizer;
 
-import java.util.Collections;
-import io.crosswind.planner.sql.FromEntry.CommonTableReference;
-import java.util.Comparator;
-
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.FromEntry.CommonTableReference;
 import io.crosswind.planner.sql.FromEntry.SystemTable;
 import io.crosswind.planner.sql.FromEntry.Table;
 import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.SqlParser;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,13 +27,15 @@ public final class QueryPlanner {
     QueryContext context = new QueryContext(request);
     Query query = bindQuery(context);
     PlanSpace shared = createPlanSpace(context, query);
-    if (Expressions.listEntries(query).stream().noneMatch(entry -> entry.relation() instanceof CommonTableReference)) {
+    if (Expressions.listEntries(query).stream()
+        .noneMatch(entry -> entry.relation() instanceof CommonTableReference)) {
       return shared;
     }
     QueryContext copyContext = new QueryContext(request);
     return new CommonTableCopier(copyContext)
         .copyCommonTables(bindQuery(copyContext))
-        .map(copied -> combinePlanSpaces(shared, createPlanSpace(copyContext, copied), context.isRandom()))
+        .map(copied ->
+            combinePlanSpaces(shared, createPlanSpace(copyContext, copied), context.isRandom()))
         .orElse(shared);
   }
 
@@ -43,13 +44,18 @@ public final class QueryPlanner {
         isRandom
             ? (random.nextBoolean() ? first : second).choosePlan(costModel, progress, random)
             : Collections.min(
-                List.of(first.choosePlan(costModel, progress, random), second.choosePlan(costModel, progress, random)),
-                Comparator.comparingDouble(plan -> costModel.predictPlan(plan, progress).objectiveSeconds()));
+                List.of(
+                    first.choosePlan(costModel, progress, random),
+                    second.choosePlan(costModel, progress, random)),
+                Comparator.comparingDouble(
+                    plan -> costModel.predictPlan(plan, progress).objectiveSeconds()));
   }
 
   private static Query bindQuery(QueryContext context) {
     PlanningRequest request = context.request;
-    return new QueryBinder(context).bindQuery(SqlParser.parseQuery(request.canonicalSql(), request.catalog(), context.aliases));
+    return new QueryBinder(context)
+        .bindQuery(
+            SqlParser.parseQuery(request.canonicalSql(), request.catalog(), context.aliases));
   }
 
   private static PlanSpace createPlanSpace(QueryContext context, Query boundQuery) {

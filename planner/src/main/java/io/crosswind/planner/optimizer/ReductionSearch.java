@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

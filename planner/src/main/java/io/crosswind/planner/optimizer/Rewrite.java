@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import java.util.Locale;
 
 /** The optional rewrites. {@link PlannerOptions#disabledRewrites} names them in lower case. */

@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import io.crosswind.planner.cost.DistinctCounts;
 import java.util.ArrayList;
 import java.util.List;

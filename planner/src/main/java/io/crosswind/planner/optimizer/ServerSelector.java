@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.ExecutionProgress;

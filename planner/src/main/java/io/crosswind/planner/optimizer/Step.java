@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import java.util.Collection;
 import java.util.LinkedHashMap;

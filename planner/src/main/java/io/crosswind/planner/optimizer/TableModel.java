@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.cost.SelectivityEstimator;
 import io.crosswind.planner.cost.WorkFormulas;

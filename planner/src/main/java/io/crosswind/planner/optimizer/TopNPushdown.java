@@ -1,25 +1,26 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.Column;
 import io.crosswind.planner.sql.Expression.Constant;
-import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.Operator;
+import io.crosswind.planner.sql.Expression.SortKey;
+import io.crosswind.planner.sql.Expression.Window;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.FromEntry.JoinType;
+import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.Limit;
+import io.crosswind.planner.sql.Query.Select;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import io.crosswind.planner.sql.Expression.Operator;
 import java.util.Optional;
 import java.util.OptionalLong;
-import io.crosswind.planner.sql.Query;
-import io.crosswind.planner.sql.Query.Select;
 import java.util.Set;
-import io.crosswind.planner.sql.Expression.SortKey;
 import java.util.function.UnaryOperator;
-import io.crosswind.planner.sql.Expression.Window;
+
 /**
  * Limits the rows of a join group to those that can be among the first rows of its block.
  *
@@ -44,7 +45,8 @@ final class TopNPushdown {
   }
 
   /** Records the limit that {@code conjunct} puts on a rank that the derived table outputs. */
-  static void recordRankLimit(QueryContext context, FromEntry entry, Query query, Expression conjunct) {
+  static void recordRankLimit(
+      QueryContext context, FromEntry entry, Query query, Expression conjunct) {
     if (query instanceof Select select
         && conjunct instanceof Operator(var symbol, Column column, var bound)
         && Set.of("<", "<=", "=").contains(symbol)
@@ -61,13 +63,17 @@ final class TopNPushdown {
         || !group.isDistributed()
         || !group.isInner()
         || block.grouping() != null
-        || block.from().stream().anyMatch(entry -> !entry.alias().equals(group.getAlias()) && entry.joinType() != JoinType.LEFT)
+        || block.from().stream()
+            .anyMatch(entry ->
+                !entry.alias().equals(group.getAlias()) && entry.joinType() != JoinType.LEFT)
         || context.functions.hasSetReturningOutput(block)) {
       return Optional.empty();
     }
     Set<Call> windowCalls = FunctionTraits.listWindowCalls(block);
     if (!windowCalls.isEmpty()) {
-      return windowCalls.size() == 1 ? limitByRank(windowCalls.iterator().next()) : Optional.empty();
+      return windowCalls.size() == 1
+          ? limitByRank(windowCalls.iterator().next())
+          : Optional.empty();
     }
     if (!canSortBy(block.orderBy())) {
       return Optional.empty();
@@ -76,7 +82,9 @@ final class TopNPushdown {
     if (distinctOn == null) {
       return limitByCount();
     }
-    return !distinctOn.isEmpty() && block.where().isEmpty() && distinctOn.stream().allMatch(this::canSortBy)
+    return !distinctOn.isEmpty()
+            && block.where().isEmpty()
+            && distinctOn.stream().allMatch(this::canSortBy)
         ? Optional.of(body -> body.withDistinctOn(distinctOn).withOrder(block.orderBy(), null))
         : Optional.empty();
   }
@@ -86,7 +94,9 @@ final class TopNPushdown {
   }
 
   private boolean canSortBy(Expression key) {
-    return group.coversColumns(key) && !Expressions.hasSublink(key) && shippability.isShippable(key, group.sources);
+    return group.coversColumns(key)
+        && !Expressions.hasSublink(key)
+        && shippability.isShippable(key, group.sources);
   }
 
   private Optional<UnaryOperator<Select>> limitByRank(Call rank) {
@@ -109,16 +119,20 @@ final class TopNPushdown {
       return Optional.empty();
     }
     OptionalLong count = Blocks.readCount(limit.count());
-    OptionalLong offset = limit.offset() == null ? OptionalLong.of(0) : Blocks.readCount(limit.offset());
+    OptionalLong offset =
+        limit.offset() == null ? OptionalLong.of(0) : Blocks.readCount(limit.offset());
     if (count.isEmpty() || offset.isEmpty()) {
       return Optional.empty();
     }
     long rowCount = count.getAsLong() + offset.getAsLong();
     if (block.where().isEmpty()) {
-      return Optional.of(body -> body.withOrder(block.orderBy(), new Limit(createCount(rowCount), null, limit.hasTies())));
+      return Optional.of(body ->
+          body.withOrder(block.orderBy(), new Limit(createCount(rowCount), null, limit.hasTies())));
     }
     return findCorrelatedColumns()
-        .map(columns -> Call.of(limit.hasTies() ? "rank" : "row_number").withWindow(new Window(columns, block.orderBy(), null)))
+        .map(columns ->
+            Call.of(limit.hasTies() ? "rank" : "row_number")
+                .withWindow(new Window(columns, block.orderBy(), null)))
         .map(rank -> body -> filterByRank(body, rank, rowCount));
   }
 
@@ -152,7 +166,8 @@ final class TopNPushdown {
   }
 
   private Select filterByRank(Select body, Call rank, long rowCount) {
-    Select ranked = context.wrapQuery(body.withTargets(Expressions.concat(body.targets(), List.of(rank))));
+    Select ranked =
+        context.wrapQuery(body.withTargets(Expressions.concat(body.targets(), List.of(rank))));
     List<Expression> columns = ranked.targets();
     return ranked
         .withTargets(columns.subList(0, columns.size() - 1))

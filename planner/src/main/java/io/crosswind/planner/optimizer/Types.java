@@ -1,6 +1,5 @@
 package io.crosswind.planner.optimizer;
 
-
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 import java.util.Set;

@@ -107,7 +107,9 @@ final class ExpressionParser {
   private ExpressionSequence parseSequence(Set<String> terminators) {
     ExpressionSequence sequence = new ExpressionSequence();
     while (!tokens.isAtEndOfLevel()
-        && !(terminators.contains(tokens.peek().text()) && !isAtCall() && !tokens.peek(-1).matches("COLLATION"))) {
+        && !(terminators.contains(tokens.peek().text())
+            && !isAtCall()
+            && !tokens.peek(-1).matches("COLLATION"))) {
       Token first = tokens.peek();
       Expression operand = parseOperand();
       if (operand == null) {

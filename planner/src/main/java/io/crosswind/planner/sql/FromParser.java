@@ -34,7 +34,7 @@ final class FromParser {
   private final AliasGenerator aliases;
   private final Supplier<List<String>> lastOutputNames;
   private final JoinFlattener flattener;
- private final Set<String> namesWithUsingAlias = new HashSet<>();
+  private final Set<String> namesWithUsingAlias = new HashSet<>();
 
   FromParser(
       TokenStream tokens,
@@ -101,7 +101,8 @@ final class FromParser {
         isQualified ? Optional.empty() : scope.findName(level -> level.commonTables, firstName);
     if (commonTable.isPresent()) {
       List<String> names = List.copyOf(commonTable.get().columnNames());
-      FromEntry entry = FromEntry.of(aliases.createAlias(alias), commonTable.get().relation(), names);
+      FromEntry entry =
+          FromEntry.of(aliases.createAlias(alias), commonTable.get().relation(), names);
       return bindEntry(alias, entry, writtenNames.isEmpty() ? names : writtenNames);
     }
     LogicalTable table = catalog.tables().get(name);
@@ -220,14 +221,17 @@ final class FromParser {
               : Call.of("COALESCE", leftColumn, rightColumn);
       if (keyword.equals("FULL") && namesWithUsingAlias.contains(name)) {
         // PostgreSQL deparses the columns of both joins to the same unqualified name.
-        throw new QueryException(SqlState.FEATURE_NOT_SUPPORTED, "FULL JOIN USING (%s) over a join that has a USING alias is not supported".formatted(name));
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "FULL JOIN USING (%s) over a join that has a USING alias is not supported"
+                .formatted(name));
       }
       columns.add(Map.entry(name, merged));
       scope.mergedColumns.put(name, merged);
     }
     if (tokens.accept("AS")) {
       bindJoinAlias(tokens.readName(), List.copyOf(columns));
- namesWithUsingAlias.addAll(usingNames);
+      namesWithUsingAlias.addAll(usingNames);
     } else if (tokens.accept("ON")) {
       on.addAll(
           Expressions.splitConjuncts(

@@ -198,8 +198,8 @@ public final class SqlParser {
     ExpressionParser parser = createExpressionParser(scope);
     int targetsStart = tokens.getPosition();
     skipTargets();
- int targetsEnd = tokens.getPosition();
- FromParser fromParser =
+    int targetsEnd = tokens.getPosition();
+    FromParser fromParser =
         new FromParser(tokens, scope, parser, catalog, aliases, () -> outputNames);
     Select select =
         tokens.accept("FROM") ? fromParser.parseFrom() : Select.of(List.of(), List.of(), List.of());
@@ -223,9 +223,9 @@ public final class SqlParser {
     tokens.setPosition(targetsStart);
     select = parseTargets(select, parser);
     if (tokens.getPosition() != targetsEnd) {
- throw tokens.createSyntaxError();
- }
- tokens.setPosition(end);
+      throw tokens.createSyntaxError();
+    }
+    tokens.setPosition(end);
     return fromParser.finishBlock(select);
   }
 

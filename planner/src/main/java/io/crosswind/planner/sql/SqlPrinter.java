@@ -157,14 +157,15 @@ public class SqlPrinter {
     }
     output.append(' ').append(SqlText.quoteIdentifier(entry.alias()));
     switch (entry.relation()) {
- case Table table when table.sample() != null -> {
-      output.append(' ');
-      appendExpression(table.sample());
- }
- case Table _, CommonTableReference _ -> {}
- case FunctionScan scan -> appendColumnNames(entry.columnNames(), scan.columnTypes());
- case SystemTable _, Derived _, FragmentReference _ -> appendColumnNames(entry.columnNames(), List.of());
- }
+      case Table table when table.sample() != null -> {
+        output.append(' ');
+        appendExpression(table.sample());
+      }
+      case Table _, CommonTableReference _ -> {}
+      case FunctionScan scan -> appendColumnNames(entry.columnNames(), scan.columnTypes());
+      case SystemTable _, Derived _, FragmentReference _ ->
+          appendColumnNames(entry.columnNames(), List.of());
+    }
     if (!entry.isInner()) {
       output.append(" ON ");
       appendExpression(Expressions.combineConjuncts(selectConjuncts(entry.on())));
