@@ -44,7 +44,8 @@ at every percentile.
   report legal ties. The comparator reads the outermost `ORDER BY`, requires the same sequence of
   sort keys, and compares the rows as multisets.
 - **WAN bytes per template** cannot be attributed while queries overlap, so the `serial` scenario
-  runs one query at a time and subtracts the idle rate.
+  runs one query at a time. Subtracting the idle rate was tried and gave negative figures: the
+  first cluster sent 353 kB/s while idle, unevenly. The idle rate now has a row of its own.
 - **TPC-DS queries.** The generator's artifact has none. `net.hydromatic:tpcds` leaves many
   parameters unsubstituted (`distmember(fips_county, [COUNTY], 3)`), so most queries would return no
   rows. Spark's test jar has all 103 statements with valid parameters.

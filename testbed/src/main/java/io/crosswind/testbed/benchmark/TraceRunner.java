@@ -28,12 +28,13 @@ record TraceRunner(Fleet fleet, Engine engine, QueryClient client) {
   static final String IDLE_NAME = "(idle, per second)";
 
   private static final int WARMUP_CLIENT_COUNT = 8;
-  private static final Duration IDLE_MEASUREMENT_TIME = Duration.ofSeconds(5);
+  private static final Duration IDLE_MEASUREMENT_TIME = Duration.ofSeconds(10);
 
   /**
    * The observations of one run.
    *
-   * @param usageByTemplate the mean per query above the idle rate; empty unless the run was serial
+   * @param usageByTemplate the mean per query, with control traffic; empty unless the run was
+   *     serial
    */
   record Run(
       List<Execution> executions,
@@ -76,10 +77,7 @@ record TraceRunner(Fleet fleet, Engine engine, QueryClient client) {
 
   /** Runs one query at a time, so that resource use can be attributed to templates. */
   Run runSerially(Trace trace) {
-    ResourceUsage idleStart = readUsage();
-    Uninterruptibles.sleepUninterruptibly(IDLE_MEASUREMENT_TIME);
     ResourceUsage startUsage = readUsage();
-    ResourceUsage idleUsage = startUsage.subtract(idleStart);
     Map<String, List<Arrival>> arrivalsByTemplate =
         trace.arrivals().stream()
             .collect(
@@ -91,14 +89,13 @@ record TraceRunner(Fleet fleet, Engine engine, QueryClient client) {
     for (Map.Entry<String, List<Arrival>> entry : arrivalsByTemplate.entrySet()) {
       entry.getValue().forEach(arrival -> executions.add(executeQuery(arrival, System.nanoTime())));
       ResourceUsage currentUsage = readUsage();
-      ResourceUsage usage = currentUsage.subtract(previousUsage);
       usageByTemplate.put(
           entry.getKey(),
-          usage
-              .subtract(idleUsage.multiply(usage.elapsedSeconds() / idleUsage.elapsedSeconds()))
-              .multiply(1.0 / entry.getValue().size()));
+          currentUsage.subtract(previousUsage).multiply(1.0 / entry.getValue().size()));
       previousUsage = currentUsage;
     }
+    Uninterruptibles.sleepUninterruptibly(IDLE_MEASUREMENT_TIME);
+    ResourceUsage idleUsage = readUsage().subtract(previousUsage);
     usageByTemplate.put(IDLE_NAME, idleUsage.multiply(1 / idleUsage.elapsedSeconds()));
     return new Run(executions, previousUsage.subtract(startUsage), usageByTemplate);
   }
