@@ -11,12 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A connection pool beside Trino, with one database per source, named like the source. Trino opens
  * a connection for each scan, and the pool keeps established ones ready across the WAN.
  */
-record PgBouncer(ManagedProcess process, int port) {
+record PgBouncer(List<ManagedProcess> processes, int port) {
+  /** A process opens one connection at a time per source, about one a second at 180 ms. */
+  private static final int PROCESS_COUNT = 8;
+
   static PgBouncer start(Deployment deployment, Path directory) throws IOException {
     Fleet fleet = deployment.fleet();
     int port = fleet.allocatePort();
@@ -41,8 +45,9 @@ record PgBouncer(ManagedProcess process, int port) {
         unix_socket_dir =
         auth_type = any
         pool_mode = session
-        min_pool_size = 20
-        default_pool_size = 150
+        so_reuseport = 1
+        min_pool_size = 8
+        default_pool_size = 22
         max_client_conn = 10000
         server_reset_query =
         server_check_query =
@@ -57,11 +62,14 @@ record PgBouncer(ManagedProcess process, int port) {
     }
     Path file = Files.writeString(directory.resolve("pgbouncer.ini"), configuration);
     return new PgBouncer(
-        fleet.startProcess(
-            "pgbouncer",
-            fleet.getSpec().topology().getHomeRegion(),
-            List.of("/usr/sbin/pgbouncer", file.toString()),
-            Map.of()),
+        IntStream.range(0, PROCESS_COUNT)
+            .mapToObj(index ->
+                fleet.startProcess(
+                    "pgbouncer-" + index,
+                    fleet.getSpec().topology().getHomeRegion(),
+                    List.of("/usr/sbin/pgbouncer", file.toString()),
+                    Map.of()))
+            .toList(),
         port);
   }
 }

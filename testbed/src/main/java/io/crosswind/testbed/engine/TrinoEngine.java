@@ -95,7 +95,7 @@ final class TrinoEngine implements Engine {
     http-server.http.port=%2$d
     http-server.log.enabled=false
     discovery.uri=http://127.0.0.1:%2$d
-    query.max-concurrent-queries=1000
+    query.max-concurrent-queries=32
     scheduler.http-client.max-requests-queued-per-destination=100000
     exchange.http-client.max-requests-queued-per-destination=100000
     enable-large-dynamic-filters=true
@@ -189,6 +189,6 @@ final class TrinoEngine implements Engine {
   @Override
   public void close() {
     server.stopWithSignal("KILL");
-    pool.process().stopWithSignal("KILL");
+    pool.processes().forEach(process -> process.stopWithSignal("KILL"));
   }
 }
