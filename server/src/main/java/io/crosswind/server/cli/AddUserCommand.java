@@ -1,5 +1,6 @@
 package io.crosswind.server.cli;
 
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.security.Account;
 import io.crosswind.server.security.Grant;
@@ -61,6 +62,13 @@ final class AddUserCommand implements Callable<Integer> {
     System.out.printf(
         "%s: user \"%s\" %s. Copy the file to every node; no restart is needed.%n",
         usersFile, user.name(), describeRights(user));
+    ClusterConfig config = options.loadConfig();
+    user.grants().stream()
+        .filter(grant -> !grant.matchesConfig(config))
+        .forEach(grant ->
+            System.err.printf(
+                "warning: grant %s names no configured table or source. Names are case-sensitive, and a view needs grants on its tables.%n",
+                grant));
     return 0;
   }
 

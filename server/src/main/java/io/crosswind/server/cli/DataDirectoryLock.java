@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** Keeps a second process, and any other node, from using a node's data directory. */
 final class DataDirectoryLock {
@@ -17,7 +18,10 @@ final class DataDirectoryLock {
 
   /** Returns a channel that holds the lock until it is closed or the process ends. */
   static FileChannel acquireLock(Path directory, String nodeId) throws IOException {
-    Path path = Files.createDirectories(directory).resolve("node-id");
+    // The directory holds users' SQL and results, which other local accounts must not read.
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    Path path = Files.createDirectories(directory, ownerOnly).resolve("node-id");
     FileChannel file =
         FileChannel.open(
             path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);

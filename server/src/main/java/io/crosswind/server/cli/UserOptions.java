@@ -1,5 +1,6 @@
 package io.crosswind.server.cli;
 
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.config.ConfigLoader;
 import java.nio.file.Path;
@@ -18,8 +19,12 @@ final class UserOptions {
       description = "The configuration file.")
   private Path configFile = Path.of("");
 
+  ClusterConfig loadConfig() {
+    return ConfigLoader.loadConfig(configFile);
+  }
+
   Path getUsersFile() {
-    Path usersFile = ConfigLoader.loadConfig(configFile).security().usersFile();
+    Path usersFile = loadConfig().security().usersFile();
     if (usersFile == null) {
       throw new ConfigException(configFile + ": security.users_file: missing key");
     }

@@ -27,8 +27,7 @@ import javax.net.ssl.SSLContext;
 
 /** A node's SQL and HTTP ports, with the users and the audit log that they share. */
 final class ClientInterfaces implements AutoCloseable {
-  private final PrometheusMeterRegistry metrics =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PrometheusMeterRegistry metrics;
   private final Supplier<ClusterConfig> config;
   private final Supplier<ClusterStatus> clusterStatus;
   private final AccessControl accessControl;
@@ -42,7 +41,9 @@ final class ClientInterfaces implements AutoCloseable {
       QueryService queryService,
       LocalDatabase localDatabase,
       SpoolFactory spoolFactory,
-      Supplier<ClusterStatus> clusterStatus) {
+      Supplier<ClusterStatus> clusterStatus,
+      PrometheusMeterRegistry metrics) {
+    this.metrics = metrics;
     this.config = config;
     this.clusterStatus = clusterStatus;
     accessControl =
@@ -50,9 +51,15 @@ final class ClientInterfaces implements AutoCloseable {
     dispatcher =
         new QueryDispatcher(
             config, queryService, localDatabase, spoolFactory, accessControl, clusterStatus);
+  }
+
+  /** Returns a registry that gets what is recorded on the global one from now on. */
+  static PrometheusMeterRegistry createMetrics() {
+    var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     Metrics.addRegistry(metrics);
+    return metrics;
   }
 
   void start(Exchange exchange, Membership membership) {

@@ -66,6 +66,7 @@ public final class Node implements AutoCloseable {
             : (long) nodeConfig.memoryMb() << 20;
     int localSlotCount = Math.max(4, Runtime.getRuntime().availableProcessors());
 
+    var metrics = ClientInterfaces.createMetrics();
     localDatabase =
         LocalDatabase.start(
             new LocalDatabase.Options(
@@ -129,7 +130,8 @@ public final class Node implements AutoCloseable {
             coordinator,
             localDatabase,
             spoolFactory,
-            telemetry::getClusterStatus);
+            telemetry::getClusterStatus,
+            metrics);
     closer.register(clients::close);
     catalogService.addListener(this::installCatalog);
 

@@ -1,6 +1,7 @@
 package io.crosswind.server.security;
 
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.config.ClusterConfig;
 
 /**
  * The right to read one table, every table of a schema, or every table.
@@ -28,6 +29,14 @@ public record Grant(String schema, String table) {
           "expected TABLE, SCHEMA.TABLE, SCHEMA.* or *, got \"%s\"".formatted(text));
     }
     return grant;
+  }
+
+  /** Returns whether the configuration has a table or source that this grant refers to. */
+  public boolean matchesConfig(ClusterConfig config) {
+    return config.findSource(schema).isPresent()
+        || equals(ALL_TABLES)
+        || config.tables().stream()
+            .anyMatch(table -> coversTable(new TableName("public", table.name())));
   }
 
   boolean coversTable(TableName name) {

@@ -30,6 +30,10 @@ final class UserDirectory {
   UserDirectory(@Nullable Path file) {
     this.file = file;
     if (file != null) {
+      if (Files.notExists(file)) {
+        throw new ConfigException(
+            file + ": no such file; create the first user with crosswind add-user");
+      }
       fileVersion = readFileVersion(file);
       accounts = UsersFile.readAccounts(file);
     }

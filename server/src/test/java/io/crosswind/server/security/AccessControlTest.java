@@ -131,8 +131,9 @@ class AccessControlTest {
 
   @Test
   void appliesUserChangesToOpenSessions() throws Exception {
-    assertThat(cluster.runCommand("first\r", "add-user", "temporary", "--grant", "salaries"))
-        .contains("may read [public.salaries]");
+    assertThat(cluster.runCommand("first\r", "add-user", "temporary", "--grant", "salaries,Orders"))
+        .contains("warning: grant public.Orders")
+        .doesNotContain("grant public.salaries");
     try (Connection connection =
             cluster.connect(1, "temporary", "password=first", "prepareThreshold=1");
         var statement = connection.prepareStatement("TABLE salaries")) {
