@@ -82,7 +82,8 @@ final class ScanChunks {
     }
     double scanSeconds =
         WorkFormulas.estimateScanSeconds(model.rowCount, (double) model.table.pageCount(), 0);
-    return step.prior().idleSeconds() >= Math.max(MIN_SCAN_SECONDS, scanSeconds)
+    return Math.max(step.prior().idleSeconds(), step.expected().idleSeconds()) >= MIN_SCAN_SECONDS
+        && step.prior().idleSeconds() >= scanSeconds
         && model.accessSeconds >= scanSeconds
         && !hasIndexedKeyFilter(step, model);
   }

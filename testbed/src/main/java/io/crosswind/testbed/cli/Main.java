@@ -9,6 +9,7 @@ import io.crosswind.testbed.multihost.DurabilityCommand;
 import io.crosswind.testbed.multihost.ServeSourcesCommand;
 import io.crosswind.testbed.multihost.WriteConfigCommand;
 import io.crosswind.testbed.process.TestbedException;
+import io.crosswind.testbed.switching.SwitchCommand;
 import io.crosswind.testbed.verification.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       WriteConfigCommand.class,
       DurabilityCommand.class,
       ExperimentCommand.class,
+      SwitchCommand.class,
     })
 public final class Main {
   private Main() {}
