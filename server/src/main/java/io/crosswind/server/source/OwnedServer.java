@@ -1,5 +1,7 @@
 package io.crosswind.server.source;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -11,6 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +25,7 @@ final class OwnedServer implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
+  private static final Duration LASTING_OUTAGE = Duration.ofSeconds(10);
   private static final Duration LAG_INTERVAL = Duration.ofSeconds(1);
 
   private final ServerConfig config;
@@ -33,6 +38,12 @@ final class OwnedServer implements AutoCloseable {
   /** Pending during the first attempt after a loss; failed while further attempts go on. */
   private volatile CompletableFuture<ServerSession> session = new CompletableFuture<>();
 
+  /** The outcome of the next connection attempt that starts. */
+  private final AtomicReference<CompletableFuture<ServerSession>> nextAttempt =
+      new AtomicReference<>(new CompletableFuture<>());
+
+  private volatile boolean isAttemptRequested;
+  private volatile boolean isOutageLasting;
   private volatile double lagSeconds;
 
   OwnedServer(
@@ -79,6 +90,29 @@ final class OwnedServer implements AutoCloseable {
     return current;
   }
 
+  /**
+   * Like {@link #awaitSession}, but in an outage that retries are unlikely to outlast, it makes one
+   * new attempt and fails for good.
+   */
+  ServerSession awaitSessionForQuery(CancellationToken cancellation) {
+    if (!isOutageLasting) {
+      return awaitSession(cancellation);
+    }
+    CompletableFuture<ServerSession> attempt =
+        requireNonNull(nextAttempt.get())
+            .copy()
+            .orTimeout(LASTING_OUTAGE.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(_ -> session);
+    isAttemptRequested = true;
+    try {
+      return isOutageLasting ? cancellation.await(attempt) : awaitSession(cancellation);
+    } catch (QueryException failure) {
+      throw shutdown.isCancelled()
+          ? failure
+          : new QueryException(failure.getError().withKind(QueryError.Kind.PERMANENT), failure);
+    }
+  }
+
   Optional<ServerSession> findSession() {
     CompletableFuture<ServerSession> current = session;
     return current.state() == Future.State.SUCCESS
@@ -109,30 +143,54 @@ final class OwnedServer implements AutoCloseable {
 
   private void maintainSession() {
     Duration delay = MIN_RECONNECT_DELAY;
+    long outageStartNanos = System.nanoTime();
     while (!shutdown.isCancelled()) {
+      isAttemptRequested = false;
+      CompletableFuture<ServerSession> attempt = nextAttempt.getAndSet(new CompletableFuture<>());
       try (ServerSession opened = connector.get();
           var _ = shutdown.onCancel(opened::close)) {
         logger.info("connected to server {} at epoch {}", config.name(), epoch);
         delay = MIN_RECONNECT_DELAY;
+        publishSession(opened);
+        attempt.complete(opened);
+        nextAttempt.getAndSet(new CompletableFuture<>()).complete(opened);
         superviseSession(opened);
+        outageStartNanos = System.nanoTime();
       } catch (RuntimeException failure) {
-        String cause = QueryError.fromThrowable(failure).message();
+        QueryError error = QueryError.fromThrowable(failure);
         if (!hasConnectionFailed()) {
-          logger.warn("server {} is unreachable: {}", config.name(), cause);
+          logger.warn("server {} is unreachable: {}", config.name(), error.message());
         }
-        publishFailure(cause);
-        Uninterruptibles.sleepUninterruptibly(delay);
+        publishFailure(error.message());
+        // Classes 28 and 3D are a rejected login and an unknown database.
+        isOutageLasting =
+            error.sqlState().matches("(28|3D).*")
+                || System.nanoTime() - outageStartNanos > LASTING_OUTAGE.toNanos();
+        attempt.completeExceptionally(failure);
+        awaitNextAttempt(delay);
         delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RECONNECT_DELAY));
       }
     }
     publishFailure("the server's gateway has changed");
+    requireNonNull(nextAttempt.get()).cancel(false);
   }
 
-  /** Offers {@code opened} to statements, and returns once it has closed. */
-  private void superviseSession(ServerSession opened) {
+  private void awaitNextAttempt(Duration delay) {
+    long startNanos = System.nanoTime();
+    do {
+      Uninterruptibles.sleepUninterruptibly(MIN_RECONNECT_DELAY);
+    } while (!isAttemptRequested && System.nanoTime() - startNanos < delay.toNanos());
+  }
+
+  private void publishSession(ServerSession opened) {
     scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());
     session.complete(opened);
     session = CompletableFuture.completedFuture(opened);
+    isOutageLasting = false;
+  }
+
+  /** Returns once {@code opened} has closed. */
+  private void superviseSession(ServerSession opened) {
     while (opened.findFailure().isEmpty()) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());

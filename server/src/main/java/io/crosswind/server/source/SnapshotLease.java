@@ -131,13 +131,14 @@ public final class SnapshotLease implements AutoCloseable {
           output.accept(batch);
           isInOutput.set(false);
         };
-    double connectionShare =
-        server.findSession().map(session -> session.getConnectionShare(statement)).orElse(1.0);
     try (var slot =
         server
             .getScheduler()
             .requestSlot(
-                statement.user(), statement.expectedIdleSeconds(), connectionShare, openNanos)) {
+                statement.user(),
+                statement.expectedIdleSeconds(),
+                server.awaitSessionForQuery(cancellation).getConnectionShare(statement),
+                openNanos)) {
       cancellation.await(slot.granted);
       ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
       onStart.run();

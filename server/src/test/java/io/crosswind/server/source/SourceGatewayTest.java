@@ -404,6 +404,21 @@ class SourceGatewayTest {
   }
 
   @Test
+  void rejectedLoginIsPermanentUntilItIsCorrected() throws IOException {
+    gateway.close();
+    executeScript("ALTER ROLE reader NOLOGIN");
+    try {
+      gateway = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 2);
+      waitUntil(() -> getError(gateway.openSnapshot(), COUNT_SQL).kind() == Kind.PERMANENT);
+      assertThat(getError(gateway.openSnapshot(), COUNT_SQL).message())
+          .isEqualTo("source \"s\": role \"reader\" is not permitted to log in");
+    } finally {
+      executeScript("ALTER ROLE reader LOGIN");
+    }
+    assertThat(queryValue(gateway.openSnapshot(), COUNT_SQL)).isEqualTo("100");
+  }
+
+  @Test
   void probeCountsOnlyOtherClients() {
     try (SnapshotLease lease = gateway.openSnapshot();
         PostgresConnection other = server.openConnection("postgres")) {
