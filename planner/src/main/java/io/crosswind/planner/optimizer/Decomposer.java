@@ -169,7 +169,7 @@ final class Decomposer {
   /** Returns whether a node can compute the rows of {@code entry} in a stage of their own. */
   boolean isMaterializable(FromEntry entry) {
     return switch (entry.relation()) {
-      case Derived(var query) -> isMaterializable(query);
+      case Derived(var query) -> isMaterializable(query) && isTransportable(query);
       case CommonTableReference(var name) -> commonTableFragmentIds.containsKey(name);
       default -> false;
     };

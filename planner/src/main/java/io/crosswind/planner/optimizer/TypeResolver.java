@@ -183,6 +183,8 @@ final class TypeResolver {
 
   private Expression replaceOperands(Expression expression) {
     return switch (expression) {
+      case Constant constant when constant.type().equals("unknown") ->
+          new Constant(null, constant.type());
       case Column _, Constant _, Sublink _ -> createNull(getType(expression));
       case Call call when call.name().equals("GROUPING") -> new Constant(null, "integer");
       default -> Trees.mapOperands(expression, this::replaceOperands);

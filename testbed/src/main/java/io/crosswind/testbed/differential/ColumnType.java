@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
  */
 record ColumnType(
     String name, ValueKind kind, String typeName, String collation, List<String> values) {
-  /** Creates the types and the collation that {@link #ALL} refers to. */
+  /** Creates what {@link #ALL} refers to. Crosswind imports only the types that a table uses. */
   static final String DEFINITIONS =
       """
       CREATE TYPE mood AS ENUM ('sad', 'ok', 'Happy, "very"');
       CREATE DOMAIN small_count AS integer CHECK (VALUE >= 0);
       CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+      CREATE TABLE type_uses (a mood, b small_count, c text COLLATE caseless);
       """;
 
   private static final String TEXTS = "a|A|b|B|a |ab|é|É|Z|_x|1||NULL|o'k|\\|{\"a\",b}|x\ty\nz";

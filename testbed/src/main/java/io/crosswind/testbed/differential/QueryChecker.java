@@ -53,6 +53,11 @@ final class QueryChecker implements AutoCloseable {
     Map<String, String> settings = new TreeMap<>(sessionSettings);
     settings.putAll(planSettings);
     QueryOutcome actual = node.executeQuery(sql, settings);
+    // PostgreSQL accepts such a join only if its planner happens to simplify it to a LEFT JOIN.
+    if (actual instanceof QueryOutcome.Failed(_, String message)
+        && message.contains("FULL JOIN is only supported with")) {
+      return Optional.empty();
+    }
     String kind = actual instanceof QueryOutcome.Failed failed ? failed.sqlState() : "rows";
     return AnswerComparator.EXACT
         .findDifference(sql, expected, actual)

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a running cluster with one PostgreSQL where federation commonly goes wrong. */
 class ExactnessTest {
@@ -74,9 +76,10 @@ class ExactnessTest {
     return new TestTable(name, columns, true, null, partitions);
   }
 
-  @Test
-  void knownFaultKinds() throws IOException {
-    String text = Resources.toString(ExactnessTest.class.getResource("fault-kinds.sql"), UTF_8);
+  @ParameterizedTest
+  @ValueSource(strings = {"fault-kinds.sql", "syntax.sql"})
+  void fixedQueries(String resourceName) throws IOException {
+    String text = Resources.toString(ExactnessTest.class.getResource(resourceName), UTF_8);
     List<String> queries =
         Splitter.on(";\n")
             .trimResults()
@@ -171,9 +174,10 @@ class ExactnessTest {
           try (var checker = new QueryChecker(fleet.getReference(), fleet.getNodes().getFirst())) {
             for (String sql : part) {
               QueryOutcome expected = checker.executeOnReference(sql, settings);
-              assertThat(expected instanceof QueryOutcome.Failed)
-                  .as("%s returned %s on the reference", sql, expected)
-                  .isEqualTo(sql.startsWith("/* fails */"));
+              if (expected instanceof QueryOutcome.Failed != sql.startsWith("/* fails */")) {
+                differences.add("\nthe reference returned %s for %s".formatted(expected, sql));
+                continue;
+              }
               var choices = new Choices(sql.hashCode());
               Stream.of(variants)
                   .map(variant -> variant.createSettings(choices))

@@ -1,0 +1,46 @@
+# Running stages on a node
+
+## Inputs of the private PostgreSQL
+A small input is bound as arrays and read with `unnest`: one round trip and no catalog change. A
+large one is copied into an unlogged table and analyzed, in a transaction that is rolled back.
+Temporary tables were rejected because parallel workers cannot read them. An uncommitted table is
+also invisible to other sessions, statistics included, and needs no clean-up after a crash.
+
+Join and GROUP BY, median ms on a shared machine:
+
+| Rows | Input form | PostgreSQL | Java join + aggregate |
+|---|---|---|---|
+| 20 x 20 | arrays | 0.48 | 0.03 |
+| 1,000 x 200 | arrays | 1.3 | 0.20 |
+| 10,000 x 2,000 | arrays | 12.7 | 2.2 |
+| 10,001 x 2,000 | table and arrays | 20.8 | 2.4 |
+| 100,000 x 20,000 | tables | 146 | 23 |
+| 2,000,000 x 400,000 | tables, parallel | 1,692 | 1,809 before the change below |
+
+A table costs about 8 ms more at the threshold. It is still chosen above 10,000 joined rows, because
+arrays have no column statistics, and a join order that is wrong for inputs that large costs more.
+
+## Nested loops
+Without statistics each filter is assumed to keep 0.5% of the rows. Two arrays of 10,000 rows with
+two non-selective filters each were joined by a nested loop in **15,002 ms**. With
+`enable_nestloop = off` the same stage took **14 ms**. Loading an input is already linear, so a hash
+join never loses by more than a constant; nested loops are off for every stage. Correlated subqueries
+are not joins, so their inputs get an index once a scan would exceed 100,000 comparisons.
+
+## Java operators and cache misses
+The first hash join was no faster than PostgreSQL at 2,000,000 rows, although it was 6 times faster
+at 100,000. Reading the code showed up to seven dependent cache misses for each
+row: slot, key offset, key bytes, chain head, entry, value offset and value.
+
+Nanoseconds per probe row at 2,000,000 x 400,000, in alternating runs on a shared machine:
+
+| Version | Join | Aggregate into 400,000 groups |
+|---|---|---|
+| One row at a time | 1,302 to 1,442 | 564 to 699 |
+| Keys of up to 8 bytes stored in the slot | 946 to 1,160 | 343 to 479 |
+| Also one short loop per step for the whole batch, so that misses overlap | 389 to 523 | 215 to 298 |
+
+Neither change is measurable at 10,000 rows (about 200 and 120 ns), where the table fits the cache.
+
+A join that exceeds its memory budget partitions both inputs 16 ways, recursively. An aggregation
+keeps its existing groups and spills only the rows of new ones.
