@@ -18,8 +18,10 @@ import io.crosswind.planner.sql.Trees;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -50,10 +52,10 @@ final class FilterPropagator {
   /** {@code outerFilters} hold for each outer row that can affect the result. */
   Query propagateFilters(Query query, List<Expression> outerFilters) {
     if (!(query instanceof Select select)) {
-      return Trees.mapSubqueries(query, child -> propagateFilters(child, outerFilters));
+      return propagateIntoSubqueries(query, outerFilters);
     }
     if (select.hasFullJoin()) {
-      return Trees.mapSubqueries(select, child -> propagateFilters(child, outerFilters));
+      return propagateIntoSubqueries(select, outerFilters);
     }
     Set<String> preservedAliases = new HashSet<>();
     select.from().stream()
@@ -79,8 +81,14 @@ final class FilterPropagator {
     // A grouping set makes its columns NULL after the filters have held for them.
     List<Expression> innerFilters =
         select.grouping() != null && select.grouping().hasSets() ? outerFilters : known;
+    return propagateIntoSubqueries(select.withFrom(from).withWhere(where), innerFilters);
+  }
+
+  /** A subquery that is both a key and a target has to stay the same in both. */
+  private Query propagateIntoSubqueries(Query query, List<Expression> filters) {
+    Map<Query, Query> results = new HashMap<>();
     return Trees.mapSubqueries(
-        select.withFrom(from).withWhere(where), child -> propagateFilters(child, innerFilters));
+        query, child -> results.computeIfAbsent(child, _ -> propagateFilters(child, filters)));
   }
 
   /** Returns {@code conjuncts} and the filters on {@code targetAliases} that they imply. */

@@ -149,6 +149,9 @@ public class SqlPrinter {
       case SystemTable(var name) -> output.append(name);
       case CommonTableReference(var name) -> output.append(SqlText.quoteIdentifier(name));
       case FragmentReference(var fragmentId) -> appendFragment(entry, fragmentId);
+      case FunctionScan(var call, var _) when call instanceof Constant || call instanceof Cast ->
+          // A bound now() is no longer a call, which is all that FROM accepts.
+          appendEnclosed("COALESCE(", List.of(call), "", ")");
       case FunctionScan scan -> appendExpression(scan.call());
       case Derived(var query) -> {
         output.append(isFirst ? "" : "LATERAL ");

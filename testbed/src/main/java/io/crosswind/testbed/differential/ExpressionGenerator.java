@@ -13,6 +13,9 @@ final class ExpressionGenerator {
   private final Choices choices;
   private final Subqueries subqueries;
 
+  /** Queries of plain columns and equijoins qualify for the most rewrites. */
+  private final boolean isPlain;
+
   /** Generates the queries inside expressions. */
   interface Subqueries {
     Fragment generateSubquery(Scope scope, List<ValueKind> kinds, boolean isSingleRow);
@@ -21,6 +24,7 @@ final class ExpressionGenerator {
   ExpressionGenerator(Choices choices, Subqueries subqueries) {
     this.choices = choices;
     this.subqueries = subqueries;
+    isPlain = choices.drawChance(45);
   }
 
   /** Returns the kind of a random column, so that expressions of that kind read data. */
@@ -32,7 +36,7 @@ final class ExpressionGenerator {
 
   Fragment generateValue(Scope scope, ValueKind kind) {
     Fragment leaf = generateLeaf(scope, kind);
-    if (choices.drawChance(72)) {
+    if (choices.drawChance(isPlain ? 97 : 72)) {
       return leaf;
     }
     int form = choices.drawInt(0, 9);
@@ -54,7 +58,7 @@ final class ExpressionGenerator {
   }
 
   Fragment generatePredicate(Scope scope) {
-    int form = choices.drawInt(0, 99);
+    int form = choices.drawInt(isPlain ? 18 : 0, 99);
     if (form < 20) {
       Fragment left = generatePredicate(scope);
       Fragment right = generatePredicate(scope);
@@ -83,7 +87,13 @@ final class ExpressionGenerator {
       List<Scope.Variable> matches =
           left.stream().filter(column -> kinds.contains(column.kind())).toList();
       if (!matches.isEmpty()) {
-        Scope.Variable second = choices.pickItem(matches);
+        String name = first.sql().substring(first.sql().indexOf('.'));
+        // Only a join on the same column can be local to the partitions of both tables.
+        Scope.Variable second =
+            matches.stream()
+                .filter(column -> column.sql().endsWith(name) && choices.drawChance(50))
+                .findFirst()
+                .orElseGet(() -> choices.pickItem(matches));
         String operator =
             isStrict || choices.drawChance(90)
                 ? "="

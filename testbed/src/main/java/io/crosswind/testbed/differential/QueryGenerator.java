@@ -93,7 +93,7 @@ final class QueryGenerator {
           form < 41 && AggregateGenerator.canProduce(kind) && choices.drawChance(50)
               ? aggregates.generateWindowCall(inner.restrictToOwnColumns(), kind)
               : expressions.generateValue(inner, kind);
-      items.add(isOrdered || form >= 97 ? kind.normalizeValue(item) : item);
+      items.add(isOrdered || form >= 93 ? kind.normalizeValue(item) : item);
     }
     Fragment list = formatItems(items, kinds);
     Fragment select = fill("SELECT {} {}", list, rows);
@@ -102,10 +102,12 @@ final class QueryGenerator {
       sql =
           fill(
               "SELECT DISTINCT ON (1) {} {} ORDER BY {}", list, rows, formatSortKeys(kinds.size()));
-    } else if (form >= 90) {
+    } else if (form >= 93) {
+      sql = generateTopPerGroup(select, kinds).withReductions(select);
+    } else if (form >= 87) {
       sql =
           normalizeColumns(fill("SELECT DISTINCT {} {}", list, rows), kinds).withReductions(select);
-    } else if (form >= 80) {
+    } else if (form >= 75) {
       sql = generateSetOperation(select, scope, kinds);
     } else {
       sql = isOrdered ? appendOrder(select, inner, kinds, true) : select;
@@ -191,6 +193,30 @@ final class QueryGenerator {
                 .makeOptional()
             : Fragment.EMPTY;
     return fill("SELECT {} {}{}{}", formatItems(items, kinds), rows, groupBy, having);
+  }
+
+  /** Keeps the first rows for each value of column 0. The select list must be normalized. */
+  private Fragment generateTopPerGroup(Fragment select, List<ValueKind> kinds) {
+    FromItem rows = fromClauses.nameRelation("({})", new Relation(select, kinds));
+    List<Fragment> columns =
+        rows.columns().stream().map(column -> Fragment.of(column.sql())).toList();
+    String function = choices.pickText("row_number", "row_number", "rank", "dense_rank");
+    Fragment ranked =
+        fill(
+            "SELECT *, {}() OVER (PARTITION BY {} ORDER BY {}{}) AS position FROM {}",
+            function,
+            columns.getFirst(),
+            function.equals("row_number") ? Fragment.join(", ", columns) : columns.getLast(),
+            choices.pickText("", " DESC"),
+            rows.sql());
+    FromItem outer = fromClauses.nameRelation("({})", new Relation(ranked, kinds));
+    return fill(
+        "SELECT {} FROM {} WHERE position {} {}",
+        formatItems(
+            outer.columns().stream().map(column -> Fragment.of(column.sql())).toList(), kinds),
+        outer.sql(),
+        choices.pickText("<=", "<=", "<", "=", ">"),
+        choices.drawInt(1, 3));
   }
 
   private Fragment generateSetOperation(Fragment left, Scope scope, List<ValueKind> kinds) {
