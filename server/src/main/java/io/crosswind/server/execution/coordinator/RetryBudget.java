@@ -3,6 +3,7 @@ package io.crosswind.server.execution.coordinator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -32,7 +33,10 @@ final class RetryBudget {
         || lastRetryNanos - incidentStartNanos > MAX_INCIDENT_NANOS;
   }
 
-  /** Plans after the backoff, and again while a source or gateway that it needs is unreachable. */
+  /**
+   * Plans after the backoff, and again while a source or gateway that it needs is unreachable or
+   * starting.
+   */
   PlannedQuery retryPlanning(Supplier<PlannedQuery> planner) {
     while (true) {
       while (!tryStartRetry()) {
@@ -43,7 +47,9 @@ final class RetryBudget {
       } catch (QueryException failure) {
         QueryError error = failure.getError();
         boolean isConnectionFailure =
-            error.sqlState().startsWith("08") || error.kind() == QueryError.Kind.TRANSIENT;
+            error.sqlState().startsWith("08")
+                || error.sqlState().equals(SqlState.CANNOT_CONNECT_NOW)
+                || error.kind() == QueryError.Kind.TRANSIENT;
         if (!isConnectionFailure || isExhausted()) {
           throw failure;
         }
