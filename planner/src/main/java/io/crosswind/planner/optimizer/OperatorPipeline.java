@@ -32,8 +32,10 @@ import org.jspecify.annotations.Nullable;
  * @param probe the input of the first operator; each later one reads the one before it
  * @param residual reads the last operator as fragment {@link #FRAGMENT_ID}; null if the last
  *     operator's output is the step's
+ * @param savedSeconds how much less time the step takes than in PostgreSQL alone
  */
-record OperatorPipeline(Step probe, List<OperatorStage> stages, @Nullable Select residual) {
+record OperatorPipeline(
+    Step probe, List<OperatorStage> stages, @Nullable Select residual, double savedSeconds) {
   static final int FRAGMENT_ID = -1;
   private static final String ALIAS = "operator output";
 
@@ -66,6 +68,10 @@ record OperatorPipeline(Step probe, List<OperatorStage> stages, @Nullable Select
       return Optional.empty();
     }
     return new Builder(context, step, block, probe.get()).buildPipeline();
+  }
+
+  double getOperatorSeconds() {
+    return stages.stream().mapToDouble(stage -> stage.work().idleSeconds()).sum();
   }
 
   private static Step getInput(Step step, FromEntry entry) {
@@ -131,7 +137,8 @@ record OperatorPipeline(Step probe, List<OperatorStage> stages, @Nullable Select
         return Optional.empty();
       }
       return Optional.of(
-          new OperatorPipeline(probe, stages, isPassThrough ? null : createResidual()));
+          new OperatorPipeline(
+              probe, stages, isPassThrough ? null : createResidual(), savedSeconds));
     }
 
     private void addJoin(Join join, List<Expression> neededColumns) {

@@ -186,7 +186,11 @@ final class PlanEmitter {
       stageIds.addAll(
           chunkIds.isEmpty() ? List.of(addStage(server, operation, inputs, step, size)) : chunkIds);
     }
-    return stageIds;
+    List<Stage> producers =
+        stageIds.stream().map(id -> Objects.requireNonNull(stages.get(id))).toList();
+    return RegionalCombiner.combineProducers(context, step, producers).stream()
+        .map(this::addStage)
+        .toList();
   }
 
   /**

@@ -61,13 +61,7 @@ record RowEstimate(double rowCount, List<ValueEstimate> columns, double seconds)
       scaled.add(
           factor <= 1
               ? column.sampleRows(rowCount, factor)
-              : column.withDistinctCount(
-                  Math.min(
-                      newRowCount,
-                      maxCount
-                          * (1
-                              - Math.pow(
-                                  1 - Math.min(1, column.distinctCount() / maxCount), factor)))));
+              : column.withDistinctCount(Math.min(maxCount, column.distinctCount() * factor)));
     }
     return new RowEstimate(newRowCount, scaled, seconds);
   }

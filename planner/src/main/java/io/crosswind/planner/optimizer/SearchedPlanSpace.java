@@ -28,6 +28,9 @@ final class SearchedPlanSpace implements PlanSpace {
   private static final int MAX_GRAPH_COUNT = 10;
   private static final int MAX_FINALIST_COUNT = 3;
 
+  /** A simulation takes time quadratic in the partitions, so larger plans skip the comparison. */
+  private static final int MAX_SIMULATED_SOURCE_COUNT = 64;
+
   /** A candidate is a finalist if its objective is within this factor of the best. */
   private static final double FINALIST_RATIO = 1.15;
 
@@ -126,7 +129,7 @@ final class SearchedPlanSpace implements PlanSpace {
         candidates.stream()
             .filter(each -> each.objective() <= FINALIST_RATIO * candidates.getFirst().objective())
             .filter(each -> seen.add(List.of(each.getRoot().key(), each.evaluator().servers)))
-            .limit(MAX_FINALIST_COUNT)
+            .limit(sources.size() > MAX_SIMULATED_SOURCE_COUNT ? 1 : MAX_FINALIST_COUNT)
             .toList();
     Plan bestPlan = null;
     double bestObjective = 0;

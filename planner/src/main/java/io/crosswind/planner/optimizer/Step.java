@@ -58,6 +58,16 @@ record Step(
     return Objects.requireNonNull(keys.get(keySourceId));
   }
 
+  Step withWork(RowEstimate newRows, Work newPrior, Work newExpected) {
+    return new Step(
+        key, shape, vertex, inputs, keys, newRows, newPrior, newExpected, locations, costSeconds);
+  }
+
+  Step withLocations(List<Location> newLocations, double newCostSeconds) {
+    return new Step(
+        key, shape, vertex, inputs, keys, rows, prior, expected, newLocations, newCostSeconds);
+  }
+
   Step withoutKeys() {
     return new Step(
         key, shape, vertex, inputs, Map.of(), rows, prior, expected, locations, costSeconds);

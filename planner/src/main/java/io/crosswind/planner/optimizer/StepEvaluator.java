@@ -162,20 +162,35 @@ final class StepEvaluator {
                     estimate.rowCount(), estimate.columns().size());
     Work prior =
         new Work(estimate.rowCount(), estimate.rowCount() * estimate.getRowWidth(), seconds);
-    Work expected = costModel.correctWork(shape, prior);
-    double rowRatio =
-        observations.findRowRatio(key, Math.max(0.01, expected.rowCount()) / prior.rowCount());
-    expected =
+    Step step = new Step(key, shape, vertex, inputs, keys, estimate, prior, prior, List.of(), 0);
+    if (fragment.isAtSources()) {
+      return placeAtSources(correctWork(step, prior));
+    }
+    OperatorPipeline pipeline = OperatorPipeline.findPipeline(context, step).orElse(null);
+    if (pipeline == null || seconds == 0) {
+      return placeAtNode(correctWork(step, prior), 0);
+    }
+    // The step's own work is what is left for PostgreSQL, which the work model observes.
+    double residualSeconds =
+        Math.max(
+            WorkFormulas.STATEMENT_SECONDS,
+            seconds - pipeline.savedSeconds() - pipeline.getOperatorSeconds());
+    return placeAtNode(
+        correctWork(step, new Work(prior.rowCount(), prior.byteCount(), residualSeconds)),
+        pipeline.getOperatorSeconds());
+  }
+
+  /** Applies what earlier queries and the finished stages of this one have shown. */
+  private Step correctWork(Step step, Work prior) {
+    Work learned = costModel.correctWork(step.shape(), prior);
+    double learnedRowCount = Math.max(0.01, learned.rowCount());
+    double rowRatio = observations.findRowRatio(step.key(), learnedRowCount / prior.rowCount());
+    double rowCount = prior.rowCount() * rowRatio;
+    return step.withWork(
+        step.rows().scaleRows(rowRatio * getPartitionFactor(step.vertex())),
+        prior,
         new Work(
-            prior.rowCount() * rowRatio,
-            expected.byteCount()
-                * prior.rowCount()
-                * rowRatio
-                / Math.max(0.01, expected.rowCount()),
-            expected.idleSeconds());
-    RowEstimate rows = estimate.scaleRows(rowRatio * getPartitionFactor(vertex));
-    Step unplaced = new Step(key, shape, vertex, inputs, keys, rows, prior, expected, List.of(), 0);
-    return fragment.isAtSources() ? placeAtSources(unplaced) : placeAtNode(unplaced);
+            rowCount, learned.byteCount() * rowCount / learnedRowCount, learned.idleSeconds()));
   }
 
   private static double getPartitionFactor(FragmentGraph.Vertex vertex) {
@@ -188,14 +203,14 @@ final class StepEvaluator {
     double costSeconds = 0;
     for (Gateway gateway : listGateways(step.getFragment().sources())) {
       Placement placement =
-          predictPlacement(step, gateway.slowestServer(), gateway.share(), gateway.nodeShare());
+          predictPlacement(step, gateway.slowestServer(), gateway.share(), gateway.nodeShare(), 0);
       locations.add(placement.location());
       costSeconds += placement.transferCost() + placement.workCost() * gateway.serverCount();
     }
     return finishStep(step, locations, costSeconds);
   }
 
-  private Step placeAtNode(Step step) {
+  private Step placeAtNode(Step step, double operatorSeconds) {
     String coordinator = costModel.getCoordinatorNode();
     Step largest =
         Collections.max(
@@ -212,7 +227,7 @@ final class StepEvaluator {
     Placement best = null;
     double bestScore = 0;
     for (String node : nodes) {
-      Placement placement = predictPlacement(step, new Site.Node(node, 0), 1, 1);
+      Placement placement = predictPlacement(step, new Site.Node(node, 0), 1, 1, operatorSeconds);
       double score =
           placement.location().finishSeconds()
               + placement.transferCost()
@@ -232,26 +247,15 @@ final class StepEvaluator {
   }
 
   private static Step finishStep(Step step, List<Step.Location> locations, double costSeconds) {
-    double finishSeconds = 0;
-    for (Step.Location location : locations) {
-      finishSeconds = Math.max(finishSeconds, location.finishSeconds());
-    }
-    return new Step(
-        step.key(),
-        step.shape(),
-        step.vertex(),
-        step.inputs(),
-        step.keys(),
-        step.rows(),
-        step.prior(),
-        step.expected(),
-        locations,
-        costSeconds + SLACK_WEIGHT * finishSeconds);
+    double finishSeconds =
+        locations.stream().mapToDouble(Step.Location::finishSeconds).max().orElse(0);
+    return step.withLocations(locations, costSeconds + SLACK_WEIGHT * finishSeconds);
   }
 
   private record Placement(Step.Location location, double transferCost, double workCost) {}
 
-  private Placement predictPlacement(Step step, Site site, double share, double nodeShare) {
+  private Placement predictPlacement(
+      Step step, Site site, double share, double nodeShare, double operatorSeconds) {
     String node = site.node();
     List<DispatchedStage> dispatched = observations.listStages(step.key(), site);
     double startSeconds =
@@ -273,7 +277,8 @@ final class StepEvaluator {
     double runSeconds =
         step.prior().idleSeconds() == 0
             ? 0
-            : costModel.predictStageSeconds(site, step.expected(), inputByteCount);
+            : operatorSeconds
+                + costModel.predictStageSeconds(site, step.expected(), inputByteCount);
     double remaining =
         dispatched.isEmpty() || runSeconds == 0
             ? 1
