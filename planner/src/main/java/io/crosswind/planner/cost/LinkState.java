@@ -4,7 +4,8 @@ package io.crosswind.planner.cost;
  * One direction of a network path, as currently estimated. Rates count bytes on the wire.
  *
  * @param bytesPerSecond the rate that a long transfer reaches
- * @param initialBytesPerSecond the rate at which TCP starts a transfer; it doubles each round trip
+ * @param initialBytesPerSecond the rate after the first flight of a transfer; it doubles each round
+ *     trip
  * @param lossRate the fraction of segments that are retransmitted
  * @param queuedByteCount bytes that other queries have sent and that are not delivered yet
  * @param logDeviation the standard deviation of the logarithm of {@code bytesPerSecond}
@@ -19,6 +20,9 @@ public record LinkState(
     double logDeviation) {
   /** The state assumed for a path that has no measurement yet. */
   public static final LinkState UNMEASURED = new LinkState(true, 0.05, 12e6, 12e6, 0, 0, 1);
+
+  /** TCP's initial window, which leaves at once even on a cold connection. */
+  public static final double FIRST_FLIGHT_BYTE_COUNT = 12_000;
 
   private static final double SEGMENT_BYTE_COUNT = 1400;
 
@@ -42,7 +46,7 @@ public record LinkState(
   /** Returns the time lost while the sender's rate is below {@code bytesPerSecond}. */
   public double predictRampUpSeconds(double byteCount) {
     double lostSeconds = 0;
-    double remainingByteCount = byteCount;
+    double remainingByteCount = byteCount - FIRST_FLIGHT_BYTE_COUNT;
     for (double rate = initialBytesPerSecond;
         rate < bytesPerSecond && remainingByteCount > 0;
         rate *= 2) {

@@ -83,13 +83,7 @@ final class PlanSimulator {
   }
 
   Prediction simulatePlan(Plan plan) {
-    Map<Site, Integer> stageCountsBySite = new HashMap<>();
-    for (Stage stage : plan.stages()) {
-      stageCountsBySite.merge(stage.site(), 1, Integer::sum);
-    }
-    for (Stage stage : plan.stages()) {
-      addStage(stage, stageCountsBySite.getOrDefault(stage.site(), 0) > 1);
-    }
+    plan.stages().forEach(this::addStage);
     var client = new SimulatedStage(null, StageProgress.DISPATCHED);
     connectInput(plan.result(), client, model.getCoordinatorNode());
     events.scheduleAfter(0, () -> completeInput(client));
@@ -115,7 +109,7 @@ final class PlanSimulator {
         Math.max(0, simulated.deliverySeconds - simulated.finishSeconds));
   }
 
-  private void addStage(Stage stage, boolean isSnapshotShared) {
+  private void addStage(Stage stage) {
     ExecutionProgress.DispatchedStage dispatched = progress.stages().get(stage.id());
     var simulated =
         new SimulatedStage(
@@ -132,13 +126,7 @@ final class PlanSimulator {
       }
       simulated.pendingInputCount -= countSkippedProducers(stage);
     }
-    double delaySeconds = 0;
-    if (dispatched == null) {
-      delaySeconds = getDispatchSeconds(stage.site().node());
-      if (isSnapshotShared && stage.site() instanceof Site.Server server) {
-        delaySeconds += model.getServer(server).path().roundTripSeconds();
-      }
-    }
+    double delaySeconds = dispatched == null ? getDispatchSeconds(stage.site().node()) : 0;
     events.scheduleAfter(delaySeconds, () -> completeInput(simulated));
   }
 

@@ -40,6 +40,7 @@ public final class LinkEstimator {
 
   private final SampleWindow roundTrips = new SampleWindow(5);
   private final SampleWindow jitters = new SampleWindow(15);
+  private final SampleWindow inferredInitialRates = new SampleWindow(9);
   private final StepFilter logBandwidth =
       new StepFilter(Math.log(LinkState.UNMEASURED.bytesPerSecond()), VARIANCE_PER_SECOND);
   private double settledRoundTripSeconds = Double.NaN;
@@ -110,12 +111,14 @@ public final class LinkEstimator {
       burstByteCount = 0;
       burstInitialBytesPerSecond = initialBytesPerSecond;
     }
-    var burstStart =
-        new LinkState(
-            true, getRoundTripSeconds(), getBytesPerSecond(), burstInitialBytesPerSecond, 0, 0, 0);
+
+    // BBR paces a message on the queued connection from its first byte.
+    double pacedByteCount =
+        burstByteCount
+            + (byteCount < MIN_QUEUED_BYTE_COUNT ? 0 : LinkState.FIRST_FLIGHT_BYTE_COUNT);
     pendingRampUpSeconds +=
-        burstStart.predictRampUpSeconds(burstByteCount + byteCount)
-            - burstStart.predictRampUpSeconds(burstByteCount);
+        predictRampUpSeconds(burstInitialBytesPerSecond, pacedByteCount + byteCount)
+            - predictRampUpSeconds(burstInitialBytesPerSecond, pacedByteCount);
     burstByteCount += byteCount;
     pendingByteCount += byteCount;
     pendingSeconds += Math.max(0, nowSeconds - Math.max(earliestAckSeconds, lastAckSeconds));
@@ -155,8 +158,20 @@ public final class LinkEstimator {
 
   /** Records a whole transfer whose acknowledgements are not visible, such as a server's result. */
   public void recordTransfer(double nowSeconds, double byteCount, double elapsedSeconds) {
+    double excessSeconds = Math.max(0, elapsedSeconds - getRoundTripSeconds());
+    // The sender's TCP state is unknown, so the initial rate is inferred: the lowest one, from that
+    // of a cold connection on, whose ramp-up does not exceed the observed time.
+    double rate = 2 * LinkState.FIRST_FLIGHT_BYTE_COUNT / getRoundTripSeconds();
+    double linkSeconds = byteCount / getBytesPerSecond();
+    while (rate < getBytesPerSecond()
+        && linkSeconds + predictRampUpSeconds(rate * Math.sqrt(2), byteCount) > excessSeconds) {
+      rate *= 2;
+    }
+    inferredInitialRates.addSample(rate);
+    initialBytesPerSecond = inferredInitialRates.computeQuantile(0.5, rate);
     pendingByteCount = byteCount;
-    pendingSeconds = Math.max(0, elapsedSeconds - getRoundTripSeconds());
+    pendingSeconds = excessSeconds;
+    pendingRampUpSeconds = predictRampUpSeconds(rate, byteCount);
     flushDeliveries(nowSeconds);
   }
 
@@ -287,6 +302,12 @@ public final class LinkEstimator {
       logBandwidth.reset(nowSeconds, isStep ? Math.log(peakBytesPerSecond) : logLowerBound, 1);
       lastSampleKind = SampleKind.LOWER_BOUND;
     }
+  }
+
+  private double predictRampUpSeconds(double startBytesPerSecond, double byteCount) {
+    return new LinkState(
+            true, getRoundTripSeconds(), getBytesPerSecond(), startBytesPerSecond, 0, 0, 0)
+        .predictRampUpSeconds(byteCount);
   }
 
   private double getLossRepairSeconds() {

@@ -1,6 +1,7 @@
 package io.crosswind.planner.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import net.jqwik.api.ForAll;
@@ -39,7 +40,18 @@ class LinkEstimatorTest {
     link.recordSenderState(nowSeconds, 0, 0, 1.4e5);
     transfer(100_000, 0.3);
     assertThat(getBytesPerSecond()).isCloseTo(1e7, withinPercentage(1));
-    assertThat(link.getState(nowSeconds).predictSeconds(100_000)).isGreaterThan(0.3);
+    assertThat(link.getState(nowSeconds).predictSeconds(100_000)).isGreaterThan(0.25);
+  }
+
+  @Test
+  void infersColdConnectionsFromWholeTransfers() {
+    for (int index = 0; index < 5; index++) {
+      link.recordTransfer(nowSeconds++, 84_000, 3 * ROUND_TRIP_SECONDS);
+    }
+    assertThat(getBytesPerSecond()).isCloseTo(1e7, withinPercentage(1));
+    assertThat(link.getState(nowSeconds).predictSeconds(84_000)).isCloseTo(0.25, within(0.02));
+    link.recordTransfer(nowSeconds, 1e6, 10);
+    assertThat(getBytesPerSecond()).isCloseTo(1e5, withinPercentage(15));
   }
 
   @Test

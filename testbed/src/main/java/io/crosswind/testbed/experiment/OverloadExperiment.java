@@ -6,12 +6,21 @@ import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.benchmark.Trace;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.fleet.CrosswindNode;
+import io.crosswind.testbed.process.Parallel;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Measures the cluster's capacity, then offers multiples of it from all nodes. */
 record OverloadExperiment(Session session) {
   private static final int CAPACITY_CLIENT_COUNT = 100;
+  private static final int RETRYING_CLIENT_COUNT = 20;
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final Pattern RETRY_HINT = Pattern.compile("retry_after_ms=(\\d+)");
   private static final double MAX_QUEUE_MILLIS = 10_000;
   private static final double RECOVERY_DELAY_SECONDS = 10;
   private static final double RECOVERY_SECONDS = 5;
@@ -31,9 +40,12 @@ record OverloadExperiment(Session session) {
     for (int multiple : multiples) {
       Trace trace = session.generateTrace(Scenario.STEADY, seconds, 3600 * capacity * multiple);
       startSeconds = session.readSeconds();
+      CompletableFuture<List<Integer>> attemptCounts = startRetryingClients(startSeconds + seconds);
       List<Session.Execution> executions = session.runTrace(nodes, trace);
       printOverload(
           multiple, executions, computeGoodput(executions, startSeconds, seconds) / capacity);
+      System.out.println(
+          "  attempts of clients that honor the hint (0: not answered): " + attemptCounts.join());
       session.sleepUntil(startSeconds + seconds + RECOVERY_DELAY_SECONDS);
       System.out.printf(
           "  %.0f s after the last arrival: median latency %.3f s%n",
@@ -42,10 +54,47 @@ record OverloadExperiment(Session session) {
     }
   }
 
-  private static void printOverload(
+  /** Starts clients in the overload's last seconds that resubmit when the hint tells them to. */
+  private CompletableFuture<List<Integer>> startRetryingClients(double endSeconds) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          var attemptCounts = new ConcurrentLinkedQueue<Integer>();
+          Parallel.runForEach(
+              IntStream.range(0, RETRYING_CLIENT_COUNT).boxed().toList(),
+              index -> {
+                session.sleepUntil(endSeconds - 0.25 * (index + 1));
+                attemptCounts.add(retryQuery());
+              });
+          return List.copyOf(attemptCounts);
+        },
+        Thread::startVirtualThread);
+  }
+
+  private int retryQuery() {
+    for (int attemptCount = 1; attemptCount <= MAX_ATTEMPT_COUNT; attemptCount++) {
+      QueryOutcome outcome =
+          session.executeQuery(session.getHomeNode(), session.drawQuery()).outcome();
+      if (!(outcome instanceof QueryOutcome.Failed failed)) {
+        return attemptCount;
+      }
+      Matcher hint = RETRY_HINT.matcher(failed.message());
+      if (!hint.find()) {
+        break;
+      }
+      session.sleepUntil(session.readSeconds() + Double.parseDouble(hint.group(1)) / 1000);
+    }
+    return 0;
+  }
+
+  private void printOverload(
       int multiple, List<Session.Execution> executions, double goodputFraction) {
     List<Session.Execution> refused =
         executions.stream().filter(Session.Execution::isRefused).toList();
+    // The clients are in the home region, so other nodes' refusals include a WAN round trip.
+    List<Session.Execution> refusedAtHome =
+        refused.stream()
+            .filter(execution -> execution.node().equals(session.getHomeNode()))
+            .toList();
     List<QueryOutcome.Timing> timings =
         executions.stream().map(Session.Execution::findTiming).filter(Objects::nonNull).toList();
     long timelyCount =
@@ -63,8 +112,8 @@ record OverloadExperiment(Session session) {
         executions.size() - refused.size() - timings.size(),
         100.0 * (double) timelyCount / (executions.size() - refused.size()),
         refused.size(),
-        1000 * computePercentile(50, refused, Session.Execution::seconds),
-        1000 * computePercentile(99, refused, Session.Execution::seconds));
+        1000 * computePercentile(50, refusedAtHome, Session.Execution::seconds),
+        1000 * computePercentile(99, refusedAtHome, Session.Execution::seconds));
     executions.stream()
         .filter(execution -> execution.findTiming() == null && !execution.isRefused())
         .findFirst()
