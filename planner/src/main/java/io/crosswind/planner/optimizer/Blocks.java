@@ -15,7 +15,9 @@ import io.crosswind.planner.sql.Query.Grouping;
 import io.crosswind.planner.sql.Query.Select;
 import io.crosswind.planner.sql.Query.With;
 import io.crosswind.planner.sql.Trees;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -87,8 +89,14 @@ final class Blocks {
   /** Replaces each reference to {@code table} with a derived table. */
   static Query replaceReferences(Query query, CommonTable table, Supplier<Query> definition) {
     Relation reference = new CommonTableReference(table.name());
+    // An alias occurs twice in a subquery that is both a key and a target, which must stay equal.
+    Map<String, Query> copiesByAlias = new HashMap<>();
     UnaryOperator<FromEntry> inliner =
-        entry -> entry.relation().equals(reference) ? entry.withQuery(definition.get()) : entry;
+        entry ->
+            entry.relation().equals(reference)
+                ? entry.withQuery(
+                    copiesByAlias.computeIfAbsent(entry.alias(), _ -> definition.get()))
+                : entry;
     return Trees.rewriteBlocks(
         query, select -> select.withFrom(Trees.mapList(select.from(), inliner)));
   }

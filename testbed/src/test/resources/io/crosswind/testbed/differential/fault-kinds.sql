@@ -94,6 +94,7 @@ SELECT id FROM one WHERE EXISTS (SELECT DISTINCT ON (v_int4) id FROM parts WHERE
 SELECT (SELECT v_text FROM one WHERE one.id = parts.v_int4), count(*) FROM parts GROUP BY 1 ORDER BY 1;
 SELECT DISTINCT (SELECT max(v_text) FROM views WHERE views.id = parts.v_int4) FROM parts ORDER BY 1;
 SELECT (SELECT min(id) FROM one WHERE one.id > parts.v_int4 AND one.v_int4 = (SELECT max(v_int4) FROM views)), count(*) FROM parts GROUP BY 1;
+WITH w AS (SELECT id FROM one) SELECT (SELECT max(id) FROM w WHERE w.id < parts.v_int4), count(*) FROM parts GROUP BY 1;
 SELECT v_int4 IN (SELECT id FROM one), sum(id) FROM parts GROUP BY ROLLUP (1);
 
 -- Expressions that must not move, repeat or run on rows that a filter removes.
