@@ -2,6 +2,7 @@ package io.crosswind.server.local;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Input;
@@ -256,16 +257,17 @@ public final class LocalDatabase implements AutoCloseable {
     }
   }
 
-  /** Runs {@code action} while the schema cannot change, and once more if the server died in it. */
+  /** Runs {@code action} while the schema cannot change, and once more if its backend died. */
   private <T> T readSchema(Function<Instance, T> action) {
     Instance first = getInstance();
     Supplier<T> attempt = () -> action.apply(requireNonNull(instance));
     try {
       return runLocked(schemaLock.readLock(), attempt);
     } catch (QueryException failure) {
-      if (!first.server.isFailureFatal(failure)) {
+      if (failure.getError().kind() != QueryError.Kind.TRANSIENT) {
         throw failure;
       }
+      first.server.awaitPossibleExit();
       getInstance();
       return runLocked(schemaLock.readLock(), attempt);
     }

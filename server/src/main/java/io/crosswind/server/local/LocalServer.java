@@ -1,7 +1,6 @@
 package io.crosswind.server.local;
 
 import com.google.common.collect.ImmutableMap;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.sql.SqlText;
@@ -73,12 +72,9 @@ final class LocalServer implements AutoCloseable {
     return process.isAlive();
   }
 
-  /** Returns whether the process exited. After a backend's crash, it takes a moment to do so. */
-  boolean isFailureFatal(QueryException failure) {
-    if (failure.getError().kind() == QueryError.Kind.TRANSIENT) {
-      process.awaitExit(CRASH_EXIT_TIMEOUT);
-    }
-    return !isAlive();
+  /** After a backend's crash, the server takes a moment to exit. */
+  void awaitPossibleExit() {
+    process.awaitExit(CRASH_EXIT_TIMEOUT);
   }
 
   /** Runs one statement as the owner of the logical schema. */

@@ -89,6 +89,7 @@ public final class PostgresProcess implements AutoCloseable {
     dataDirectory = directory.resolve("data");
     logFile = directory.resolve("postgres.log");
     removeOrphan();
+    removeAbandonedSocketDirectories();
     Files.createDirectories(dataDirectory);
     restrictToAccount(dataDirectory);
     Files.deleteIfExists(logFile);
@@ -158,6 +159,21 @@ public final class PostgresProcess implements AutoCloseable {
       }
     }
     deleteDirectory(dataDirectory);
+  }
+
+  /** A server that exits with its JVM removes its socket, but not the directory. */
+  private static void removeAbandonedSocketDirectories() throws IOException {
+    long cutoffMillis = System.currentTimeMillis() - START_TIMEOUT.toMillis();
+    try (var directories =
+        Files.newDirectoryStream(SOCKET_PARENT_DIRECTORY, SOCKET_DIRECTORY_PREFIX + "[0-9]*")) {
+      for (Path directory : directories) {
+        File file = directory.toFile();
+        if (file.isDirectory() && file.lastModified() < cutoffMillis) {
+          // This fails, as intended, if the directory holds a socket or belongs to another user.
+          file.delete();
+        }
+      }
+    }
   }
 
   private void initializeCluster() throws IOException {
