@@ -156,7 +156,8 @@ public final class CatalogService implements AutoCloseable {
 
   /**
    * Refreshes the sources that {@code sql} may refer to, because it names a table or column that
-   * the catalog lacks, and waits for their first import. The waits and the rate are bounded.
+   * the catalog lacks, and waits for their first import. The waits and the rate are bounded. Throws
+   * the error of a source that is named as a schema and has never been imported.
    */
   public void refreshMentionedSources(String sql) {
     Set<String> sources = SourceMentions.findSources(config, sql);
@@ -176,6 +177,15 @@ public final class CatalogService implements AutoCloseable {
           .orTimeout(MENTION_REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .exceptionally(_ -> null)
           .join();
+    }
+    for (String source : sources) {
+      SourceState state = states.get(source);
+      if (state != null
+          && state.schema() == null
+          && state.error() != null
+          && SourceMentions.isUsedAsSchema(source, sql)) {
+        throw new QueryException(state.error().withKind(QueryError.Kind.PERMANENT));
+      }
     }
   }
 

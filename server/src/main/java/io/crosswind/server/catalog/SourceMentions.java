@@ -7,6 +7,7 @@ import io.crosswind.server.config.ViewConfig;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -15,6 +16,10 @@ import java.util.stream.Stream;
  */
 final class SourceMentions {
   private SourceMentions() {}
+
+  static boolean isUsedAsSchema(String source, String sql) {
+    return Pattern.compile("(?i)\\b" + Pattern.quote(source) + "\"?\\.").matcher(sql).find();
+  }
 
   static Set<String> findSources(ClusterConfig config, String sql) {
     StringBuilder text = new StringBuilder(sql.toLowerCase(Locale.ROOT));

@@ -116,20 +116,37 @@ final class QueryProtocol {
       writer.writeEmptyMessage('I');
     }
     for (SqlFragment text : statements) {
-      PreparedStatement prepared =
-          session.prepareStatement(StatementParser.parseStatement(text), List.of());
-      Portal portal = session.bindPortal("", prepared, List.of(), null);
-      RowSink sink =
-          createSink(
-              portal,
-              () ->
-                  session
-                      .describeColumns(portal)
-                      .ifPresent(columns -> writer.writeRowDescription(columns, portal::isBinary)));
-      writer.writeCommandComplete(
-          session.executePortal(portal, Long.MAX_VALUE, false, sink).orElseThrow());
+      executeSimpleStatement(StatementParser.parseStatement(text), true);
     }
     objects.closePortal("");
+  }
+
+  /** If {@code mayRepeat}, a SELECT whose result columns changed at a source runs once more. */
+  private void executeSimpleStatement(Statement statement, boolean mayRepeat) {
+    Portal portal =
+        session.bindPortal("", session.prepareStatement(statement, List.of()), List.of(), null);
+    var sink =
+        new DeferredRowSink(
+            createSink(
+                portal,
+                () ->
+                    session
+                        .describeColumns(portal)
+                        .ifPresent(
+                            columns -> writer.writeRowDescription(columns, portal::isBinary))));
+    try {
+      writer.writeCommandComplete(
+          session.executePortal(portal, Long.MAX_VALUE, false, sink).orElseThrow());
+    } catch (QueryException failure) {
+      if (!mayRepeat
+          || sink.hasStarted()
+          || !(statement instanceof Statement.Select)
+          || failure.getError().kind() != QueryError.Kind.SCHEMA_CHANGED) {
+        throw failure;
+      }
+      objects.closePortal("");
+      executeSimpleStatement(statement, false);
+    }
   }
 
   private void parseStatement(FrontendMessage message) {

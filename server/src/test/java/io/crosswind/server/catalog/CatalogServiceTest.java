@@ -2,6 +2,7 @@ package io.crosswind.server.catalog;
 
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.Catalog;
@@ -234,6 +235,7 @@ class CatalogServiceTest {
                 .message())
         .isEqualTo(message);
     assertThat(service.findSourceError("a")).isEmpty();
+    assertThatThrownBy(() -> service.refreshMentionedSources("TABLE b.orders")).hasMessage(message);
     assertThat(service.addSourceCause(QueryError.of("08006", "source \"b\" is down")).message())
         .isEqualTo("source \"b\" is down: database \"missing\" does not exist");
     assertThat(checkSources(config, false)).contains("error: " + message, "ok: source \"a\"");

@@ -87,8 +87,10 @@ final class StreamedQuery implements RunningQuery {
         attempt.restartExecution(failure);
         if (!attempt.getColumns().equals(describedColumns)) {
           throw new QueryException(
-              SqlState.SERIALIZATION_FAILURE,
-              "a schema change at a source changed the columns of the result; run the query again");
+              QueryError.of(
+                      SqlState.SERIALIZATION_FAILURE,
+                      "a schema change at a source changed the columns of the result; run the query again")
+                  .withKind(QueryError.Kind.SCHEMA_CHANGED));
         }
         rows = attempt.openResult();
       }

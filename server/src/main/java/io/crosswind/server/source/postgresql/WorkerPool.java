@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The worker connections of a session. They are opened in the background, ahead of demand. */
 final class WorkerPool {
   private static final int SPARE_COUNT = 2;
+  private static final int MAX_WARMING_COUNT = 4;
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A closed connection counts toward the limit until its backend has noticed. */
@@ -91,15 +92,17 @@ final class WorkerPool {
     assignWorkers();
   }
 
-  /** Opens connections for the waiters and the spares, and one more if below {@code warmCount}. */
+  /**
+   * Opens connections for the waiters and the spares, and a few at a time up to {@code warmCount}.
+   */
   synchronized void growPool(int warmCount) {
     if (sessionToken.isCancelled() || System.nanoTime() - retryNanos < 0) {
       return;
     }
     int missingCount = waiters.size() + SPARE_COUNT - idleWorkers.size() - openingCount;
-    if (openingCount == 0 && workers.size() < warmCount) {
-      missingCount = Math.max(missingCount, 1);
-    }
+    missingCount =
+        Math.max(
+            missingCount, Math.min(MAX_WARMING_COUNT, warmCount - workers.size()) - openingCount);
     int freeCount = maxSize - workers.size() - openingCount - closingCount;
     for (int count = Math.min(missingCount, freeCount); count > 0; count--) {
       openingCount++;
