@@ -6,7 +6,9 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.WorkEstimate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,12 +22,33 @@ final class Observations {
 
   private final Map<Long, List<DispatchedStage>> stagesByKey = new HashMap<>();
 
+  private double excessSeconds;
+
   Observations(ExecutionProgress progress) {
     for (DispatchedStage stage : progress.stages().values()) {
       stagesByKey
           .computeIfAbsent(stage.stage().work().logicalKey(), _ -> new ArrayList<>())
           .add(stage);
     }
+    for (List<DispatchedStage> stages : stagesByKey.values()) {
+      Map<Site, Double> excessBySite = new HashMap<>();
+      stages.forEach(each ->
+          excessBySite.merge(
+              each.stage().site(),
+              computeExcessSeconds(each.stage().work().prior(), each.stage().work().expected()),
+              Double::sum));
+      excessSeconds += Collections.max(excessBySite.values());
+    }
+  }
+
+  /** Returns the learned work that statistics do not explain, such as a costly function's. */
+  static double computeExcessSeconds(WorkEstimate.Work prior, WorkEstimate.Work expected) {
+    return Math.max(0, expected.idleSeconds() - prior.idleSeconds());
+  }
+
+  /** Returns the unexplained work of the stages so far, which another plan probably has too. */
+  double getExcessSeconds() {
+    return excessSeconds;
   }
 
   /** Returns the ratio of the actual rows to those that statistics implied, as far as known. */

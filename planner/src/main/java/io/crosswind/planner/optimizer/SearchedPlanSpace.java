@@ -34,6 +34,9 @@ final class SearchedPlanSpace implements PlanSpace {
   /** A candidate is a finalist if its objective is within this factor of the best. */
   private static final double FINALIST_RATIO = 1.15;
 
+  /** A longer query is searched again on its best servers, where another split may win. */
+  private static final double MIN_FULL_SEARCH_SECONDS = 0.5;
+
   private final QueryContext context;
   private final Query query;
   private final Shippability shippability;
@@ -93,7 +96,11 @@ final class SearchedPlanSpace implements PlanSpace {
     if (!servers.equals(evaluator.servers)) {
       StepEvaluator other =
           new StepEvaluator(context, estimator, costModel, observations, servers, null);
-      candidates.add(new ReductionSearch(best.graph(), other).findBestPlan());
+      if (best.objective() > MIN_FULL_SEARCH_SECONDS) {
+        candidates.addAll(searchGraphs(other));
+      } else {
+        candidates.add(new ReductionSearch(best.graph(), other).findBestPlan());
+      }
     }
     return chooseFinalist(candidates, costModel, progress);
   }

@@ -43,6 +43,12 @@ final class StepEvaluator {
   /** Servers behind one node count as one if their times are within about this factor. */
   private static final double SPEED_CLASS_RATIO = 1.6;
 
+  /**
+   * A source holds array parameters in memory. This many bytes cost a second, and twice as many
+   * eight.
+   */
+  private static final double COSTLY_PARAMETER_BYTES = 16e6;
+
   private static final double MESSAGE_BYTES = 500;
   private static final Work NOMINAL_WORK = new Work(100, 5_000, 0.02);
 
@@ -98,10 +104,13 @@ final class StepEvaluator {
   double computeObjective(Step[] planSteps) {
     Step root = planSteps[planSteps.length - 1];
     double objective = predictArrival(root, root.getByteCount(), costModel.getCoordinatorNode());
+    double excessSeconds = 0;
     for (Step step : planSteps) {
       objective += step.costSeconds();
+      excessSeconds += Observations.computeExcessSeconds(step.prior(), step.expected());
     }
-    return objective;
+    // A shape that has never run looks cheap only because its true cost has not been learned.
+    return objective + Math.max(0, observations.getExcessSeconds() - excessSeconds);
   }
 
   private Step evaluateStep(FragmentGraph graph, int id, long[] reducers, Step[] result) {
@@ -207,7 +216,11 @@ final class StepEvaluator {
       locations.add(placement.location());
       costSeconds += placement.transferCost() + placement.workCost() * gateway.serverCount();
     }
-    return finishStep(step, locations, costSeconds);
+    double parameterBytes =
+        step.inputs().values().stream().mapToDouble(Step::getByteCount).sum()
+            + step.keys().values().stream().mapToDouble(Step.Keys::getByteCount).sum();
+    return finishStep(
+        step, locations, costSeconds + Math.pow(parameterBytes / COSTLY_PARAMETER_BYTES, 3));
   }
 
   private Step placeAtNode(Step step, double operatorSeconds) {

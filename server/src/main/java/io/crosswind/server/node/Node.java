@@ -140,6 +140,7 @@ public final class Node implements AutoCloseable {
     catalogService.start();
     telemetry.start();
     clients.start(exchange, membership);
+    Thread.startVirtualThread(coordinator::warmUp);
     LOGGER.info(
         "node {} listens on {}: SQL port {}, HTTP port {}",
         nodeId,

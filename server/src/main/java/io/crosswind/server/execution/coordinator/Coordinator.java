@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -15,6 +16,7 @@ import io.crosswind.server.query.QueryService;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.RunningQuery;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Accepts queries on this node, and takes over those of nodes that have failed. */
 public final class Coordinator implements QueryService {
   private static final long UNAVAILABLE_RETRY_MILLIS = 1_000;
+
+  private static final Duration MAX_WARM_UP_DELAY = Duration.ofMinutes(2);
 
   private final CoordinatorServices services;
   private final ReportRouter reportRouter;
@@ -39,6 +43,18 @@ public final class Coordinator implements QueryService {
     reportRouter = new ReportRouter(services.exchange());
     directory = new QueryDirectory(services);
     services.queryLog().onTakeover(new QueryTakeover(services, this::startAttempt)::takeOverQuery);
+  }
+
+  /** Waits until the node accepts queries, and then exercises their path for a few seconds. */
+  public void warmUp() {
+    long deadlineNanos = System.nanoTime() + MAX_WARM_UP_DELAY.toNanos();
+    while (findUnavailabilityReason().isPresent()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
+    new WarmUp(services, reportRouter).runRounds(this::isIdle);
   }
 
   /** Returns whether every query of this node has published its final state. */

@@ -1,0 +1,187 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.optimizer.PlannerOptions;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.admission.Reservation;
+import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads and compiles the code of a query's path before the first client needs it. It plans queries
+ * that it derives from the catalog, and passes generated rows between the nodes. It reads no source
+ * and saves nothing. See journal/execution-warm-up.md.
+ */
+final class WarmUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+  private static final String USER = "crosswind";
+  private static final int ROUND_COUNT = 60;
+  private static final int ROUNDS_PER_EXECUTION = 4;
+  private static final Duration MAX_DURATION = Duration.ofSeconds(5);
+  private static final List<String> TEMPLATES =
+      List.of(
+          "SELECT a.*, c.%6$s FROM %1$s a JOIN %3$s b ON b.%4$s::text = a.%2$s::text LEFT JOIN %5$s c ON c.%6$s::text = b.%4$s::text WHERE a.%2$s IS NULL ORDER BY 1 LIMIT 10",
+          "SELECT b.%4$s, count(*), sum(length(a.%2$s::text)) FROM %1$s a, %3$s b WHERE a.%2$s = b.%4$s AND a.%2$s > '1' AND EXISTS (SELECT FROM %5$s c WHERE c.%6$s = a.%2$s) GROUP BY 1",
+          "WITH t AS (SELECT %2$s AS k, count(*) AS n FROM %1$s WHERE %2$s = '1' GROUP BY 1) SELECT t.n, rank() OVER (ORDER BY t.n) FROM t JOIN %3$s b ON b.%4$s = t.k LEFT JOIN %5$s c ON c.%6$s = t.k");
+
+  private final CoordinatorServices services;
+  private final ReportRouter reportRouter;
+  private final SessionSettings settings = SessionSettings.createDefault("UTC");
+
+  WarmUp(CoordinatorServices services, ReportRouter reportRouter) {
+    this.services = services;
+    this.reportRouter = reportRouter;
+  }
+
+  /**
+   * Blocks for a bounded time. Stops early once {@code isIdle} is false: real queries do the same.
+   */
+  void runRounds(BooleanSupplier isIdle) {
+    long deadlineNanos = System.nanoTime() + MAX_DURATION.toNanos();
+    List<LogicalTable> tables =
+        services.catalogService().getCatalog().tables().values().stream()
+            .filter(table -> !table.columns().isEmpty())
+            .toList();
+    RandomGenerator random = new SplittableRandom(1);
+    for (int round = 0;
+        round < ROUND_COUNT
+            && !tables.isEmpty()
+            && isIdle.getAsBoolean()
+            && System.nanoTime() - deadlineNanos < 0;
+        round++) {
+      try {
+        PlannedQuery query =
+            planQuery(formatQuery(TEMPLATES.get(round % TEMPLATES.size()), tables, random));
+        if (round % ROUNDS_PER_EXECUTION == 0) {
+          executeGeneratedRows(query);
+        }
+      } catch (QueryException failure) {
+        // The columns that were drawn may not be comparable, and sources or nodes may be down.
+        LOGGER.debug("warm-up round {} failed: {}", round, failure.getMessage());
+      }
+    }
+  }
+
+  private static String formatQuery(
+      String template, List<LogicalTable> tables, RandomGenerator random) {
+    List<Object> names = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      LogicalTable table = tables.get(random.nextInt(tables.size()));
+      names.add(SqlText.quoteTableName(table.name()));
+      names.add(SqlText.quoteIdentifier(table.columns().getFirst().name()));
+    }
+    return template.formatted(names.toArray());
+  }
+
+  private PlannedQuery planQuery(String sql) {
+    AnalyzedQuery analyzed = services.localDatabase().analyzeQuery(sql, List.of(), settings, USER);
+    return PlannedQuery.planQuery(
+        new QueryRequest(
+            USER,
+            analyzed,
+            List.of(),
+            settings,
+            new PlannerOptions(Set.of(), 0, false),
+            0,
+            System.nanoTime()),
+        Instant.now(),
+        services);
+  }
+
+  private void executeGeneratedRows(PlannedQuery template) {
+    CostModel costModel = services.telemetry().getCostModel();
+    Plan plan = createPlan(costModel);
+    PlannedQuery query =
+        new PlannedQuery(
+            template.request(),
+            (_, _, _) -> plan,
+            template.random(),
+            plan,
+            costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
+    try (Reservation reservation = services.admission().reserveQuery(USER, plan)) {
+      var context = new Assignment.QueryContext("warm-up", USER, settings, MAX_DURATION.toMillis());
+      Execution execution =
+          new Execution(
+              context,
+              query,
+              reservation,
+              new RetryBudget(System::nanoTime),
+              services,
+              reportRouter);
+      try {
+        execution.start();
+        new ResultReader(execution, services.worker()).forEachBatch(_ -> {});
+      } finally {
+        var _ = execution.finish();
+      }
+    }
+  }
+
+  /** Each node generates rows, and this one counts them. */
+  private static Plan createPlan(CostModel costModel) {
+    WorkEstimate.Work work = new WorkEstimate.Work(200, 8_000, 0.002);
+    WorkEstimate estimate = new WorkEstimate(0, 0, work, work);
+    List<ValueType> types =
+        Stream.of("integer", "numeric", "timestamp without time zone", "text")
+            .map(ValueType::of)
+            .toList();
+    Operation generation =
+        new Operation.LocalSql(
+            "SELECT n, n * 0.25, '2000-01-01'::timestamp + n * interval '1 hour', 'row ' || n % 7 FROM generate_series(1, 200) n");
+    List<Stage> stages = new ArrayList<>();
+    costModel
+        .listNodes()
+        .forEach(node ->
+            stages.add(
+                Stage.create(
+                    new Site.Node(node, 0), generation, List.of(), types.size(), estimate)));
+    Input rows =
+        new Input(
+            stages.stream().map(Stage::id).toList(),
+            new Projection(List.of(0, 1, 2, 3), true),
+            types,
+            true,
+            List.of());
+    Stage count =
+        Stage.create(
+            new Site.Node(costModel.getCoordinatorNode(), 0),
+            new Operation.LocalSql(
+                "SELECT count(*) FROM " + Operation.LocalSql.formatInputPlaceholder(0) + " t"),
+            List.of(rows),
+            1,
+            estimate);
+    stages.add(count);
+    return new Plan(
+        stages,
+        new Input(
+            List.of(count.id()),
+            Projection.ofAllColumns(1),
+            List.of(ValueType.of("bigint")),
+            false,
+            List.of()));
+  }
+}
