@@ -13,7 +13,7 @@ enum Fault {
   OLD_DISK(Scope.ONE_NODE),
   STOP_NODE(Scope.ONE_NODE),
   KILL_PRIVATE_POSTGRES(Scope.ONE_NODE),
-  /** Every write to a file fails, as on a full disk, because the file size limit is 0. */
+  /** Every file write of the JVM fails, as on a full disk, because its size limit is 0. */
   FULL_DISK(Scope.ONE_NODE),
   /** The node restarts with its wall clock two minutes ahead or behind. Needs libfaketime. */
   CLOCK_SKEW(Scope.ONE_NODE),

@@ -1,6 +1,7 @@
 package io.crosswind.testbed.fleet;
 
 import io.crosswind.testbed.process.Commands;
+import io.crosswind.testbed.process.TestbedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,14 +12,21 @@ import org.jspecify.annotations.Nullable;
 record CpuLimit(@Nullable Path cgroup, List<Integer> cores) {
   /** Limits a process and its current descendants. Later descendants inherit the limit. */
   void applyTo(ProcessHandle root) {
-    Commands.runForProcessTree(root, this::limitProcess);
+    limitProcess(root);
+    root.descendants().forEach(this::limitProcess);
   }
 
-  private void limitProcess(long processId) throws IOException {
-    String idText = String.valueOf(processId);
-    if (cgroup != null) {
-      Files.writeString(cgroup.resolve("cgroup.procs"), idText);
+  private void limitProcess(ProcessHandle process) {
+    String processId = String.valueOf(process.pid());
+    try {
+      if (cgroup != null) {
+        Files.writeString(cgroup.resolve("cgroup.procs"), processId);
+      }
+      Commands.runCommand("taskset", "--cpu-list", "--pid", CoreList.format(cores), processId);
+    } catch (IOException | TestbedException e) {
+      if (Files.exists(Path.of("/proc", processId, "cwd"))) {
+        throw new TestbedException("cannot limit the CPU of process " + processId, e);
+      }
     }
-    Commands.runCommand("taskset", "--cpu-list", "--pid", CoreList.format(cores), idText);
   }
 }

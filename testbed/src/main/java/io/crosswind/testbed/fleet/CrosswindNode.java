@@ -182,13 +182,10 @@ public final class CrosswindNode {
     Commands.sendSignal("CONT", getProcessId());
   }
 
-  /** Sets the soft file size limit of the node and its private PostgreSQL to 0, or lifts it. */
+  /** Sets the soft file size limit of the node's JVM to 0, or lifts it. */
   public void setFileWritesAllowed(boolean isAllowed) {
-    Commands.runForProcessTree(
-        getProcess().process().toHandle(),
-        processId ->
-            Commands.runCommand(
-                "prlimit", "--pid=" + processId, isAllowed ? "--fsize=unlimited:" : "--fsize=0:"));
+    Commands.runCommand(
+        "prlimit", "--pid=" + getProcessId(), isAllowed ? "--fsize=unlimited:" : "--fsize=0:");
   }
 
   /** Kills the node and its private PostgreSQL, as the failure of its machine would. */

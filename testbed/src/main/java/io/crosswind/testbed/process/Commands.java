@@ -40,27 +40,6 @@ public final class Commands {
     }
   }
 
-  /** An operation on one process. */
-  public interface ProcessAction {
-    void applyTo(long processId) throws IOException;
-  }
-
-  /** Applies an action to a process, then to its descendants. Ignores processes that exit. */
-  public static void runForProcessTree(ProcessHandle root, ProcessAction action) {
-    runUnlessExited(root.pid(), action);
-    root.descendants().forEach(descendant -> runUnlessExited(descendant.pid(), action));
-  }
-
-  private static void runUnlessExited(long processId, ProcessAction action) {
-    try {
-      action.applyTo(processId);
-    } catch (IOException | TestbedException e) {
-      if (new File("/proc/" + processId + "/cwd").exists()) {
-        throw new TestbedException("cannot change process " + processId, e);
-      }
-    }
-  }
-
   /** Sends a signal such as {@code STOP} to a process. */
   public static void sendSignal(String signalName, long processId) {
     runCommand("bash", "-c", "kill -%s %d".formatted(signalName, processId));
