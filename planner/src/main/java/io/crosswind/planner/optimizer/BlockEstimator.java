@@ -4,7 +4,6 @@ import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.optimizer.RowEstimate.ValueEstimate;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
-import io.crosswind.planner.sql.Expression.Cast;
 import io.crosswind.planner.sql.Expression.Column;
 import io.crosswind.planner.sql.Expression.Constant;
 import io.crosswind.planner.sql.Expression.KeyFilter;
@@ -107,8 +106,8 @@ final class BlockEstimator {
         applyKeys(state, filter.operand(), keys);
       }
     }
-    for (BlockModel.Equality equality : model.equalities) {
-      if (equality.index() == index && equality.otherIndex() < 0) {
+    for (BlockModel.Equality equality : model.listEqualities(index)) {
+      if (equality.otherIndex() < 0) {
         applyKeys(state, equality.operand(), ValueEstimate.of(outerRowCount, 0));
       }
     }
@@ -175,10 +174,8 @@ final class BlockEstimator {
     double combinedCount = 1;
     double largestCount = 1;
     double maxRowCount = states[index].getRowCount();
-    for (BlockModel.Equality equality : model.equalities) {
-      if (equality.index() == index
-          && equality.otherIndex() >= 0
-          && states[equality.otherIndex()].isJoined) {
+    for (BlockModel.Equality equality : model.listEqualities(index)) {
+      if (equality.otherIndex() >= 0 && states[equality.otherIndex()].isJoined) {
         EntryState other = states[equality.otherIndex()];
         double count =
             Math.max(
@@ -213,11 +210,8 @@ final class BlockEstimator {
   private double estimateIndexJoinSeconds(int index) {
     TableModel table = states[index].entry.table();
     double best = Double.POSITIVE_INFINITY;
-    for (BlockModel.Equality equality : model.equalities) {
-      if (table != null
-          && equality.index() == index
-          && equality.otherIndex() >= 0
-          && states[equality.otherIndex()].isJoined) {
+    for (BlockModel.Equality equality : model.listEqualities(index)) {
+      if (table != null && equality.otherIndex() >= 0 && states[equality.otherIndex()].isJoined) {
         double rowsPerKey =
             Math.max(
                 1,
@@ -308,11 +302,9 @@ final class BlockEstimator {
     if (table != null) {
       return table.estimateValues(expression);
     }
-    if (expression instanceof Cast cast) {
-      return estimateUnreducedValues(state, cast.operand());
-    }
+
     int index =
-        expression instanceof Column column
+        TableModel.findDistinguishingOperand(expression) instanceof Column column
             ? state.entry.definition().columnNames().indexOf(column.name())
             : -1;
     return index < 0 || index >= state.columns.size()

@@ -26,7 +26,7 @@ final class BlockModel {
   private static final double SUBQUERY_SELECTIVITY = 0.5;
 
   final List<Entry> entries = new ArrayList<>();
-  final List<Equality> equalities = new ArrayList<>();
+
   final List<Query> subqueries = new ArrayList<>();
   final int aggregateCount;
   final boolean hasWindow;
@@ -34,6 +34,7 @@ final class BlockModel {
   /** Of the conjuncts that are neither filters of one entry nor equalities. */
   double residualSelectivity = 1;
 
+  private final Map<Integer, List<Equality>> equalitiesByIndex = new HashMap<>();
   private final Map<String, Integer> indexesByAlias = new HashMap<>();
   private final IdentityHashMap<Expression, Integer> indexesByExpression = new IdentityHashMap<>();
 
@@ -44,8 +45,8 @@ final class BlockModel {
       double selectivity,
       List<KeyFilter> keyFilters) {}
 
-  /** Each equality is listed in both directions. {@code otherIndex} is -1 for an outer entry. */
-  record Equality(int index, Expression operand, int otherIndex, Expression otherOperand) {}
+  /** An equality as one of its entries sees it. {@code otherIndex} is -1 for an outer entry. */
+  record Equality(Expression operand, int otherIndex, Expression otherOperand) {}
 
   BlockModel(
       QueryContext context,
@@ -103,12 +104,22 @@ final class BlockModel {
         && symbol.equals("=")
         && Blocks.findOnlyAlias(left) != null
         && Blocks.findOnlyAlias(right) != null) {
-      equalities.add(new Equality(findEntryIndex(left), left, findEntryIndex(right), right));
-      equalities.add(new Equality(findEntryIndex(right), right, findEntryIndex(left), left));
+      addEquality(left, right);
+      addEquality(right, left);
     } else if (!Expressions.findFreeColumns(conjunct).isEmpty()) {
       residualSelectivity *=
           Math.max(0.1, SelectivityEstimator.estimateDefaultSelectivity(conjunct));
     }
+  }
+
+  private void addEquality(Expression operand, Expression otherOperand) {
+    equalitiesByIndex
+        .computeIfAbsent(findEntryIndex(operand), _ -> new ArrayList<>())
+        .add(new Equality(operand, findEntryIndex(otherOperand), otherOperand));
+  }
+
+  List<Equality> listEqualities(int entryIndex) {
+    return equalitiesByIndex.getOrDefault(entryIndex, List.of());
   }
 
   /** Returns the index of the one entry that {@code expression} reads, or -1. */

@@ -22,6 +22,9 @@ import java.util.Set;
 
 /** Creates the optional {@link KeyFilter}s that comparisons and subqueries imply. */
 final class KeyFilterFactory {
+  /** Starts the expression that narrows an integer key. No parsed template starts with it. */
+  static final String RANGE_CHECK_PREFIX = "CASE WHEN ";
+
   private static final Map<String, String> COMMUTATORS =
       Map.of("=", "=", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
 
@@ -87,7 +90,9 @@ final class KeyFilterFactory {
         String range = type.equals("smallint") ? "-32768 AND 32767" : "-2147483648 AND 2147483647";
         values =
             Template.format(
-                "CASE WHEN ? BETWEEN " + range + " THEN ? END", values, new Cast(values, type));
+                RANGE_CHECK_PREFIX + "? BETWEEN " + range + " THEN ? END",
+                values,
+                new Cast(values, type));
       }
       adapted = new KeySource(values, "=", type, keys.keepsNulls());
     }

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses which fragments filter which, by local search from two opposite starting points. */
 final class ReductionSearch {
-  private static final int MAX_EVALUATION_COUNT = 400;
+  /** An evaluation takes time quadratic in the fragments, so their square divides this budget. */
+  private static final int EVALUATION_BUDGET = 25_000;
 
   /** Keys that are more than this fraction of their domain are not worth trying. */
   private static final double MAX_KEY_FRACTION = 0.7;
@@ -27,12 +28,16 @@ final class ReductionSearch {
   private final FragmentGraph graph;
   private final StepEvaluator evaluator;
   private final int fragmentCount;
+  private final int maxEvaluationCount;
   private int evaluationCount;
 
   ReductionSearch(FragmentGraph graph, StepEvaluator evaluator) {
     this.graph = graph;
     this.evaluator = evaluator;
     this.fragmentCount = graph.vertices.size();
+    // The chain takes one evaluation for each fragment.
+    this.maxEvaluationCount =
+        Math.min(fragmentCount, Long.SIZE) + 1 + EVALUATION_BUDGET / fragmentCount / fragmentCount;
   }
 
   Candidate findBestPlan() {
@@ -70,7 +75,7 @@ final class ReductionSearch {
   private Candidate createChain(Candidate start) {
     Candidate plan = start;
     long usedSources = 0;
-    while (evaluationCount < MAX_EVALUATION_COUNT) {
+    while (evaluationCount < maxEvaluationCount) {
       int bestSource = -1;
       double bestScore = Double.POSITIVE_INFINITY;
       for (int target = 0; target < fragmentCount; target++) {
@@ -122,7 +127,7 @@ final class ReductionSearch {
   Candidate improvePlan(Candidate start) {
     Candidate best = start;
     boolean hasImproved = true;
-    while (hasImproved && evaluationCount < MAX_EVALUATION_COUNT) {
+    while (hasImproved && evaluationCount < maxEvaluationCount) {
       hasImproved = false;
       for (int target = 0; target < fragmentCount; target++) {
         for (long mask = graph.vertices.get(target).possibleReducers();
@@ -151,6 +156,6 @@ final class ReductionSearch {
         return null;
       }
     }
-    return evaluationCount < MAX_EVALUATION_COUNT ? evaluatePlan(reducers) : null;
+    return evaluationCount < maxEvaluationCount ? evaluatePlan(reducers) : null;
   }
 }

@@ -7,6 +7,7 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.sql.Query;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,8 +26,13 @@ import org.jspecify.annotations.Nullable;
  * simulation of the cost model then decides among the few best.
  */
 final class SearchedPlanSpace implements PlanSpace {
-  private static final int MAX_GRAPH_COUNT = 10;
+  /** Bounds the fragments of all the decompositions that one search tries. */
+  private static final int MAX_TOTAL_FRAGMENT_COUNT = 80;
+
   private static final int MAX_FINALIST_COUNT = 3;
+
+  /** With fewer rows in all its steps, no other decomposition repays the time to build it. */
+  private static final double MIN_SEARCHED_ROW_COUNT = 5_000;
 
   /** A simulation takes time quadratic in the partitions, so larger plans skip the comparison. */
   private static final int MAX_SIMULATED_SOURCE_COUNT = 64;
@@ -109,11 +115,16 @@ final class SearchedPlanSpace implements PlanSpace {
     Map<String, Integer> bestChoices = Map.of();
     Candidate best = new ReductionSearch(getGraph(bestChoices), evaluator).findBestPlan();
     List<Candidate> candidates = new ArrayList<>(List.of(best));
+    if (Arrays.stream(best.steps()).mapToDouble(step -> step.rows().rowCount()).sum()
+        < MIN_SEARCHED_ROW_COUNT) {
+      return candidates;
+    }
     for (Map.Entry<String, Integer> decision :
         getGraph(Map.of()).decomposition.optionCounts().entrySet()) {
       Map<String, Integer> baseChoices = bestChoices;
       for (int option = 1;
-          option < decision.getValue() && candidates.size() < MAX_GRAPH_COUNT;
+          option < decision.getValue()
+              && candidates.size() * best.steps().length < MAX_TOTAL_FRAGMENT_COUNT;
           option++) {
         Map<String, Integer> choices = new HashMap<>(baseChoices);
         choices.put(decision.getKey(), option);

@@ -8,13 +8,16 @@ import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.Cast;
 import io.crosswind.planner.sql.Expression.Column;
 import io.crosswind.planner.sql.Expression.Operator;
+import io.crosswind.planner.sql.Expression.Template;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The statistics of one table entry with its constant filters, on its largest partition. */
@@ -24,6 +27,21 @@ final class TableModel {
 
   /** The fraction of an index that a search on its second column alone reads in vain. */
   private static final double FULL_INDEX_SCAN_FRACTION = 0.3;
+
+  private static final Set<String> DISTINGUISHING_FUNCTIONS =
+      Set.of(
+          "lower",
+          "upper",
+          "TRIM",
+          "btrim",
+          "ltrim",
+          "rtrim",
+          "md5",
+          "replace",
+          "lpad",
+          "split_part",
+          "\"right\"",
+          "abs");
 
   final SourceTable table;
   final double rowCount;
@@ -80,6 +98,23 @@ final class TableModel {
         : operand;
   }
 
+  /** Returns the operand under the conversions that keep nearly all values distinct. */
+  static Expression findDistinguishingOperand(Expression expression) {
+    return switch (expression) {
+      case Cast cast when !cast.type().equals("date") -> findDistinguishingOperand(cast.operand());
+      case Call call when DISTINGUISHING_FUNCTIONS.contains(call.name()) ->
+          findDistinguishingOperand(
+              call.arguments().getFirst() instanceof Template words
+                      && words.texts().getFirst().contains("BOTH")
+                  ? words.operands().getLast()
+                  : call.arguments().getFirst());
+      case Template template
+          when template.texts().getFirst().equals(KeyFilterFactory.RANGE_CHECK_PREFIX) ->
+          findDistinguishingOperand(template.operands().getFirst());
+      default -> expression;
+    };
+  }
+
   /** Returns the column's first position in any index, ignoring columns with constant filters. */
   private int findIndexPosition(Column column) {
     int best = -1;
@@ -125,7 +160,7 @@ final class TableModel {
   ValueEstimate estimateValues(Expression expression) {
     ValueEstimate estimate = values.get(expression);
     if (estimate == null) {
-      estimate = computeValues(removeTextCast(expression));
+      estimate = computeValues(findDistinguishingOperand(expression));
       values.put(expression, estimate);
     }
     return estimate;

@@ -1,0 +1,153 @@
+package io.crosswind.server.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.optimizer.PlannerOptions;
+import io.crosswind.planner.optimizer.PlanningRequest;
+import io.crosswind.planner.optimizer.QueryPlanner;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.local.LocalDatabase;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks which rewrites the planner applies to real canonical SQL. Other tests check the rows. */
+class PlanChoiceTest {
+  private static final Catalog CATALOG = PlanFixtures.createCatalog();
+  private static final SessionSettings SETTINGS = SessionSettings.createDefault("UTC");
+  private static LocalDatabase database;
+
+  @BeforeAll
+  static void startDatabase(@TempDir Path directory) {
+    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    database.installCatalog(CATALOG, Map.of());
+  }
+
+  @AfterAll
+  static void stopDatabase() {
+    database.close();
+  }
+
+  /** The expected text must be in the SQL of source {@code far1}, unless its rewrite is off. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          all                 | '2027-01-02 03:04:05 | SELECT id FROM sales WHERE now() > to_date(shop, 'YYYY')
+          filter_propagation  | s.user_id = 7        | SELECT s.id FROM users u JOIN sales s ON s.user_id = u.id WHERE u.id = 7
+          join_pushdown       | l.sale_id = s.id     | SELECT l.quantity FROM sales s JOIN lines l ON l.sale_id = s.id AND l.shop = s.shop WHERE s.item = 1
+          subtree_pushdown    | lag(                 | SELECT lag(id) OVER (ORDER BY price) FROM sales WHERE shop = 'far1'
+          semi_join_reduction | ANY ($1::integer[])  | SELECT s.id FROM users u JOIN sales s ON s.user_id = u.id WHERE u.team = 7
+          semi_join_reduction | user_id IS NULL      | SELECT id FROM users WHERE team = 7 AND id NOT IN (SELECT user_id FROM sales)
+          semi_join_reduction | ANY ($1::integer[])  | SELECT t.n FROM users u LEFT JOIN (SELECT user_id, count(*) n FROM sales GROUP BY 1) t ON t.user_id = u.id WHERE u.team = 7
+          subquery_flattening | ANY ($1::integer[])  | WITH t AS (SELECT user_id, id FROM sales) SELECT a.id, b.id FROM users u JOIN t a ON a.user_id = u.id JOIN t b ON b.user_id = u.id WHERE u.team = 7
+          partial_aggregation | sum(sales.price)     | SELECT item, avg(price) FROM sales GROUP BY 1
+          partial_aggregation | sum(sales.price)     | SELECT sum(x) FROM (SELECT price x FROM sales UNION ALL SELECT amount FROM bills) t
+          join_shipping       | unnest(              | SELECT u.tier, s.item % 2, count(*) FROM users u JOIN sales s ON s.user_id = u.id GROUP BY 1, 2
+          top_n_pushdown      | LIMIT '15'           | SELECT id FROM sales ORDER BY price OFFSET 5 LIMIT 10
+          top_n_pushdown      | DISTINCT ON          | SELECT DISTINCT ON (item) id FROM sales ORDER BY item, price
+          top_n_pushdown      | rank()               | SELECT * FROM (SELECT id, rank() OVER (PARTITION BY item ORDER BY price) r FROM sales) t WHERE r < 3
+          """)
+  void appliesRewrite(String rewrite, String expectedText, String sql) {
+    assertThat(formatSourceSql(createPlan(sql, Set.of(), 1))).contains(expectedText);
+    assertThat(formatSourceSql(createPlan(sql, Set.of(rewrite), 1))).doesNotContain(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ANY       | SELECT t.id FROM users u JOIN (SELECT id, user_id FROM sales ORDER BY price LIMIT 900000) t ON t.user_id = u.id WHERE u.team = 7
+          ANY       | SELECT s.id, u.tier FROM sales s LEFT JOIN users u ON s.user_id = u.id AND u.team = 7
+          l.sale_id = s.id | SELECT l.quantity FROM sales s JOIN lines l ON l.sale_id = s.id WHERE s.item = 1
+          random    | SELECT id FROM sales WHERE price < random()
+          version   | SELECT id FROM sales WHERE shop <> version()
+          LIMIT     | SELECT s.id FROM sales s JOIN lines l ON l.sale_id = s.id WHERE random() < 1 ORDER BY s.price LIMIT 3
+          """)
+  void omitsUnsafeRewrite(String unexpectedText, String sql) {
+    assertThat(formatSourceSql(createPlan(sql, Set.of(), 1)))
+        .isNotEmpty()
+        .doesNotContain(unexpectedText);
+  }
+
+  @Test
+  void skipsPartitionsThatConstantsExclude() {
+    assertThat(
+            listSites(
+                createPlan("SELECT id FROM sales WHERE shop IN ('near', 'far2')", Set.of(), 1)))
+        .containsExactly("near", "far2");
+  }
+
+  @Test
+  void waitsOnlyForPartitionsThatKeysSelect() {
+    String sql =
+        "SELECT s.id FROM users u JOIN sales s ON s.user_id = u.id AND s.shop = u.home WHERE u.id = 7";
+    assertThat(createPlan(sql, Set.of(), 1).stages())
+        .anyMatch(stage -> stage.operation() instanceof Operation.PartitionUnion);
+  }
+
+  @Test
+  void mergesPartialAggregatesBeforeTheLink() {
+    assertThat(createPlan("SELECT item, sum(price) FROM sales GROUP BY 1", Set.of(), 1).stages())
+        .anyMatch(stage ->
+            stage.operation() instanceof Operation.Aggregate && stage.site().node().equals("far"));
+  }
+
+  @Test
+  void choosesNearReplicaUnlessItIsBusy() {
+    String sql = "SELECT sum(amount) FROM bills";
+    assertThat(listSites(createPlan(sql, Set.of(), 1))).containsExactly("replica");
+    assertThat(listSites(createPlan(sql, Set.of(), 8))).containsExactly("billing");
+  }
+
+  private static Plan createPlan(String sql, Set<String> disabledRewrites, double replicaSlowdown) {
+    var query = database.analyzeQuery(sql, List.of(), SETTINGS, "analyst");
+    var request =
+        new PlanningRequest(
+            query.canonicalSql(),
+            List.of(),
+            query.columns().stream().map(column -> column.type()).toList(),
+            SETTINGS,
+            Instant.parse("2027-01-02T03:04:05Z"),
+            new PlannerOptions(disabledRewrites, 0, false),
+            CATALOG,
+            database.getResolver());
+    return QueryPlanner.createPlanSpace(request)
+        .choosePlan(
+            PlanFixtures.createCostModel(replicaSlowdown),
+            ExecutionProgress.NOT_STARTED,
+            new SplittableRandom(1));
+  }
+
+  private static List<String> listSites(Plan plan) {
+    return plan.stages().stream().map(stage -> stage.site().getName()).toList();
+  }
+
+  private static String formatSourceSql(Plan plan) {
+    var text = new StringBuilder();
+    for (var stage : plan.stages()) {
+      if (stage.site().getName().equals("far1")
+          && stage.operation() instanceof Operation.SourceSql sql) {
+        text.append(sql.sql().replace("\"", "")).append('\n');
+      }
+    }
+    return text.toString();
+  }
+}

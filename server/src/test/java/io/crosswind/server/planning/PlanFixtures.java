@@ -1,0 +1,129 @@
+package io.crosswind.server.planning;
+
+import com.google.common.base.Splitter;
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.ColumnStatistics;
+import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SourceProfile;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A catalog with statistics, over a home region and one that is 160 ms away. */
+final class PlanFixtures {
+  private static final Map<String, String> NODES_BY_SOURCE =
+      Map.of("crm", "home", "near", "home", "far1", "far", "far2", "far", "billing", "far");
+
+  private PlanFixtures() {}
+
+  static Catalog createCatalog() {
+    List<String> shops = List.of("near", "far1", "far2");
+    Stream<LogicalTable> tables =
+        Stream.of(
+            createTable(
+                "users",
+                List.of("crm"),
+                100_000,
+                "id bigint 100000, team integer 5000, home text 3, tier text 4"),
+            createTable(
+                "sales",
+                shops,
+                2_000_000,
+                "id bigint 2000000, user_id integer 100000, shop text 1, item integer 5000, price numeric 9000"),
+            createTable(
+                "lines",
+                shops,
+                4_000_000,
+                "sale_id bigint 2000000, shop text 1, quantity integer 9"),
+            createTable(
+                "bills",
+                List.of("billing"),
+                1_000_000,
+                "user_id integer 100000, amount numeric 9000"));
+    return new Catalog(
+        1,
+        new DatabaseLocale("C", "C", null),
+        tables.collect(Collectors.toMap(LogicalTable::name, table -> table)),
+        NODES_BY_SOURCE.keySet().stream()
+            .collect(
+                Collectors.toMap(name -> name, name -> new SourceProfile(name, 15, true, "UTF8"))),
+        List.of(),
+        List.of(),
+        Map.of());
+  }
+
+  /** Each column is "name type distinct_count". Columns whose name ends in "id" are indexed. */
+  private static LogicalTable createTable(
+      String name, List<String> sources, int rowCount, String definitions) {
+    List<Column> columns = new ArrayList<>();
+    List<SourceTable.Index> indexes = new ArrayList<>();
+    Map<String, ColumnStatistics> statistics = new HashMap<>();
+    for (String definition : Splitter.on(", ").split(definitions)) {
+      List<String> parts = Splitter.on(' ').splitToList(definition);
+      columns.add(new Column(parts.get(0), ValueType.of(parts.get(1)), false));
+      statistics.put(
+          parts.get(0),
+          new ColumnStatistics(
+              0, Double.parseDouble(parts.get(2)), 6, List.of(), List.of(), List.of(), 0));
+      if (parts.get(0).endsWith("id")) {
+        indexes.add(new SourceTable.Index(List.of(parts.get(0)), false));
+      }
+    }
+    TableName tableName = new TableName("public", name);
+    List<LogicalTable.Partition> partitions =
+        sources.stream()
+            .map(source ->
+                new SourceTable(
+                    source,
+                    tableName,
+                    columns,
+                    List.of(),
+                    indexes,
+                    false,
+                    rowCount,
+                    rowCount / 100,
+                    statistics))
+            .map(table ->
+                new LogicalTable.Partition(
+                    table, sources.size() > 1 ? List.of(table.source()) : List.of()))
+            .toList();
+    return new LogicalTable(
+        tableName, columns, List.of(), sources.size() > 1 ? "shop" : null, partitions);
+  }
+
+  /**
+   * The source {@code billing} also has a replica in the home region, with {@code replicaSlowdown}.
+   */
+  static CostModel createCostModel(double replicaSlowdown) {
+    LinkState localPath = LinkState.of(0.002, 1e8);
+    ClusterState.Builder builder =
+        ClusterState.builder()
+            .addNode("home", "home", LoadState.of(4, 4, 1))
+            .addNode("far", "far", LoadState.of(4, 4, 1))
+            .addSymmetricLink("home", "far", LinkState.of(0.160, 12e6))
+            .addServer(
+                new Site.Server("billing", "replica", "home", 0),
+                "home",
+                LoadState.of(1, 4, replicaSlowdown),
+                localPath);
+    NODES_BY_SOURCE.forEach((source, node) ->
+        builder.addServer(
+            new Site.Server(source, source, node, 0), node, LoadState.of(1, 4, 1), localPath));
+    return new ClusterCostModel("home", builder.build(), new WorkModel());
+  }
+}
