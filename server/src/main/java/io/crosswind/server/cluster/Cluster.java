@@ -117,8 +117,12 @@ public final class Cluster implements AutoCloseable {
   }
 
   private void publishStatus() {
-    membership.offerGateways(state.getGateways());
-    membership.publishStatus(voter.getState(), regionProber.getRttMillis());
+    RaftVoter.State raft = voter.getState();
+    // A follower's table may be old, as it is while the node replays its log.
+    if (raft.leaderTerm() > 0) {
+      membership.offerGateways(state.getGateways());
+    }
+    membership.publishStatus(raft, regionProber.getRttMillis());
     // Records when a leader was last seen, which the answer depends on during an election.
     queryLog.hasQuorum();
   }

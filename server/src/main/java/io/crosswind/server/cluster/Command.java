@@ -27,8 +27,11 @@ sealed interface Command {
   /** Replaces the table if its version is the next one. */
   record AssignGateways(GatewayTable table) implements Command {}
 
-  /** Changes nothing. Its commit proves that the leader's state is current. */
-  record Barrier() implements Command {}
+  /**
+   * Changes nothing. Its commit proves that the leader's state is current. {@code nonce} keeps it
+   * from sharing an earlier barrier's entry.
+   */
+  record Barrier(long nonce) implements Command {}
 
   /** {@code earlierQuery} is the query that already has a save's idempotency key. */
   record Result(boolean isAccepted, @Nullable SavedQuery earlierQuery) {

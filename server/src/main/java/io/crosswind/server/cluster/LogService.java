@@ -8,6 +8,7 @@ import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.RecordCodec;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Answers the other nodes' requests on the leader. */
@@ -89,7 +90,7 @@ final class LogService {
   private Queries findQuery(String id) {
     if (state.findQuery(id).isEmpty()) {
       // A deposed leader does not have the newest queries, and cannot commit.
-      commitCommand(new Command.Barrier());
+      commitCommand(new Command.Barrier(ThreadLocalRandom.current().nextLong()));
     }
     return new Queries(state.findQuery(id).map(LoggedQuery::expandQuery).stream().toList());
   }

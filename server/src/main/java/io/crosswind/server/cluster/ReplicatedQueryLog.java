@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +28,14 @@ import org.jspecify.annotations.Nullable;
 /** The {@link QueryLog} of any node: sends commands to the leader, and retries across elections. */
 final class ReplicatedQueryLog implements QueryLog {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(2_500);
+  private static final Duration OVERDUE_CALL_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
 
   /** Long enough for a leader's failure to be detected and another to be elected. */
   private static final Duration ELECTION_GRACE = Duration.ofSeconds(5);
 
+  private static final int MAX_OVERDUE_COMMAND_COUNT = 8;
   private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
   private static final int MAX_CACHED_QUERY_COUNT = 2_000;
 
@@ -55,6 +58,7 @@ final class ReplicatedQueryLog implements QueryLog {
   private volatile @Nullable Consumer<SavedQuery> takeoverListener;
   private volatile Set<String> activeVoters = Set.of();
   private volatile long leaderSeenNanos;
+  private final AtomicInteger overdueCommandCount = new AtomicInteger();
   private volatile boolean isClosed;
 
   ReplicatedQueryLog(Exchange exchange, GossipMembership membership, ClusterState localState) {
@@ -69,6 +73,10 @@ final class ReplicatedQueryLog implements QueryLog {
   public CompletableFuture<SavedQuery> saveQuery(SavedQuery query) {
     if (!hasQuorum()) {
       return CompletableFuture.failedFuture(createQuorumRefusal());
+    }
+    if (overdueCommandCount.get() > MAX_OVERDUE_COMMAND_COUNT) {
+      return CompletableFuture.failedFuture(
+          LogService.createRefusal("it is working off a backlog"));
     }
     String id = query.report().id();
     CompletableFuture<SavedQuery> save =
@@ -98,7 +106,8 @@ final class ReplicatedQueryLog implements QueryLog {
     if (local.isPresent() && (local.get().isFinished() || !hasQuorum())) {
       return local.map(LoggedQuery::expandQuery);
     }
-    return callLeader(new LogService.Find(id), LogService.Queries.class, createElectionWait())
+    return callLeader(
+            new LogService.Find(id), LogService.Queries.class, CALL_TIMEOUT, createElectionWait())
         .queries()
         .stream()
         .findFirst();
@@ -110,7 +119,10 @@ final class ReplicatedQueryLog implements QueryLog {
       return localState.listRecentQueries(maxCount);
     }
     return callLeader(
-            new LogService.ListRecent(maxCount), LogService.Queries.class, createElectionWait())
+            new LogService.ListRecent(maxCount),
+            LogService.Queries.class,
+            CALL_TIMEOUT,
+            createElectionWait())
         .queries();
   }
 
@@ -143,7 +155,7 @@ final class ReplicatedQueryLog implements QueryLog {
     try {
       Command save = new Command.Save(query, getLocalIncarnation());
       return Objects.requireNonNullElse(
-          commitCommand(save, createElectionWait()).earlierQuery(), query);
+          commitCommand(save, CALL_TIMEOUT, createElectionWait()).earlierQuery(), query);
     } catch (QueryException failure) {
       if (isRetryable(failure)) {
         QueryReport report = query.report();
@@ -153,7 +165,7 @@ final class ReplicatedQueryLog implements QueryLog {
         Command abandon = new Command.Abandon(query.withReport(failed, List.of()));
         var _ =
             CompletableFuture.runAsync(
-                () -> commitCommand(abandon, () -> !isClosed), Thread::startVirtualThread);
+                () -> commitUntilClosed(abandon), Thread::startVirtualThread);
       }
       throw failure;
     }
@@ -167,7 +179,7 @@ final class ReplicatedQueryLog implements QueryLog {
         return false;
       }
       Command finish = new Command.Finish(Reports.shrinkFinalReport(report), resultNodes);
-      boolean isAccepted = commitCommand(finish, () -> !isClosed).isAccepted();
+      boolean isAccepted = commitUntilClosed(finish).isAccepted();
       if (isAccepted && saved != null && saved.isStored()) {
         finishedQueries.put(report.id(), saved.withReport(report, resultNodes));
       }
@@ -191,12 +203,31 @@ final class ReplicatedQueryLog implements QueryLog {
     return true;
   }
 
-  private Command.Result commitCommand(Command command, BooleanSupplier shouldRetry) {
-    return callLeader(
-        new LogService.Commit(command, getLocalIncarnation()), Command.Result.class, shouldRetry);
+  /** While many such commands are overdue, new saves are refused, so that the backlog shrinks. */
+  private Command.Result commitUntilClosed(Command command) {
+    try {
+      return commitCommand(command, CALL_TIMEOUT, createElectionWait());
+    } catch (QueryException failure) {
+      overdueCommandCount.incrementAndGet();
+      try {
+        return commitCommand(command, OVERDUE_CALL_TIMEOUT, () -> !isClosed);
+      } finally {
+        overdueCommandCount.decrementAndGet();
+      }
+    }
   }
 
-  private <R> R callLeader(Object request, Class<R> type, BooleanSupplier shouldRetry) {
+  private Command.Result commitCommand(
+      Command command, Duration callTimeout, BooleanSupplier shouldRetry) {
+    return callLeader(
+        new LogService.Commit(command, getLocalIncarnation()),
+        Command.Result.class,
+        callTimeout,
+        shouldRetry);
+  }
+
+  private <R> R callLeader(
+      Object request, Class<R> type, Duration callTimeout, BooleanSupplier shouldRetry) {
     for (Duration delay = MIN_RETRY_DELAY;
         ;
         delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RETRY_DELAY))) {
@@ -204,7 +235,7 @@ final class ReplicatedQueryLog implements QueryLog {
       try {
         if (leader.isPresent()) {
           return new CancellationToken()
-              .await(exchange.call(leader.get(), request, type, CALL_TIMEOUT));
+              .await(exchange.call(leader.get(), request, type, callTimeout));
         }
       } catch (QueryException failure) {
         if (!isRetryable(failure)) {
@@ -212,7 +243,9 @@ final class ReplicatedQueryLog implements QueryLog {
         }
       }
       if (!shouldRetry.getAsBoolean()) {
-        throw createQuorumRefusal();
+        throw hasQuorum()
+            ? LogService.createRefusal("its leader did not answer in time")
+            : createQuorumRefusal();
       }
       Uninterruptibles.sleepUninterruptibly(delay);
     }

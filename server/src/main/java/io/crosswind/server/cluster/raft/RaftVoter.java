@@ -8,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -44,6 +46,7 @@ public final class RaftVoter {
 
   private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   private static final long REQUEST_TIMEOUT_MILLIS = 5_000;
+  private static final long MAX_PENDING_SECONDS = 30;
   private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
 
   /**
@@ -62,7 +65,10 @@ public final class RaftVoter {
   }
 
   private record Instance(
-      RaftServer server, RaftServer.Division division, RatisStateMachine stateMachine) {}
+      RaftServer server,
+      RaftServer.Division division,
+      RatisStateMachine stateMachine,
+      Map<ByteString, CompletableFuture<RaftClientReply>> pendingCommands) {}
 
   private final RaftPeerId localId;
   private final Path directory;
@@ -112,7 +118,9 @@ public final class RaftVoter {
             .build();
     try {
       server.start();
-      instance = new Instance(server, server.getDivision(GROUP_ID), stateMachine);
+      instance =
+          new Instance(
+              server, server.getDivision(GROUP_ID), stateMachine, new ConcurrentHashMap<>());
       transport.setServer(server);
     } catch (IOException | RuntimeException failure) {
       server.close();
@@ -173,8 +181,29 @@ public final class RaftVoter {
     return node.equals(localId.toString()) || transport.isFollowerCurrent(node);
   }
 
-  /** Blocks until the command is committed and applied. Throws unless this node is the leader. */
+  /**
+   * Blocks until the command is committed and applied. Throws unless this node is the leader. A
+   * retry of a command that is still pending waits for that entry, so that timeouts add no load to
+   * a slow log.
+   */
   public byte[] commitCommand(byte[] command) throws IOException {
+    ByteString content = ByteString.copyFrom(command);
+    CompletableFuture<RaftClientReply> reply = new CompletableFuture<>();
+    Instance current = getInstance();
+    CompletableFuture<RaftClientReply> pending =
+        current.pendingCommands().putIfAbsent(content, reply);
+    if (pending == null) {
+      var _ = reply.whenComplete((_, _) -> current.pendingCommands().remove(content));
+      submitCommand(current.server(), content, reply);
+    }
+    return awaitReply(_ -> pending == null ? reply : pending)
+        .getMessage()
+        .getContent()
+        .toByteArray();
+  }
+
+  private void submitCommand(
+      RaftServer server, ByteString content, CompletableFuture<RaftClientReply> reply) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -182,12 +211,23 @@ public final class RaftVoter {
             .setGroupId(GROUP_ID)
             .setCallId(CallId.getAndIncrement())
             .setType(RaftClientRequest.writeRequestType())
-            .setMessage(Message.valueOf(ByteString.copyFrom(command)))
+            .setMessage(Message.valueOf(content))
             .build();
-    return awaitReply(server -> server.submitClientRequestAsync(request))
-        .getMessage()
-        .getContent()
-        .toByteArray();
+    try {
+      var _ =
+          server
+              .submitClientRequestAsync(request)
+              .whenComplete((result, failure) -> {
+                if (failure == null) {
+                  reply.complete(result);
+                } else {
+                  reply.completeExceptionally(failure);
+                }
+              });
+    } catch (IOException | RuntimeException failure) {
+      reply.completeExceptionally(failure);
+    }
+    var _ = reply.orTimeout(MAX_PENDING_SECONDS, TimeUnit.SECONDS);
   }
 
   public void transferLeadership(String node) throws IOException {
