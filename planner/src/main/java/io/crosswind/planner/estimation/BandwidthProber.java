@@ -20,7 +20,7 @@ public final class BandwidthProber {
   private static final int SLOW_LINK_PROBE_BYTE_COUNT = 4200;
 
   private static final double IDLE_BUDGET_BYTES_PER_SECOND = 120;
-  private static final double DEGRADED_BUDGET_BYTES_PER_SECOND = 2000;
+  private static final double DEGRADED_BUDGET_BYTES_PER_SECOND = 3000;
   private static final double TRAFFIC_BUDGET_FRACTION = 0.2;
   private static final double MAX_LINK_FRACTION = 0.003;
   private static final double BUDGET_CAPACITY = 5 * MIN_PROBE_BYTE_COUNT;
@@ -30,20 +30,30 @@ public final class BandwidthProber {
   /** The search ends with a probe that occupies the link for this long. */
   private static final double SEARCH_PROBE_SECONDS = 0.03;
 
-  /** {@code restartsRateSearch} asks that TCP first forget the rate at which it paces the link. */
+  /**
+   * {@code restartsRateSearch} asks that TCP first forget the rate at which it paces the link.
+   * {@code byteCount} may then be 0.
+   */
   public record Probe(int byteCount, boolean restartsRateSearch) {}
 
   private final LinkEstimator link;
+  private final double repeatDelaySeconds;
   private final TokenBucket budget = new TokenBucket(BUDGET_CAPACITY);
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
   private double lastRestartSeconds = Double.NEGATIVE_INFINITY;
   private int searchByteCount = MIN_PROBE_BYTE_COUNT;
+  private double repeatSeconds = Double.POSITIVE_INFINITY;
   private double creditedByteCount;
   private long handledHintCount;
   private boolean isCalibrated;
 
-  public BandwidthProber(LinkEstimator link) {
+  /**
+   * All nodes start together and then compete for links and cores, so the search is repeated once,
+   * {@code repeatDelaySeconds} after it. The delay should differ between links.
+   */
+  public BandwidthProber(LinkEstimator link, double repeatDelaySeconds) {
     this.link = link;
+    this.repeatDelaySeconds = repeatDelaySeconds;
   }
 
   /** Returns the probe to send now, if any. */
@@ -59,23 +69,37 @@ public final class BandwidthProber {
     if (!state.isUp() || !link.hasSettledRoundTrip() || !link.isIdle() || isAwaitingAck) {
       return Optional.empty();
     }
-    int byteCount =
-        searchByteCount > 0 ? continueSearch(state) : chooseByteCount(nowSeconds, state, balance);
-    if (byteCount == 0) {
-      return Optional.empty();
+    if (nowSeconds > repeatSeconds) {
+      repeatSeconds = Double.POSITIVE_INFINITY;
+      searchByteCount =
+          (int)
+              Math.clamp(
+                  1.5 * state.bytesPerSecond() * SEARCH_PROBE_SECONDS,
+                  MIN_PROBE_BYTE_COUNT,
+                  MAX_SEARCH_BYTE_COUNT);
     }
-    lastProbeSeconds = nowSeconds;
-    handledHintCount = link.getHintCount();
-    creditedByteCount += byteCount;
+    int byteCount =
+        searchByteCount > 0
+            ? continueSearch(nowSeconds, state)
+            : chooseByteCount(nowSeconds, state, balance);
+    if (byteCount > 0) {
+      lastProbeSeconds = nowSeconds;
+      handledHintCount = link.getHintCount();
+      creditedByteCount += byteCount;
+    }
+    // A restart costs no bytes, and lets the next real transfer discover a recovery too.
     boolean restartsRateSearch =
         searchByteCount == 0
-            && (link.isDegraded() || state.initialBytesPerSecond() < 0.8 * state.bytesPerSecond())
+            && (link.isDegraded()
+                || (byteCount > 0 && state.initialBytesPerSecond() < 0.8 * state.bytesPerSecond()))
             && nowSeconds - lastRestartSeconds > MIN_INTERVAL_SECONDS;
     if (restartsRateSearch) {
       lastRestartSeconds = nowSeconds;
       link.recordRateSearchRestart();
     }
-    return Optional.of(new Probe(byteCount, restartsRateSearch));
+    return byteCount > 0 || restartsRateSearch
+        ? Optional.of(new Probe(byteCount, restartsRateSearch))
+        : Optional.empty();
   }
 
   /** Returns whether the first search for the link's rate has ended. */
@@ -95,7 +119,7 @@ public final class BandwidthProber {
   }
 
   /** The search is not charged to the budget: it grows only while the link proves to be faster. */
-  private int continueSearch(LinkState state) {
+  private int continueSearch(double nowSeconds, LinkState state) {
     int byteCount = searchByteCount;
     boolean hasMeasuredRate =
         link.getLastSampleKind() == LinkEstimator.SampleKind.MEASURED
@@ -104,6 +128,7 @@ public final class BandwidthProber {
             && state.initialBytesPerSecond() > state.bytesPerSecond() / 2;
     if (hasMeasuredRate || byteCount > MAX_SEARCH_BYTE_COUNT) {
       searchByteCount = 0;
+      repeatSeconds = isCalibrated ? repeatSeconds : nowSeconds + repeatDelaySeconds;
       isCalibrated = true;
       return 0;
     }
@@ -112,10 +137,10 @@ public final class BandwidthProber {
   }
 
   private int chooseByteCount(double nowSeconds, LinkState state, double balance) {
-    // The probe takes four times the timing noise: at the estimated rate to show a recovery, or at
-    // a tenth of it to show a collapse.
+    // The probe takes several times the timing noise: at the estimated rate to show a recovery, or
+    // at a tenth of it to show a collapse.
     double measurableByteCount =
-        4 * link.getNoiseSeconds() * state.bytesPerSecond() * (link.isDegraded() ? 1 : 0.1);
+        link.getNoiseSeconds() * state.bytesPerSecond() * (link.isDegraded() ? 7 : 0.4);
     double byteCount =
         measurableByteCount < SLOW_LINK_PROBE_BYTE_COUNT && state.bytesPerSecond() < 1e6
             ? SLOW_LINK_PROBE_BYTE_COUNT

@@ -101,7 +101,7 @@ class LinkEstimatorTest {
   @Property(seed = "1", tries = 30)
   void keepsProbesWithinBudget(@ForAll @DoubleRange(min = 1e5, max = 1e8) double bytesPerSecond) {
     var probedLink = new LinkEstimator();
-    var prober = new BandwidthProber(probedLink);
+    var prober = new BandwidthProber(probedLink, 5);
     double steadyByteCount = 0;
     for (double seconds = 0; seconds < 660; seconds += 0.05) {
       probedLink.recordRoundTrip(seconds, ROUND_TRIP_SECONDS);

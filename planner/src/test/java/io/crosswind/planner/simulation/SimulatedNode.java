@@ -35,7 +35,7 @@ final class SimulatedNode {
 
   private static final class Peer {
     final LinkEstimator estimator = new LinkEstimator();
-    final BandwidthProber prober = new BandwidthProber(estimator);
+    final BandwidthProber prober = new BandwidthProber(estimator, 3);
     final ReportScheduler scheduler = new ReportScheduler();
     double unackedByteCount;
     double progressSeconds;

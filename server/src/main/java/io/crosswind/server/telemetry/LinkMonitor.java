@@ -28,7 +28,8 @@ final class LinkMonitor implements LinkObserver {
 
   private static final class Peer {
     final LinkEstimator estimator = new LinkEstimator();
-    final BandwidthProber prober = new BandwidthProber(estimator);
+    final BandwidthProber prober =
+        new BandwidthProber(estimator, ThreadLocalRandom.current().nextDouble(5, 20));
     @Nullable LinkCounters counters;
     @Nullable LinkState firstState;
   }
@@ -98,9 +99,11 @@ final class LinkMonitor implements LinkObserver {
     if (probe.restartsRateSearch()) {
       exchange.restartRateSearch(node);
     }
-    byte[] padding = new byte[probe.byteCount()];
-    ThreadLocalRandom.current().nextBytes(padding);
-    exchange.sendDirect(node, new BandwidthProbe(padding), Exchange.Priority.BULK);
+    if (probe.byteCount() > 0) {
+      byte[] padding = new byte[probe.byteCount()];
+      ThreadLocalRandom.current().nextBytes(padding);
+      exchange.sendDirect(node, new BandwidthProbe(padding), Exchange.Priority.BULK);
+    }
   }
 
   private synchronized Optional<BandwidthProber.Probe> pollLink(

@@ -40,6 +40,7 @@ record OverheadExperiment(Session session) {
 
   private void measureInterval(Network network, double fraction) {
     Map<Link, Long> startBytes = readBytes(network);
+    long startWanBytes = network.readWanBytes();
     List<PostgresServer> servers = session.getFleet().getServers();
     double[] startCpuSeconds =
         servers.stream().mapToDouble(PostgresServer::readCpuSeconds).toArray();
@@ -60,10 +61,11 @@ record OverheadExperiment(Session session) {
                     / MEASURED_SECONDS)
             .toList();
     System.out.printf(
-        "links at %3.0f%% of normal: median link %.3f%% used, busiest %.3f%%; median server %.2f%% of a core, busiest %.2f%%%n",
+        "links at %3.0f%% of normal: median link %.3f%% used, busiest %.3f%%, %.0f kB/s in all; median server %.2f%% of a core, busiest %.2f%%%n",
         100 * fraction,
         computePercentile(50, linkPercents, Double::doubleValue),
         Collections.max(linkPercents),
+        (double) (network.readWanBytes() - startWanBytes) / 1e3 / MEASURED_SECONDS,
         computePercentile(50, cpuPercents, Double::doubleValue),
         Collections.max(cpuPercents));
   }

@@ -1,0 +1,59 @@
+# Measuring links without paying for it
+
+The link model has to follow a tenfold drop of bandwidth within 2 s, must not mistake a sender with
+little to send for a slow link, and has a budget of 1% of each link. Figures are from the simulated
+WAN (100 Mbit/s, 65 to 180 ms) on a machine that was shared and busy.
+
+## What a sample is
+
+| Option | Outcome |
+|---|---|
+| Bytes divided by the time to the acknowledgement | Rejected on paper: 100 kB at 180 ms reads 4 Mbit/s on an idle 100 Mbit/s link. |
+| Bytes in flight divided by (time - round trip) | Rejected on paper: right for one burst, infinite for a stream that just fills the pipe. |
+| Time from max(previous acknowledgement, send + round trip) to the acknowledgement | Chosen. It is the time at a FIFO bottleneck, whatever the sender did. One 14 kB message read 9.4 Mbit/s on a 10 Mbit/s link and 1.9 on a 2 Mbit/s link. |
+
+A sample within three times the jitter, or one that TCP's ramp-up mostly explains, is only a lower
+bound. A short sample needs a second one to confirm a step, because one retransmission looks the
+same. A transfer that has seen no acknowledgement for long is an upper bound, so a collapse is in
+the model before the transfer ends.
+
+## BBR hides a recovery
+
+The first version followed drops but not recoveries. BBR keeps pacing at the congested rate and
+raises it by a quarter in one of eight round trips, so a probe measures BBR and not the link. Real
+transfers were just as slow, so this was a performance bug too.
+
+| Estimate after the link is back at 100 Mbit/s | from 10 Mbit/s | from 2 Mbit/s |
+|---|---|---|
+| Probes alone | 23 after 12 s | 2 after 12 s |
+| Restarting BBR before a probe (select Reno, then BBR) | 60 after 3 s, 90 after 7 s | 66 after 3 s, 89 after 4 s |
+
+Letting the first search run to 2 MB also took the start-up estimates of the 20 links from 24 to
+129 Mbit/s to 83 to 104, with one link at 24.
+
+## Probes cost more than the queries
+
+A 14 kB probe every 1.4 s is 0.1% of a link, well inside the budget. It was still wrong: the idle
+cluster sent 353 kB/s over the WAN, while 8,400 queries an hour added 100 kB/s. The search after
+each recovery cost up to 2.4 MB more. On links at 2 Mbit/s the busiest carried 5.2%.
+
+Now the probe budget of a link is 120 B/s, plus a fifth of its real traffic, plus 2 kB/s while it is
+degraded. Half of the budget is saved for hints: a shift of the round trip, or a late small message.
+A degraded link that proves 1.5 times faster is assumed to be back at its peak, without a search.
+The price is that a drop on a link with almost no traffic is found by the next transfer and not
+before it. In the simulator (one hour of shifting conditions, 2,927 queries):
+
+| Probes | p95 and p99 of the estimate's ratio to the actual time |
+|---|---|
+| Every 1.4 s | 1.34, 1.74 |
+| By traffic and hints | 1.38, 2.17 |
+| None after start-up | 1.49, 3.37 |
+
+## Wrong guesses
+
+- Messages below 13 kB were first ignored, then used only as lower bounds. A property test found that
+  the estimate of a 1 Mbit/s link, refreshed only by such probes, could never fall: it stayed 50%
+  too high. They are now ordinary samples wherever they take measurable time.
+- On the path from a distant server, a cold CUBIC connection's slow start looked like low bandwidth.
+  The server's TCP state is not visible, so the initial rate is now inferred from each result, as
+  the median of the last nine.

@@ -1,0 +1,73 @@
+# Telling work from load
+
+A slow stage means either more work than expected or a busier server. If the two are confused, the
+planner remembers a busy minute as an expensive query.
+
+## The probe
+
+PostgreSQL 15 pinned to one core, on a shared machine; geometric mean and deviation of the logarithm
+over 16 gap probes.
+
+| Busy clients (true slowdown) | 6 ms of CPU | 12 ms | 22 ms |
+|---|---|---|---|
+| 1 (2) | 1.80 ± 0.21 | 2.03 ± 0.11 | 1.99 ± 0.04 |
+| 3 (4) | 2.77 ± 0.32 | 4.40 ± 0.24 | 4.05 ± 0.07 |
+| 7 (8) | 5.55 ± 0.13 | 7.32 ± 0.06 | 7.74 ± 0.09 |
+
+6 ms reads 30% low, because the first time slice is free. 12 ms is the shortest that is unbiased.
+Estimating from whole run-and-wait cycles, to remove that first slice, was a wrong guess: it gave
+2.87 instead of 2.77 at 6 ms, where there is only one gap, and read high at 12 ms (4.83).
+
+Within 1% of a core, 12 ms allows one probe in about 2 s, which is too slow by itself. So the gap
+probe runs every 4 s, and the rest of the budget is spent when a count of busy sessions (twice a
+second) changes, or when a stage is overdue or surprising.
+
+## Our own stages and the core count
+
+A read-only role cannot ask for the core count, but each probe bounds it: next to n of our stages,
+cores >= (n + 1) / slowdown. The estimate is the upper quartile of the recent bounds. It starts at 1,
+which errs toward less parallelism, and the slot limit stays above it so that it can grow.
+
+## Estimators compared
+
+The deterministic simulator, one hour of shifting conditions, 2,927 queries, 20 servers of 1 to 4
+cores. Each row changes one thing. The ratio is the larger of estimate and actual time over the smaller.
+
+| Variant | Ratio p50 | p95 | p99 |
+|---|---|---|---|
+| As built | 1.073 | 1.38 | 2.17 |
+| Kalman filter without step detection | 1.080 | 1.40 | 2.31 |
+| The last sample instead of a filter | 1.080 | 1.40 | 2.37 |
+| No count of busy sessions | 1.072 | 1.39 | 2.32 |
+| No bias for each plan shape | 1.077 | 1.38 | 2.20 |
+| No work learning | 1.140 | 1.78 | 2.89 |
+| No load probes, only stage residuals | 1.199 | 2.33 | 5.75 |
+| Idle servers and links as first measured | 1.352 | 3.75 | 9.20 |
+| Work learned as raw seconds, then multiplied by the slowdown | 1.379 | 4.16 | 6.77 |
+
+The separation is what matters, and the choice of filter hardly does. That was a surprise: most of
+the code that was expected to be decisive, the CUSUM, is worth a tenth at p99. It stays because its
+change points are what triggers replanning. The simulator's servers obey the same processor-sharing
+law as the model, so it tests the estimators and not that law; docs/cost-model.md has the real cluster.
+
+## The model diverged
+
+Differential tests were refused with a predicted wait of 10^48 ms. The residual filter, which covers
+slowdown that probes miss, had no bounds. A cross join estimated at 10^30 s that ran in a millisecond
+drove the server's factor to almost zero, and every later stage's time was divided by that factor
+before it was learned. Now the residual is clamped to 1 to 16, the server's speed to a factor of 3,
+and a stage whose own work is uncertain teaches nothing about load.
+
+## Priors
+
+Second-fastest of seven runs on 500,000 rows (7,143 pages), in ns per row: scan with one integer
+condition 50, numeric `sum` 90 more, hash join probe about 130 and build about 300, a new group
+about 550, integer sort 140 and numeric sort 560, output 170 for one column and 690 for nine, an
+array parameter's element 180; one primary-key lookup 4 µs. `WorkFormulas` rounds these.
+
+## Not built
+
+- Load is assumed to stay as it is for the whole stage; there is no forecast of a recovery.
+- The remainder of a running stage assumes that the current slowdown has held since it started, so
+  it is overestimated just after a step. Chunks bound that error.
+- Neither EXPLAIN nor sampling at the source is used: either costs a round trip before the estimate.
