@@ -29,9 +29,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,7 +53,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   private final List<String> setupStatements = new ArrayList<>();
   private Map<String, String> viewDefinitions = Map.of();
-  private volatile BiPredicate<String, TableName> grants = (_, _) -> true;
+  private volatile Function<String, Predicate<TableName>> grants = _ -> _ -> true;
   private volatile @Nullable Instance instance;
   private boolean isClosed;
 
@@ -155,8 +155,8 @@ public final class LocalDatabase implements AutoCloseable {
   }
 
   /** Sets which tables {@code information_schema} shows to each user. The default is all. */
-  public void setGrants(BiPredicate<String, TableName> canUserReadTable) {
-    grants = canUserReadTable;
+  public void setGrants(Function<String, Predicate<TableName>> grantsByUser) {
+    grants = grantsByUser;
   }
 
   /**
@@ -222,8 +222,7 @@ public final class LocalDatabase implements AutoCloseable {
     Map<String, String> parameters = new HashMap<>(settings);
     parameters.put(
         "role",
-        readSchema(current ->
-            current.readerRoles.getRole(current.schema, table -> grants.test(user, table))));
+        readSchema(current -> current.readerRoles.getRole(current.schema, grants.apply(user))));
     List<Command> commands = List.of(LocalSettings.createReadOnlyCommand(parameters), command);
     return useConnection(
         getInstance().server.readerPool,

@@ -4,6 +4,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.session.Notice;
+import io.crosswind.server.session.Session;
 import io.crosswind.server.session.SessionParameters;
 import io.crosswind.server.session.TransactionStatus;
 import java.io.IOException;
@@ -126,6 +127,8 @@ final class BackendWriter {
     writeField('D', error.detail());
     writeField('H', error.hint());
     writeField('P', error.position() > 0 ? Integer.toString(error.position()) : null);
+    // pgjdbc prepares the statement again only if the error names this routine of PostgreSQL.
+    writeField('R', error.equals(Session.RESULT_TYPE_CHANGED) ? "RevalidateCachedQuery" : null);
     output.writeByte(0);
     finishMessage();
     flush();

@@ -1,5 +1,7 @@
 package io.crosswind.server.pgwire;
 
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.query.ResultColumn;
@@ -24,6 +26,10 @@ final class BinaryFormat {
   /** name, text, json, pg_node_tree, unknown, bpchar, varchar and void. */
   private static final Set<Integer> TEXT_TYPE_OIDS =
       Set.of(19, 25, 114, 194, 705, 1042, 1043, 2278);
+
+  /** bool, the integers, oid and numeric. Under some settings, the text of other types is lossy. */
+  private static final Set<Integer> SETTING_INDEPENDENT_TYPE_OIDS =
+      Set.of(16, INT8, INT2, INT4, 26, 1700);
 
   private final LocalEvaluator evaluator;
 
@@ -58,9 +64,15 @@ final class BinaryFormat {
       int startRow,
       int endRow,
       SessionSettings settings) {
+    if (!settings.equals(settings.toPortable())
+        && !SETTING_INDEPENDENT_TYPE_OIDS.contains(definition.typeOid())) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "binary results of type %s require DateStyle ISO and extra_float_digits of at least 1"
+              .formatted(definition.type().name()));
+    }
     var encoder = new ColumnEncoder(text, startRow, endRow);
-    Optional<TextColumn> encoded =
-        encoder.encodeValues(definition.typeOid(), settings.dateStyle().startsWith("ISO"));
+    Optional<TextColumn> encoded = encoder.encodeValues(definition.typeOid());
     if (encoded.isPresent()) {
       return encoded.get();
     }

@@ -7,8 +7,8 @@ import java.util.BitSet;
 import java.util.Optional;
 
 /**
- * Encodes rows of one column from PostgreSQL's own text output to its binary format, without
- * allocating per value.
+ * Encodes rows of one column from PostgreSQL's own text output, with ISO dates, to its binary
+ * format, without allocating per value.
  */
 final class ColumnEncoder {
   private static final long MICROS_PER_SECOND = 1_000_000;
@@ -46,7 +46,7 @@ final class ColumnEncoder {
   }
 
   /** Returns the encoded rows, or empty if this class does not know the type's text. */
-  Optional<TextColumn> encodeValues(int typeOid, boolean hasIsoDates) {
+  Optional<TextColumn> encodeValues(int typeOid) {
     Runnable valueEncoder =
         switch (typeOid) {
           case 16 /* bool */ -> () -> reserveBytes(1).put((byte) (text[position] == 't' ? 1 : 0));
@@ -61,9 +61,8 @@ final class ColumnEncoder {
               () ->
                   reserveBytes(8)
                       .putDouble(NumberInput.parseDouble(floatCharacters, 0, copyFloat(), true));
-          case 1082 /* date */ -> hasIsoDates ? this::encodeDate : null;
-          case 1114, 1184 /* timestamp, timestamptz */ ->
-              hasIsoDates ? this::encodeTimestamp : null;
+          case 1082 /* date */ -> this::encodeDate;
+          case 1114, 1184 /* timestamp, timestamptz */ -> this::encodeTimestamp;
           case 1700 /* numeric */ -> this::encodeNumeric;
           default -> null;
         };

@@ -6,6 +6,8 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.AnalyzedQuery;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a client may do, and writes each decision to the audit log. */
@@ -51,12 +53,11 @@ public final class AccessControl implements AutoCloseable {
     return users.getUser(client.userName());
   }
 
-  public boolean canReadTable(String userName, TableName table) {
-    return !users.requiresPassword()
-        || users
-            .findAccount(userName)
-            .filter(account -> account.user().canReadTable(table))
-            .isPresent();
+  /** Returns which tables the user may read now; none for an unknown user. */
+  public Predicate<TableName> getGrants(String userName) {
+    Optional<User> user = users.findAccount(userName).map(Account::user);
+    return table ->
+        !users.requiresPassword() || (user.isPresent() && user.get().canReadTable(table));
   }
 
   /** Throws SQLSTATE 42501 unless the client may read every table of {@code query}. */

@@ -71,7 +71,7 @@ public final class QueryDispatcher {
         Suppliers.memoize(
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));
     database.addSetupStatement(SystemTables.formatDefinitions());
-    database.setGrants(accessControl::canReadTable);
+    database.setGrants(accessControl::getGrants);
   }
 
   public MemoryAccount createMemoryAccount() {

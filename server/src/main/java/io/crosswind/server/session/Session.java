@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's session: it prepares, binds and executes statements. */
 public final class Session implements AutoCloseable {
+  public static final QueryError RESULT_TYPE_CHANGED =
+      QueryError.of(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+
   static final QueryError CANCELLED_BY_USER =
       QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to user request");
 
@@ -139,15 +142,17 @@ public final class Session implements AutoCloseable {
     PreparedStatement prepared = refreshAnalysis(statement);
     List<ResultColumn> columns = describeColumns(prepared).orElse(List.of());
     List<Boolean> formats = binaryFormats == null ? List.of() : binaryFormats;
+    SessionParameters parameters = getParameters();
     if (prepared.statement() instanceof Statement.Copy copy) {
       columns = prepared.getQuery().columns();
       formats = List.of(copy.options().format() == CopyOptions.Format.BINARY);
-    } else if (binaryFormats == null && prepared.statement() instanceof Statement.Fetch fetch) {
-      formats = List.of(objects.getPortal(fetch.cursor()).isBinary(0));
+    } else if (prepared.statement() instanceof Statement.Fetch fetch) {
+      Portal cursor = objects.getPortal(fetch.cursor());
+      parameters = cursor.parameters;
+      formats = binaryFormats == null ? List.of(cursor.isBinary(0)) : binaryFormats;
     }
     var portal =
-        new Portal(
-            prepared, parameterValues, getParameters(), columns, expandFormats(formats, columns));
+        new Portal(prepared, parameterValues, parameters, columns, expandFormats(formats, columns));
     objects.addPortal(name, portal);
     return portal;
   }
@@ -200,8 +205,7 @@ public final class Session implements AutoCloseable {
     PreparedStatement refreshed =
         prepareStatement(prepared.statement(), prepared.parameterTypeOids());
     if (!refreshed.getQuery().columns().equals(prepared.getQuery().columns())) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+      throw new QueryException(RESULT_TYPE_CHANGED);
     }
     return refreshed;
   }

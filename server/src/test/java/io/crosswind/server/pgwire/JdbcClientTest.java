@@ -4,6 +4,7 @@ import static io.crosswind.server.node.TestCluster.queryRows;
 import static io.crosswind.server.node.TestCluster.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Resources;
@@ -86,6 +87,19 @@ class JdbcClientTest {
         assertThat(results.getArray(6).getArray()).isEqualTo(new Integer[] {3});
         assertThat(results.next()).isFalse();
       }
+    }
+  }
+
+  @Test
+  void preparesAgainAfterResultColumnsChange() throws SQLException {
+    cluster.getSource().executeScript("crm", "CREATE TABLE widened AS SELECT 1 AS a");
+    try (Connection connection = cluster.connect(0, "root", "prepareThreshold=1");
+        var statement = connection.prepareStatement("TABLE crm.widened")) {
+      assertThat(readRows(statement.executeQuery())).containsExactly("1");
+      cluster.getSource().executeScript("crm", "ALTER TABLE widened ADD b int DEFAULT 2");
+      TestPostgres.waitUntil(
+          () -> catchThrowable(() -> queryRows(connection, "SELECT b FROM crm.widened")) == null);
+      assertThat(readRows(statement.executeQuery())).containsExactly("1|2");
     }
   }
 

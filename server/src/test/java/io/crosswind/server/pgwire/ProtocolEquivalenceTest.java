@@ -153,7 +153,8 @@ class ProtocolEquivalenceTest {
       })
   void encodesBinaryValuesLikePostgres(String selectList) throws IOException {
     assertSameBinaryRows("SELECT " + selectList, "SET TIME ZONE 'America/St_Johns'");
-    assertSameBinaryRows("SELECT " + selectList, "SET DateStyle = German");
+    assertSameBinaryRows(
+        "SELECT " + selectList, "SET IntervalStyle = sql_standard; SET bytea_output = escape");
   }
 
   @Property(tries = 10, seed = "1")

@@ -126,6 +126,7 @@ class ProtocolRobustnessTest {
           SELECT $1                                                   | 42P02
           COPY orders TO STDOUT (FORMAT xml)                          | 22023
           SELECT FROM orders, information_schema.tables               | 0A000
+          SET DateStyle = SQL; COPY orders TO STDOUT BINARY           | 0A000
           SET crosswind.notices = maybe                               | 22023
           SET statement_timeout = 100; SELECT * FROM sales.slow_rows  | 57014
           SET statement_timeout = 100; SELECT pg_sleep(600)           | 57014
