@@ -29,6 +29,10 @@ public final class Replanner {
   private static final double MIN_GAIN_FRACTION = 0.15;
   private static final double GAIN_FRACTION_PER_SWITCH = 0.05;
   private static final int MAX_SWITCH_COUNT = 6;
+
+  /** A new plan runs unreviewed for this fraction of its time, while its first reports arrive. */
+  private static final double DWELL_FRACTION = 0.25;
+
   private static final double PREDICTION_INTERVAL_SECONDS = 0.1;
 
   /** A long query is searched this often without a violation, to notice a site that recovers. */
@@ -41,6 +45,7 @@ public final class Replanner {
   private double expectedFinishSeconds;
   private double lastPredictionSeconds;
   private double lastSearchSeconds;
+  private double nextReviewSeconds;
   private int switchCount;
 
   /**
@@ -65,7 +70,7 @@ public final class Replanner {
       ExecutionProgress progress,
       Supplier<CostModel> costModelSupplier,
       double elapsedSeconds) {
-    if (switchCount == MAX_SWITCH_COUNT) {
+    if (switchCount == MAX_SWITCH_COUNT || (elapsedSeconds < nextReviewSeconds && !forceSwitches)) {
       return Optional.empty();
     }
     Optional<String> rowViolation = findRowViolation(plan, progress);
@@ -105,6 +110,8 @@ public final class Replanner {
       return Optional.empty();
     }
     switchCount++;
+    nextReviewSeconds =
+        elapsedSeconds + Math.min(SEARCH_INTERVAL_SECONDS, DWELL_FRACTION * prediction.seconds());
     expectRemainder(prediction, elapsedSeconds);
     return Optional.of(
         new PlanSwitch(candidate, prediction, reason, remainder.seconds() - prediction.seconds()));

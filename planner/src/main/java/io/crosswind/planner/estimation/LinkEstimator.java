@@ -264,6 +264,14 @@ public final class LinkEstimator {
     return lastSampleKind;
   }
 
+  /** Records an interval of a running transfer throughout which the sender waited for the link. */
+  public void recordSaturatedTransfer(double nowSeconds, double byteCount, double seconds) {
+    pendingByteCount = Math.max(1, byteCount);
+    pendingSeconds = seconds;
+    pendingRampUpSeconds = 0;
+    flushDeliveries(nowSeconds);
+  }
+
   private void flushDeliveries(double nowSeconds) {
     if (pendingByteCount == 0) {
       return;

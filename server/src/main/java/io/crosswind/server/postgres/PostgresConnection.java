@@ -156,6 +156,10 @@ public final class PostgresConnection implements AutoCloseable {
     return serverParameters.get(name);
   }
 
+  public long getReceivedByteCount() {
+    return reader.receivedByteCount.get();
+  }
+
   public int getProcessId() {
     return processId;
   }

@@ -133,7 +133,8 @@ final class OwnedServer implements AutoCloseable {
         scheduler.getSlotLimit(),
         scheduler.getRunningCount(),
         scheduler.getQueuedCount(),
-        lagSeconds);
+        lagSeconds,
+        findSession().map(ServerSession::getSaturatedTransfer).orElse(SaturatedTransfer.NONE));
   }
 
   @Override

@@ -13,4 +13,5 @@ public record ServerActivity(
     int slotCount,
     int runningCount,
     int queuedCount,
-    double replicaLagSeconds) {}
+    double replicaLagSeconds,
+    SaturatedTransfer saturatedTransfer) {}

@@ -64,6 +64,8 @@ public interface ServerSession extends AutoCloseable {
 
   double getRoundTripSeconds();
 
+  SaturatedTransfer getSaturatedTransfer();
+
   /** Returns false while the server is late in answering, and after the session has closed. */
   boolean isResponsive();
 

@@ -45,7 +45,10 @@ final class LocalSites {
       case Site.Server site ->
           getServer(site.server())
               .trackStage(
-                  stage, (byteCount, seconds) -> recordTransfer(site.server(), byteCount, seconds));
+                  stage,
+                  (byteCount, seconds) ->
+                      forEachServerOnPath(
+                          site.server(), monitor -> monitor.recordTransfer(byteCount, seconds)));
     };
   }
 
@@ -61,6 +64,11 @@ final class LocalSites {
         regions.values().stream()
             .collect(Collectors.groupingBy(region -> region, Collectors.counting()));
     for (ServerActivity activity : activities) {
+      getServer(activity.server())
+          .takeSaturatedTransfer(activity.saturatedTransfer())
+          .ifPresent(transfer ->
+              forEachServerOnPath(
+                  activity.server(), monitor -> monitor.recordSaturatedTransfer(transfer)));
       getServer(activity.server())
           .pollServer(activity, countsByRegion.getOrDefault(regions.get(activity.server()), 1L));
     }
@@ -87,11 +95,11 @@ final class LocalSites {
     return servers.values().stream().mapToLong(ServerMonitor::getChangeCount).sum();
   }
 
-  private void recordTransfer(String fromServer, double byteCount, double seconds) {
+  private void forEachServerOnPath(String fromServer, Consumer<ServerMonitor> action) {
     Map<String, String> regions = regionsByServer;
     regions.forEach((server, region) -> {
       if (region.equals(regions.get(fromServer))) {
-        getServer(server).recordTransfer(byteCount, seconds);
+        action.accept(getServer(server));
       }
     });
   }

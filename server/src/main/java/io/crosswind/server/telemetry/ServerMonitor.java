@@ -10,8 +10,10 @@ import io.crosswind.planner.estimation.SiteMonitor;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.source.ProbeSample;
+import io.crosswind.server.source.SaturatedTransfer;
 import io.crosswind.server.source.ServerActivity;
 import io.crosswind.server.source.SourceGateway;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,12 +33,15 @@ final class ServerMonitor {
   /** Smaller results arrive within TCP's initial window and say nothing about bandwidth. */
   private static final double MIN_TRANSFER_BYTE_COUNT = 30_000;
 
+  private static final double MIN_SATURATED_SECONDS = 0.4;
+
   private final String server;
   private final SourceGateway gateway;
   private final SiteMonitor site;
   private final LinkEstimator path = new LinkEstimator();
   private int clockReadCount = 30_000;
   private boolean isProbing;
+  private SaturatedTransfer takenTransfer = SaturatedTransfer.NONE;
   private @Nullable LinkState firstPath;
 
   ServerMonitor(String server, SourceGateway gateway, SiteMonitor site) {
@@ -57,6 +62,24 @@ final class ServerMonitor {
         onTransfer.accept(byteCount, progress.networkSeconds());
       }
     };
+  }
+
+  /** Returns what a long transfer has shown since the last result, once that spans enough time. */
+  synchronized Optional<SaturatedTransfer> takeSaturatedTransfer(SaturatedTransfer total) {
+    var increase =
+        new SaturatedTransfer(
+            total.byteCount() - takenTransfer.byteCount(),
+            total.seconds() - takenTransfer.seconds());
+    // The totals restart with each session.
+    if (increase.seconds() < 0 || increase.seconds() >= MIN_SATURATED_SECONDS) {
+      takenTransfer = total;
+    }
+    return Optional.of(increase).filter(each -> each.seconds() >= MIN_SATURATED_SECONDS);
+  }
+
+  synchronized void recordSaturatedTransfer(SaturatedTransfer transfer) {
+    path.recordSaturatedTransfer(
+        MonotonicClock.readSeconds(), (double) transfer.byteCount(), transfer.seconds());
   }
 
   /** Records a result from any server of this region, because they share the path. */

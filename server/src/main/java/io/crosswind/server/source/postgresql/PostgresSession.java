@@ -11,6 +11,7 @@ import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.ProbeSample;
+import io.crosswind.server.source.SaturatedTransfer;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceErrors;
@@ -147,6 +148,11 @@ final class PostgresSession implements ServerSession {
   @Override
   public double getRoundTripSeconds() {
     return roundTripSeconds;
+  }
+
+  @Override
+  public SaturatedTransfer getSaturatedTransfer() {
+    return statementMonitor.getSaturatedTransfer();
   }
 
   @Override

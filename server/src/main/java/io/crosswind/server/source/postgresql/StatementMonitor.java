@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.source.SaturatedTransfer;
 import io.crosswind.server.source.SourceErrors;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +37,9 @@ final class StatementMonitor {
   private final ControlConnection control;
   private final Counter abortCounter;
   private final Set<WorkerLease> leases = ConcurrentHashMap.newKeySet();
+  private SaturatedTransfer saturatedTransfer = SaturatedTransfer.NONE;
+  private List<WorkerLease> lastBlocked = List.of();
+  private long lastSampleNanos;
 
   StatementMonitor(ControlConnection control, String server) {
     this.control = control;
@@ -62,13 +68,36 @@ final class StatementMonitor {
               .submitCommand(
                   Command.of(SAMPLE_SQL, ArrayLiterals.encodeStrings(leasesByProcessId.keySet()))
                       .withCaching())
-              .thenAccept(result ->
-                  result
-                      .getRows()
-                      .forEach(row ->
-                          applySample(
-                              requireNonNull(leasesByProcessId.get(row.getString(0))), row)));
+              .thenAccept(result -> {
+                result
+                    .getRows()
+                    .forEach(row ->
+                        applySample(requireNonNull(leasesByProcessId.get(row.getString(0))), row));
+                recordInterval(
+                    result.getRows().stream()
+                        .filter(row -> row.getBoolean(1))
+                        .map(row -> requireNonNull(leasesByProcessId.get(row.getString(0))))
+                        .toList());
+              });
     }
+  }
+
+  synchronized SaturatedTransfer getSaturatedTransfer() {
+    return saturatedTransfer;
+  }
+
+  /** An interval measures the path if one statement was blocked at both of its ends. */
+  private synchronized void recordInterval(List<WorkerLease> blocked) {
+    long nowNanos = System.nanoTime();
+    long byteCount = leases.stream().mapToLong(WorkerLease::takeReceivedByteCount).sum();
+    if (!Collections.disjoint(blocked, lastBlocked)) {
+      saturatedTransfer =
+          new SaturatedTransfer(
+              saturatedTransfer.byteCount() + byteCount,
+              saturatedTransfer.seconds() + (double) (nowNanos - lastSampleNanos) / 1e9);
+    }
+    lastBlocked = blocked;
+    lastSampleNanos = nowNanos;
   }
 
   private void applySample(WorkerLease lease, CommandResult.Row row) {

@@ -26,12 +26,14 @@ final class WorkerLease implements AutoCloseable {
 
   private @Nullable QueryError abortReason;
   private boolean isClosed;
+  private long receivedByteCount;
   private int sampleCount;
   private int blockedSampleCount;
 
   WorkerLease(Worker worker, Consumer<WorkerLease> onClose) {
     this.worker = worker;
     this.onClose = onClose;
+    receivedByteCount = worker.connection.getReceivedByteCount();
   }
 
   void executePipeline(List<Command> commands) {
@@ -74,6 +76,13 @@ final class WorkerLease implements AutoCloseable {
     if (abortReason != null) {
       throw new QueryException(abortReason);
     }
+  }
+
+  /** Returns the bytes received since the last call, or since the lease began. */
+  synchronized long takeReceivedByteCount() {
+    long previous = receivedByteCount;
+    receivedByteCount = worker.connection.getReceivedByteCount();
+    return receivedByteCount - previous;
   }
 
   synchronized void recordSample(boolean isBlockedOnSocket) {
