@@ -81,7 +81,7 @@ public final class Replanner {
     lastPredictionSeconds = elapsedSeconds;
     CostModel costModel = costModelSupplier.get();
     Prediction remainder = costModel.predictPlan(plan, progress);
-    if (remainder.seconds() < 2 * MIN_GAIN_SECONDS && !forceSwitches) {
+    if (remainder.seconds() < 2 * MIN_GAIN_SECONDS && rowViolation.isEmpty()) {
       return Optional.empty();
     }
     return rowViolation
@@ -92,12 +92,17 @@ public final class Replanner {
 
   private Optional<PlanSwitch> searchPlans(
       Plan plan,
-      Prediction remainder,
+      Prediction staleRemainder,
       ExecutionProgress progress,
       CostModel costModel,
       double elapsedSeconds,
       String reason) {
-    expectRemainder(remainder, elapsedSeconds);
+    expectRemainder(staleRemainder, elapsedSeconds);
+    Prediction remainder =
+        costModel.predictPlan(planSpace.reestimatePlan(plan, costModel, progress), progress);
+    if (remainder.seconds() < 2 * MIN_GAIN_SECONDS && !forceSwitches) {
+      return Optional.empty();
+    }
     Plan candidate = planSpace.choosePlan(costModel, progress, random);
     if (candidate.result().equals(plan.result())) {
       return Optional.empty();

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Constant;
 import io.crosswind.planner.sql.Expression.KeyFilter;
+import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.SqlPrinter;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class FragmentGraph {
    *
    * @param shape a hash of its SQL without constants
    * @param textHash a hash of its SQL and sources
+   * @param tablesHash a hash of the aliases of its tables; 0 if it has none
    * @param possibleReducers the fragments that have keys for its key filters, as a bit mask
    * @param keySourceIds those of its key filters
    * @param largestTable null if it has no table
@@ -38,6 +40,7 @@ final class FragmentGraph {
       Fragment fragment,
       long shape,
       long textHash,
+      long tablesHash,
       long possibleReducers,
       List<Integer> keySourceIds,
       List<PartitionSelector.PartitionFilter> partitionFilters,
@@ -71,6 +74,10 @@ final class FragmentGraph {
               fragment,
               shape,
               mixHashes(shape, printer.constantsHash),
+              Expressions.listEntries(fragment.body()).stream()
+                  .filter(entry -> entry.relation() instanceof FromEntry.Table)
+                  .mapToLong(entry -> mixHashes(1, entry.alias().hashCode()))
+                  .sum(),
               possibleReducers,
               keySourceIds,
               PartitionSelector.listPartitionFilters(context, fragment),

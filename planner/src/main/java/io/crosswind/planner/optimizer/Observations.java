@@ -20,11 +20,19 @@ final class Observations {
   /** A running stage that is late is assumed to need at least this part of its time again. */
   private static final double MIN_REMAINING_FRACTION = 0.25;
 
+  private static final double MIN_SURPLUS_FACTOR = 3;
+
   private final Map<Long, List<DispatchedStage>> stagesByKey = new HashMap<>();
 
+  private final Map<Long, Double> surplusRatios;
   private double excessSeconds;
 
-  Observations(ExecutionProgress progress) {
+  /**
+   * {@code surplusRatios} lasts for the query, so that it outlives the stages that a switch
+   * cancels.
+   */
+  Observations(ExecutionProgress progress, Map<Long, Double> surplusRatios) {
+    this.surplusRatios = surplusRatios;
     for (DispatchedStage stage : progress.stages().values()) {
       stagesByKey
           .computeIfAbsent(stage.stage().work().logicalKey(), _ -> new ArrayList<>())
@@ -51,20 +59,37 @@ final class Observations {
     return excessSeconds;
   }
 
-  /** Returns the ratio of the actual rows to those that statistics implied, as far as known. */
-  double findRowRatio(long key, double expectedRatio) {
-    double actualRowCount = 0;
-    double priorRowCount = 0;
-    for (DispatchedStage stage : stagesByKey.getOrDefault(key, List.of())) {
-      double prior = stage.stage().work().prior().rowCount();
-      boolean isFinished = stage.progress().state() == StageProgress.State.FINISHED;
-      priorRowCount += prior;
-      actualRowCount +=
-          isFinished
-              ? (double) stage.progress().rowCount()
-              : Math.max((double) stage.progress().rowCount(), prior * expectedRatio);
+  /**
+   * Returns the ratio of a step's rows to {@code priorRowCount}, its estimate from statistics for
+   * all partitions. A step that has not run takes the surplus of one that read the same rows.
+   *
+   * @param family identifies the tables and key filters of a step, whatever it computes from them
+   */
+  double findRowRatio(long key, long family, double priorRowCount, double expectedRatio) {
+    List<DispatchedStage> stages = stagesByKey.getOrDefault(key, List.of());
+    double totalWeight =
+        stages.stream().mapToDouble(each -> each.stage().work().prior().rowCount()).sum();
+    double assumedRatio = Math.max(expectedRatio, surplusRatios.getOrDefault(family, 0.0));
+    if (totalWeight == 0) {
+      return assumedRatio;
     }
-    return priorRowCount == 0 ? expectedRatio : Math.max(0.5, actualRowCount) / priorRowCount;
+    double totalRowCount = 0;
+    for (DispatchedStage stage : stages) {
+      double rowCount = (double) stage.progress().rowCount();
+      double assumedRowCount =
+          assumedRatio * priorRowCount * stage.stage().work().prior().rowCount() / totalWeight;
+      if (stage.progress().state() == StageProgress.State.FINISHED) {
+        totalRowCount += rowCount;
+      } else {
+        // A stage that has passed its estimate is taken to be half done.
+        totalRowCount += rowCount > assumedRowCount ? 2 * rowCount : assumedRowCount;
+      }
+    }
+    double ratio = Math.max(0.5, totalRowCount) / priorRowCount;
+    if (ratio > MIN_SURPLUS_FACTOR * expectedRatio) {
+      surplusRatios.put(family, ratio);
+    }
+    return ratio;
   }
 
   /** Returns the stages without inputs at {@code site} whose rows have all reached a consumer. */

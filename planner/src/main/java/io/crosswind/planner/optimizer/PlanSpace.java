@@ -14,4 +14,11 @@ public interface PlanSpace {
    * @param random breaks near-ties, and makes every choice if {@code randomPlanSeed} is set
    */
   Plan choosePlan(CostModel costModel, ExecutionProgress progress, RandomGenerator random);
+
+  /**
+   * Returns a plan that this space chose, with estimates that follow from the rows observed so far.
+   */
+  default Plan reestimatePlan(Plan plan, CostModel costModel, ExecutionProgress progress) {
+    return plan;
+  }
 }

@@ -3,8 +3,10 @@ package io.crosswind.planner.optimizer;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.optimizer.ReductionSearch.Candidate;
 import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.sql.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +52,8 @@ final class SearchedPlanSpace implements PlanSpace {
   private final QueryEstimator estimator;
   private final Map<Map<String, Integer>, FragmentGraph> graphsByChoices = new HashMap<>();
   private final Set<String> sources = new LinkedHashSet<>();
+  private final Map<Long, Double> surplusRatios = new HashMap<>();
+  private final Map<Input, Candidate> choicesByResult = new HashMap<>();
   private @Nullable Candidate previousChoice;
 
   SearchedPlanSpace(QueryContext context, Query query, Shippability shippability) {
@@ -80,7 +84,7 @@ final class SearchedPlanSpace implements PlanSpace {
   public synchronized Plan choosePlan(
       CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
     ServerSelector selector = new ServerSelector(sources, costModel, progress, random);
-    Observations observations = new Observations(progress);
+    Observations observations = new Observations(progress, surplusRatios);
     if (context.isRandom()) {
       StepEvaluator evaluator =
           new StepEvaluator(
@@ -92,11 +96,13 @@ final class SearchedPlanSpace implements PlanSpace {
     StepEvaluator evaluator =
         new StepEvaluator(
             context, estimator, costModel, observations, selector.chooseInitialServers(), null);
-    List<Candidate> candidates = searchGraphs(evaluator);
+    // The running plan comes first, because what its stages have shown informs the other plans.
+    List<Candidate> candidates = new ArrayList<>();
     if (previousChoice != null) {
       ReductionSearch search = new ReductionSearch(previousChoice.graph(), evaluator);
-      candidates.addFirst(search.improvePlan(search.evaluatePlan(previousChoice.reducers())));
+      candidates.add(search.improvePlan(search.evaluatePlan(previousChoice.reducers())));
     }
+    candidates.addAll(searchGraphs(evaluator));
     Candidate best = Collections.min(candidates, Comparator.comparingDouble(Candidate::objective));
     Map<String, Site.Server> servers = selector.chooseServersForPlan(best.getRoot());
     if (!servers.equals(evaluator.servers)) {
@@ -109,6 +115,45 @@ final class SearchedPlanSpace implements PlanSpace {
       }
     }
     return chooseFinalist(candidates, costModel, progress);
+  }
+
+  @Override
+  public synchronized Plan reestimatePlan(
+      Plan plan, CostModel costModel, ExecutionProgress progress) {
+    Candidate choice = choicesByResult.get(plan.result());
+    if (choice == null) {
+      return plan;
+    }
+    previousChoice = choice;
+    StepEvaluator evaluator =
+        new StepEvaluator(
+            context,
+            estimator,
+            costModel,
+            new Observations(progress, surplusRatios),
+            choice.evaluator().servers,
+            null);
+    Plan emitted =
+        progress.bindPlan(
+            emitPlan(
+                new ReductionSearch(choice.graph(), evaluator).evaluatePlan(choice.reducers())));
+    // New estimates may move or split a node stage, which keeps its logical key but not its ID.
+    Map<Long, WorkEstimate> estimates = new HashMap<>();
+    emitted
+        .stages()
+        .forEach(stage ->
+            estimates.put(
+                stage.site() instanceof Site.Node ? stage.work().logicalKey() : stage.id(),
+                stage.work()));
+    return new Plan(
+        plan.stages().stream()
+            .map(stage ->
+                stage.withWork(
+                    estimates.getOrDefault(
+                        stage.site() instanceof Site.Node ? stage.work().logicalKey() : stage.id(),
+                        stage.work())))
+            .toList(),
+        plan.result());
   }
 
   private List<Candidate> searchGraphs(StepEvaluator evaluator) {
@@ -159,6 +204,7 @@ final class SearchedPlanSpace implements PlanSpace {
         bestPlan = plan;
         bestObjective = objective;
         previousChoice = finalist;
+        choicesByResult.put(plan.result(), finalist);
       }
     }
     return Objects.requireNonNull(bestPlan);

@@ -193,7 +193,16 @@ final class StepEvaluator {
   private Step correctWork(Step step, Work prior) {
     Work learned = costModel.correctWork(step.shape(), prior);
     double learnedRowCount = Math.max(0.01, learned.rowCount());
-    double rowRatio = observations.findRowRatio(step.key(), learnedRowCount / prior.rowCount());
+    double rowRatio =
+        observations.findRowRatio(
+            step.key(),
+            step.vertex().tablesHash() == 0
+                ? step.key()
+                : FragmentGraph.mixHashes(
+                    step.vertex().tablesHash(),
+                    step.keys().keySet().hashCode() + 64L * step.keys().size()),
+            prior.rowCount() * getPartitionFactor(step.vertex()),
+            learnedRowCount / prior.rowCount());
     double rowCount = prior.rowCount() * rowRatio;
     return step.withWork(
         step.rows().scaleRows(rowRatio * getPartitionFactor(step.vertex())),

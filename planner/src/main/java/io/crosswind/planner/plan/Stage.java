@@ -12,6 +12,10 @@ public record Stage(
     List<Input> inputs,
     int columnCount,
     WorkEstimate work) {
+  public Stage withWork(WorkEstimate newWork) {
+    return new Stage(id, site, operation, inputs, columnCount, newWork);
+  }
+
   /** Creates a stage with the ID that its definition determines. */
   public static Stage create(
       Site site, Operation operation, List<Input> inputs, int columnCount, WorkEstimate work) {
