@@ -2,6 +2,7 @@ package io.crosswind.testbed.differential;
 
 import static io.crosswind.testbed.differential.Fragment.fill;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -81,7 +82,12 @@ final class ExpressionGenerator {
   /** Returns a join or correlation condition between two sets of columns. */
   Fragment generateEquality(
       List<Scope.Variable> left, List<Scope.Variable> right, boolean isStrict) {
-    for (Scope.Variable first : choices.shuffleItems(right)) {
+    List<Scope.Variable> candidates = choices.shuffleItems(right);
+    if (choices.drawChance(25)) {
+      // These are the columns that partitions declare.
+      candidates.sort(Comparator.comparing(column -> !column.sql().matches(".*\\.(g|region)")));
+    }
+    for (Scope.Variable first : candidates) {
       List<ValueKind> kinds =
           choices.drawChance(25) ? first.kind().listComparableKinds() : List.of(first.kind());
       List<Scope.Variable> matches =
@@ -91,7 +97,7 @@ final class ExpressionGenerator {
         // Only a join on the same column can be local to the partitions of both tables.
         Scope.Variable second =
             matches.stream()
-                .filter(column -> column.sql().endsWith(name) && choices.drawChance(50))
+                .filter(column -> column.sql().endsWith(name) && choices.drawChance(60))
                 .findFirst()
                 .orElseGet(() -> choices.pickItem(matches));
         String operator =

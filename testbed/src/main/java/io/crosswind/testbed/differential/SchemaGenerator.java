@@ -11,8 +11,15 @@ final class SchemaGenerator {
 
   private final Choices choices;
 
+  /** Joins of the tables that have this placement can run within their partitions. */
+  private final Placement sharedPlacement;
+
+  /** {@code declaredColumn} is the index of the partition column, or -1. */
+  private record Placement(List<String> sources, int declaredColumn) {}
+
   SchemaGenerator(long seed) {
     choices = new Choices(seed);
+    sharedPlacement = generatePlacement(0, 100);
   }
 
   List<TestTable> generateTables() {
@@ -21,6 +28,16 @@ final class SchemaGenerator {
     return IntStream.range(0, TABLE_COUNT)
         .mapToObj(index -> generateTable(index == 0 ? "Odd \"T\".0" : "t" + index, types))
         .toList();
+  }
+
+  private Placement generatePlacement(int singleSourcePercent, int declaredPercent) {
+    int partitionCount = choices.drawChance(singleSourcePercent) ? 1 : choices.drawInt(2, 4);
+    List<String> sources =
+        choices.shuffleItems(
+            choices.drawChance(25) ? TestCluster.ALL_SOURCES : TestCluster.PLAIN_SOURCES);
+    boolean isDeclared = partitionCount > 1 && choices.drawChance(declaredPercent);
+    return new Placement(
+        sources.subList(0, partitionCount), isDeclared ? choices.drawInt(2, 3) : -1);
   }
 
   private TestTable generateTable(String name, List<ColumnType> types) {
@@ -33,11 +50,10 @@ final class SchemaGenerator {
       columns.add(
           new TestTable.Column(choices.drawChance(10) ? "My " + type.name() : type.name(), type));
     }
-    int partitionCount = choices.drawChance(45) ? 1 : choices.drawInt(2, 4);
-    List<String> sources =
-        choices.shuffleItems(
-            choices.drawChance(25) ? TestCluster.ALL_SOURCES : TestCluster.PLAIN_SOURCES);
-    int declaredColumn = partitionCount > 1 && choices.drawChance(60) ? choices.drawInt(2, 3) : -1;
+    Placement placement = choices.drawChance(35) ? sharedPlacement : generatePlacement(60, 40);
+    List<String> sources = placement.sources();
+    int partitionCount = sources.size();
+    int declaredColumn = placement.declaredColumn();
     boolean hasPrimaryKey = choices.drawChance(60);
     boolean reusesIds = choices.drawChance(50);
     int maxRowCount = choices.pickItem(List.of(3, 12, 24, 24, 48)) / partitionCount + 1;
