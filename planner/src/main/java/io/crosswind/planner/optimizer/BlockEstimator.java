@@ -23,7 +23,7 @@ final class BlockEstimator {
 
   private final QueryEstimator estimator;
   private final BlockModel model;
-  private final QueryEstimator.Inputs inputs;
+  private final StepInputs inputs;
   private final EntryState[] states;
   private double rowCount = 1;
   private double seconds;
@@ -53,7 +53,7 @@ final class BlockEstimator {
     }
   }
 
-  BlockEstimator(QueryEstimator estimator, BlockModel model, QueryEstimator.Inputs inputs) {
+  BlockEstimator(QueryEstimator estimator, BlockModel model, StepInputs inputs) {
     this.estimator = estimator;
     this.model = model;
     this.inputs = inputs;
@@ -114,7 +114,34 @@ final class BlockEstimator {
     for (double fraction : state.keyFractions.values()) {
       state.keySelectivity *= fraction;
     }
+    for (CompositeKey composite : inputs.listCompositeKeys(state.entry.keyFilters())) {
+      applyCompositeKey(state, composite);
+    }
     return state;
+  }
+
+  /** Takes each key to match about one row, unless the single keys already pass fewer. */
+  private void applyCompositeKey(EntryState state, CompositeKey composite) {
+    TableModel table = state.entry.table();
+    if (table != null) {
+      double keyCount = composite.step().rows().rowCount();
+      double oneRowEach = keyCount / table.rowCount / table.partitionFactor;
+      double selectivity =
+          Math.min(
+              state.keySelectivity,
+              Math.max(oneRowEach, state.keySelectivity * composite.fraction()));
+      seconds +=
+          WorkFormulas.estimateInputSeconds(keyCount, composite.filters().size())
+              + WorkFormulas.estimateJoinSeconds(keyCount, keyCount, 0);
+      state.keySelectivity = selectivity;
+      for (KeyFilter filter : composite.filters()) {
+        state.accessSeconds =
+            Math.min(
+                state.accessSeconds,
+                table.estimateCompositeLookupSeconds(
+                    filter.operand(), composite, keyCount, table.rowCount * selectivity));
+      }
+    }
   }
 
   /** Several key sets on one operand are usually nested, so the smallest decides. */

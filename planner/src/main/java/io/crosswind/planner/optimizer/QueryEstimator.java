@@ -33,20 +33,12 @@ final class QueryEstimator {
   private final IdentityHashMap<Select, BlockModel> blockModels = new IdentityHashMap<>();
   private final Map<Map.Entry<String, List<Expression>>, TableModel> tableModels = new HashMap<>();
 
-  /** What a plan passes to a fragment. */
-  interface Inputs {
-    RowEstimate getFragment(int fragmentId);
-
-    /** Returns null if the plan omits the filters of this key source. */
-    @Nullable ValueEstimate findKeys(int keySourceId);
-  }
-
   QueryEstimator(QueryContext context) {
     this.context = context;
   }
 
   /** For a body with partitioned tables, the estimate is for the largest partition. */
-  RowEstimate estimateQuery(Query query, Inputs inputs, double outerRowCount) {
+  RowEstimate estimateQuery(Query query, StepInputs inputs, double outerRowCount) {
     return switch (query) {
       case Select select ->
           new BlockEstimator(this, getModel(select), inputs).estimateBlock(select, outerRowCount);
@@ -89,7 +81,7 @@ final class QueryEstimator {
   }
 
   /** Estimates an entry that is not a table. The time to load a fragment is not included. */
-  RowEstimate estimateEntry(FromEntry entry, Inputs inputs, double outerRowCount) {
+  RowEstimate estimateEntry(FromEntry entry, StepInputs inputs, double outerRowCount) {
     return switch (entry.relation()) {
       case Derived(var query) -> estimateQuery(query, inputs, outerRowCount);
       case FragmentReference(var id) -> {

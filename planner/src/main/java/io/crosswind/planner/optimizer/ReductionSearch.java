@@ -1,6 +1,8 @@
 package io.crosswind.planner.optimizer;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -107,9 +109,10 @@ final class ReductionSearch {
     return plan;
   }
 
-  /** Returns the smallest fraction of its domain that a key column of {@code source} has. */
+  /** Returns the smallest fraction of its domain that a key of {@code source} has. */
   private double computeKeyFraction(Candidate plan, int source, int target) {
     double fraction = 1;
+    Map<Integer, Double> domainSizesByColumn = new HashMap<>();
     for (int keySourceId : graph.vertices.get(target).keySourceIds()) {
       Decomposition.KeyColumn column = graph.getKeyColumn(keySourceId);
       if (column.fragmentId() == source) {
@@ -118,9 +121,12 @@ final class ReductionSearch {
         double domainSize =
             Math.max(keys.domainSize(), graph.getOperandDomainSize(target, keySourceId));
         fraction = Math.min(fraction, keys.distinctCount() / domainSize);
+        domainSizesByColumn.put(column.columnIndex(), domainSize);
       }
     }
-    return fraction;
+    double combinationCount =
+        domainSizesByColumn.values().stream().reduce(1.0, (product, size) -> product * size);
+    return Math.min(fraction, plan.steps()[source].rows().rowCount() / combinationCount);
   }
 
   /** Adds, removes or reverses one reduction at a time, while that lowers the objective. */

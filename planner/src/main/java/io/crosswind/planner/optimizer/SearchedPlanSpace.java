@@ -34,7 +34,7 @@ final class SearchedPlanSpace implements PlanSpace {
   private static final int MAX_FINALIST_COUNT = 3;
 
   /** With fewer rows in all its steps, no other decomposition repays the time to build it. */
-  private static final double MIN_SEARCHED_ROW_COUNT = 5_000;
+  private static final double MIN_SEARCHED_ROW_COUNT = 1_000;
 
   /** A simulation takes time quadratic in the partitions, so larger plans skip the comparison. */
   private static final int MAX_SIMULATED_SOURCE_COUNT = 64;

@@ -1,14 +1,19 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.ArrayComparison;
+import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.KeyFilter;
 import io.crosswind.planner.sql.Expression.NullTest;
 import io.crosswind.planner.sql.Expression.Or;
+import io.crosswind.planner.sql.Expression.Sublink;
+import io.crosswind.planner.sql.Expression.SublinkKind;
 import io.crosswind.planner.sql.Expression.Template;
 import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.Query.Select;
 import io.crosswind.planner.sql.SqlText;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Prints a fragment for one source. Its inputs are array parameters. */
 final class SourceStagePrinter extends StagePrinter {
@@ -53,25 +59,51 @@ final class SourceStagePrinter extends StagePrinter {
 
   @Override
   protected List<Expression> selectConjuncts(List<Expression> conjuncts) {
-    return conjuncts.stream()
-        .filter(each ->
-            !(each instanceof KeyFilter filter) || step.keys().containsKey(filter.keySourceId()))
-        .toList();
+    List<Expression> selected = new ArrayList<>(conjuncts);
+    selected.removeIf(
+        each -> each instanceof KeyFilter filter && !isSent(step.keys().get(filter.keySourceId())));
+    for (CompositeKey composite : CompositeKey.listCompositeKeys(context, selected, step.keys())) {
+      selected.removeAll(composite.filters());
+      selected.add(createRowFilter(composite));
+    }
+    return selected;
+  }
+
+  private boolean isSent(Step.@Nullable Keys keys) {
+    return keys != null && !step.isShipped(keys);
+  }
+
+  private Expression createRowFilter(CompositeKey composite) {
+    List<ValueType> types =
+        composite.filters().stream()
+            .map(filter -> ValueType.of(context.listKeySources().get(filter.keySourceId()).type()))
+            .toList();
+    InputUse use =
+        new InputUse(composite.step(), new Projection(composite.columnIndexes(), true), types);
+    return new Sublink(
+        SublinkKind.ANY,
+        "=",
+        composite.filters().stream().map(KeyFilter::operand).toList(),
+        createArrayScan(use));
+  }
+
+  @Override
+  protected void appendFragment(FromEntry entry, int fragmentId) {
+    appendSubquery(
+        createArrayScan(
+            InputUse.ofAllColumns(Objects.requireNonNull(step.inputs().get(fragmentId)))));
   }
 
   /** Calls in the select list, unlike those in FROM, do not copy their rows to a tuple store. */
-  @Override
-  protected void appendFragment(FromEntry entry, int fragmentId) {
-    InputUse use = InputUse.ofAllColumns(Objects.requireNonNull(step.inputs().get(fragmentId)));
+  private Select createArrayScan(InputUse use) {
     int firstNumber = findFirstParameter(addInput(use));
-    output.append("(SELECT ");
-    for (int i = 0; i < use.types().size(); i++) {
-      output
-          .append(i == 0 ? "unnest(" : ", unnest(")
-          .append(formatArray(firstNumber + i, use.types().get(i).name()))
-          .append(')');
+    List<Expression> targets = new ArrayList<>();
+    for (ValueType type : use.types()) {
+      targets.add(
+          Call.of(
+              "unnest", Template.ofText(formatArray(firstNumber + targets.size(), type.name()))));
     }
-    output.append(')');
+    return Select.of(targets, List.of(), List.of());
   }
 
   @Override

@@ -54,6 +54,19 @@ record Step(
       double finishSeconds,
       Set<String> deliveredNodes) {}
 
+  /**
+   * Returns whether the step joins the rows that {@code source} comes from. Its key filter is then
+   * not sent: PostgreSQL would count its selectivity twice and choose nested loops over arrays.
+   */
+  boolean isShipped(Keys source) {
+    return inputs.values().stream().anyMatch(input -> input.key() == source.step().key());
+  }
+
+  /** Returns the keys that travel to the step's sources as arrays of their own. */
+  List<Keys> listSentKeys() {
+    return keys.values().stream().filter(each -> !isShipped(each)).toList();
+  }
+
   Keys getKeys(int keySourceId) {
     return Objects.requireNonNull(keys.get(keySourceId));
   }

@@ -2,7 +2,6 @@ package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkFormulas;
-import io.crosswind.planner.optimizer.RowEstimate.ValueEstimate;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.WorkEstimate.Work;
@@ -160,7 +159,7 @@ final class StepEvaluator {
       }
     }
     RowEstimate estimate =
-        estimator.estimateQuery(fragment.body(), new StepInputs(inputs, keys), 1);
+        estimator.estimateQuery(fragment.body(), new StepInputs(context, inputs, keys), 1);
     double seconds =
         PlanEmitter.isPassThrough(context, fragment)
             ? 0
@@ -227,7 +226,7 @@ final class StepEvaluator {
     }
     double parameterBytes =
         step.inputs().values().stream().mapToDouble(Step::getByteCount).sum()
-            + step.keys().values().stream().mapToDouble(Step.Keys::getByteCount).sum();
+            + step.listSentKeys().stream().mapToDouble(Step.Keys::getByteCount).sum();
     return finishStep(
         step, locations, costSeconds + Math.pow(parameterBytes / COSTLY_PARAMETER_BYTES, 3));
   }
@@ -279,6 +278,7 @@ final class StepEvaluator {
   private Placement predictPlacement(
       Step step, Site site, double share, double nodeShare, double operatorSeconds) {
     String node = site.node();
+    double serverCount = share * step.getFragment().sources().size();
     List<DispatchedStage> dispatched = observations.listStages(step.key(), site);
     double startSeconds =
         dispatched.isEmpty()
@@ -291,7 +291,7 @@ final class StepEvaluator {
       linkSeconds += predictLinkSeconds(input, input.getByteCount(), node);
       inputByteCount += input.getByteCount();
     }
-    for (Step.Keys keys : step.keys().values()) {
+    for (Step.Keys keys : step.listSentKeys()) {
       startSeconds = Math.max(startSeconds, predictArrival(keys.step(), keys.getByteCount(), node));
       linkSeconds += predictLinkSeconds(keys.step(), keys.getByteCount(), node);
       inputByteCount += keys.getByteCount();
@@ -301,6 +301,14 @@ final class StepEvaluator {
             ? 0
             : operatorSeconds
                 + costModel.predictStageSeconds(site, step.expected(), inputByteCount);
+    if (site instanceof Site.Server
+        && inputByteCount + step.expected().byteCount() > MESSAGE_BYTES) {
+      // The path from a gateway to its servers may be a WAN link too.
+      Work withoutRows = new Work(0, 0, step.expected().idleSeconds());
+      linkSeconds +=
+          serverCount
+              * Math.max(0, runSeconds - costModel.predictStageSeconds(site, withoutRows, 0));
+    }
     double remaining =
         dispatched.isEmpty() || runSeconds == 0
             ? 1
@@ -402,19 +410,5 @@ final class StepEvaluator {
   private double predictNominalSeconds(Site.Server server) {
     return nominalSeconds.computeIfAbsent(
         server, _ -> costModel.predictStageSeconds(server, NOMINAL_WORK, 0));
-  }
-
-  private record StepInputs(Map<Integer, Step> inputs, Map<Integer, Step.Keys> keys)
-      implements QueryEstimator.Inputs {
-    @Override
-    public RowEstimate getFragment(int fragmentId) {
-      return Objects.requireNonNull(inputs.get(fragmentId)).rows();
-    }
-
-    @Override
-    public @Nullable ValueEstimate findKeys(int keySourceId) {
-      Step.Keys found = keys.get(keySourceId);
-      return found == null ? null : found.getValues();
-    }
   }
 }

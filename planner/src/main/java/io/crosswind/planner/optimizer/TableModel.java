@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The statistics of one table entry with its constant filters, on its largest partition. */
@@ -154,6 +155,24 @@ final class TableModel {
             + keyCount
                 * FULL_INDEX_SCAN_FRACTION
                 * WorkFormulas.estimateScanSeconds(rowCount, 0, 1);
+  }
+
+  /** As {@link #estimateLookupSeconds}, if an index starts with {@code operand} and another key. */
+  double estimateCompositeLookupSeconds(
+      Expression operand, CompositeKey key, double keyCount, double matchedRowCount) {
+    List<String> names =
+        key.filters().stream()
+            .map(filter ->
+                removeTextCast(filter.operand()) instanceof Column column ? column.name() : "")
+            .toList();
+    boolean hasIndex =
+        Stream.concat(
+                Stream.of(table.primaryKey()),
+                table.indexes().stream().map(SourceTable.Index::columns))
+            .anyMatch(columns -> columns.size() > 1 && names.containsAll(columns.subList(0, 2)));
+    return hasIndex
+        ? estimateLookupSeconds(operand, keyCount, matchedRowCount)
+        : Double.POSITIVE_INFINITY;
   }
 
   /** Returns the values of an expression over this table, after the constant filters. */

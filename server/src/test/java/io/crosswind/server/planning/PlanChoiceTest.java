@@ -53,6 +53,7 @@ class PlanChoiceTest {
           join_pushdown       | l.sale_id = s.id     | SELECT l.quantity FROM sales s JOIN lines l ON l.sale_id = s.id AND l.shop = s.shop WHERE s.item = 1
           subtree_pushdown    | lag(                 | SELECT lag(id) OVER (ORDER BY price) FROM sales WHERE shop = 'far1'
           semi_join_reduction | ANY ($1::integer[])  | SELECT s.id FROM users u JOIN sales s ON s.user_id = u.id WHERE u.team = 7
+          semi_join_reduction | (s.user_id, s.item)  | SELECT s.id FROM bills b JOIN sales s ON s.user_id = b.user_id AND s.item = b.item WHERE b.amount < 0 AND b.item < 9
           semi_join_reduction | user_id IS NULL      | SELECT id FROM users WHERE team = 7 AND id NOT IN (SELECT user_id FROM sales)
           semi_join_reduction | ANY ($1::integer[])  | SELECT t.n FROM users u LEFT JOIN (SELECT user_id, count(*) n FROM sales GROUP BY 1) t ON t.user_id = u.id WHERE u.team = 7
           subquery_flattening | ANY ($1::integer[])  | WITH t AS (SELECT user_id, id FROM sales) SELECT a.id, b.id FROM users u JOIN t a ON a.user_id = u.id JOIN t b ON b.user_id = u.id WHERE u.team = 7

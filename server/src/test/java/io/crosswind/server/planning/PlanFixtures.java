@@ -54,7 +54,7 @@ final class PlanFixtures {
                 "bills",
                 List.of("billing"),
                 1_000_000,
-                "user_id integer 100000, amount numeric 9000"));
+                "user_id integer 100000, item integer 5000, amount numeric 9000"));
     return new Catalog(
         1,
         new DatabaseLocale("C", "C", null),

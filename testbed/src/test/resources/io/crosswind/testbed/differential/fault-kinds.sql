@@ -157,3 +157,9 @@ SELECT id FROM parts WHERE (id, v_int4) IN (SELECT id, v_int4 FROM one) OR (id, 
 SELECT id, b.id FROM (SELECT id::bigint FROM one) a FULL JOIN (SELECT id::numeric FROM parts WHERE id > 5) b USING (id) FULL JOIN (SELECT id + 5 AS id FROM views) c USING (id);
 SELECT a.id, b.id, c.id FROM one a LEFT JOIN (parts b JOIN views c ON c.id = b.v_int4) ON b.id = a.id RIGHT JOIN (VALUES (1), (99)) v(n) ON n = a.id;
 SELECT (SELECT sum(p.id) FROM one WHERE id = 1) FROM parts p;
+
+-- Composite keys.
+SELECT a.id, b.id FROM one a JOIN parts b ON a.v_int8 = b.v_int4 AND a.v_varchar = b.v_text;
+SELECT a.id, b.id FROM one a LEFT JOIN views b ON a.id = b.id + 2 AND a.v_numeric = b.v_numeric AND a.v_enum = b.v_enum;
+SELECT id FROM parts WHERE (id % 3, v_date) IN (SELECT id % 3, v_date FROM one WHERE id > 4);
+SELECT id FROM parts p WHERE NOT EXISTS (SELECT FROM one o WHERE o.id = p.id - 2 AND o.v_uuid = p.v_uuid);
