@@ -213,12 +213,17 @@ final class PlanSimulator {
     } else if (stage.site() instanceof Site.Server server) {
       boolean isRunning = simulated.progress.state() == StageProgress.State.RUNNING;
       LinkState path = model.getServer(server).path();
+      // The path's state is that of one connection, and the parts of a statement run side by side.
+      int partCount =
+          StatementParts.countParts(stage, simulated.inputByteCount, path.roundTripSeconds());
       SimulatedFlow rows =
           resources.createServerFlow(
               server,
-              Math.max(0, simulated.work.byteCount() - (double) simulated.progress.byteCount()),
+              Math.max(0, simulated.work.byteCount() - (double) simulated.progress.byteCount())
+                  / partCount,
               () -> finishStage(simulated));
-      double statementByteCount = ClusterCostModel.MESSAGE_BYTE_COUNT + simulated.inputByteCount;
+      double statementByteCount =
+          ClusterCostModel.MESSAGE_BYTE_COUNT + simulated.inputByteCount / partCount;
       events.scheduleAfter(
           isRunning
               ? 0

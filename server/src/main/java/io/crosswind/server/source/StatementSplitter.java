@@ -1,6 +1,7 @@
 package io.crosswind.server.source;
 
 import com.google.common.hash.Hashing;
+import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TextColumn;
@@ -16,18 +17,13 @@ import java.util.stream.Stream;
  * use several windows at once. See journal/source-splitting.md.
  */
 final class StatementSplitter {
-  private static final int MAX_PART_COUNT = 8;
-  private static final double MIN_ROUND_TRIP_SECONDS = 0.02;
-
-  /** The payload that fits the initial window together with the pipeline and the row headers. */
-  private static final double PART_BYTE_COUNT = 8_000;
 
   private StatementSplitter() {}
 
   /** Returns statements whose rows together are those of {@code statement}. */
   static List<SourceStatement> splitStatement(
       SourceStatement statement, double roundTripSeconds, int freeConnectionCount) {
-    if (statement.splittableInput() < 0 || roundTripSeconds < MIN_ROUND_TRIP_SECONDS) {
+    if (statement.splittableInput() < 0) {
       return List.of(statement);
     }
     List<Batch> keys = statement.inputs().get(statement.splittableInput()).batches();
@@ -36,10 +32,7 @@ final class StatementSplitter {
             (double) keys.stream().mapToLong(Batch::getByteCount).sum(),
             statement.expectedByteCount());
     int partCount =
-        (int)
-            Math.min(
-                Math.ceil(byteCount / PART_BYTE_COUNT),
-                Math.min(MAX_PART_COUNT, freeConnectionCount / 2));
+        Math.min(StatementParts.countParts(byteCount, roundTripSeconds), freeConnectionCount / 2);
     if (partCount < 2) {
       return List.of(statement);
     }

@@ -2,6 +2,7 @@ package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.estimation.LinkEstimator;
 import io.crosswind.planner.estimation.LoadProber;
@@ -53,11 +54,15 @@ final class ServerMonitor {
   /** {@code onTransfer} gets the bytes and seconds of a large result's transfer. */
   synchronized StageTracker trackStage(Stage stage, BiConsumer<Double, Double> onTransfer) {
     SiteMonitor.TrackedStage tracked = site.addStage(stage.work());
+    int partCount =
+        StatementParts.countParts(
+            stage, 0, path.getState(MonotonicClock.readSeconds()).roundTripSeconds());
     return progress -> {
       synchronized (this) {
         site.recordProgress(MonotonicClock.readSeconds(), tracked, progress);
       }
-      double byteCount = ClusterCostModel.computeProtocolByteCount((double) progress.byteCount());
+      double byteCount =
+          ClusterCostModel.computeProtocolByteCount((double) progress.byteCount() / partCount);
       if (progress.state() == StageProgress.State.FINISHED && byteCount > MIN_TRANSFER_BYTE_COUNT) {
         onTransfer.accept(byteCount, progress.networkSeconds());
       }

@@ -1,15 +1,19 @@
 package io.crosswind.testbed.experiment;
 
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.crosswind.testbed.benchmark.Disturbance;
 import io.crosswind.testbed.benchmark.DisturbancePlayer;
+import io.crosswind.testbed.process.Parallel;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -35,9 +39,15 @@ record HerdingExperiment(Session session) {
         executions.stream().filter(execution -> execution.findTiming() != null).toList();
     int[] primaryCounts = new int[seconds + 1];
     int[] totalCounts = new int[seconds + 1];
+    // A report comes from its coordinator, which may be a WAN round trip away.
+    var reports = new ConcurrentHashMap<Session.Execution, JsonNode>();
+    Parallel.runForEach(
+        Lists.partition(answered, 1 + answered.size() / 50),
+        group ->
+            group.forEach(execution -> reports.put(execution, session.fetchReport(execution))));
     for (Session.Execution execution : answered) {
       int second = Math.min(seconds, (int) (execution.startSeconds() - startSeconds));
-      for (JsonNode snapshot : session.fetchReport(execution).path("snapshots")) {
+      for (JsonNode snapshot : requireNonNull(reports.get(execution)).path("snapshots")) {
         if (snapshot.path("source").asText().equals(source)) {
           totalCounts[second]++;
           primaryCounts[second] += snapshot.path("server").asText().equals(source) ? 1 : 0;

@@ -1,0 +1,30 @@
+package io.crosswind.planner.cost;
+
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Stage;
+
+/** Decides into how many parts, each on its own connection, a gateway splits a statement. */
+public final class StatementParts {
+  private static final int MAX_PART_COUNT = 8;
+  private static final double MIN_ROUND_TRIP_SECONDS = 0.02;
+
+  /** The payload that fits the initial window together with the pipeline and the row headers. */
+  private static final double PART_BYTE_COUNT = 8_000;
+
+  private StatementParts() {}
+
+  /** {@code byteCount} is the larger of the statement's keys and its expected result. */
+  public static int countParts(double byteCount, double roundTripSeconds) {
+    return roundTripSeconds < MIN_ROUND_TRIP_SECONDS
+        ? 1
+        : (int) Math.clamp(Math.ceil(byteCount / PART_BYTE_COUNT), 1, MAX_PART_COUNT);
+  }
+
+  /** Returns the parts of {@code stage} if enough connections are free. */
+  public static int countParts(Stage stage, double inputByteCount, double roundTripSeconds) {
+    return stage.operation() instanceof Operation.SourceSql sql && sql.splittableInput() >= 0
+        ? countParts(
+            Math.max(inputByteCount, stage.work().expected().byteCount()), roundTripSeconds)
+        : 1;
+  }
+}
