@@ -77,7 +77,7 @@ public sealed interface Report {
   private static boolean isLoadChanged(LoadState first, LoadState second) {
     return isTimeChanged(first.computeSlowdown(1), second.computeSlowdown(1), 0, 0.12)
         || first.coreCount() != second.coreCount()
-        || isTimeChanged(first.predictDrainSeconds(), second.predictDrainSeconds(), 0.04, 0.2);
+        || isTimeChanged(first.predictDrainSeconds(), second.predictDrainSeconds(), 0.04, 0.05);
   }
 
   private static boolean isTimeChanged(
