@@ -2,6 +2,7 @@ package io.crosswind.testbed.deployment;
 
 import io.crosswind.testbed.wan.Topology;
 import io.crosswind.testbed.workload.FreightWorkload;
+import io.crosswind.testbed.workload.MeteringWorkload;
 import io.crosswind.testbed.workload.SqlLogicTestWorkload;
 import io.crosswind.testbed.workload.TpcdsWorkload;
 import io.crosswind.testbed.workload.TpchWorkload;
@@ -11,6 +12,7 @@ import java.util.List;
 /** The workloads that can be selected by name. */
 public enum WorkloadKind {
   FREIGHT,
+  METERING,
   TPCH,
   TPCDS,
   SQLLOGICTEST;
@@ -24,6 +26,7 @@ public enum WorkloadKind {
       case FREIGHT -> FreightWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);
       case TPCDS -> TpcdsWorkload.createWorkload(regions, sourceCount, scale);
       case SQLLOGICTEST -> SqlLogicTestWorkload.createWorkload(regions, sourceCount, scale);
+      case METERING -> MeteringWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);
       case TPCH -> TpchWorkload.createWorkload(regions, sourceCount, scale);
     };
   }
