@@ -29,6 +29,7 @@ record FaultInjector(
     FaultTimeline timeline,
     EventLog log,
     RandomGenerator random) {
+  private static final int MAX_STATEMENT_ATTEMPTS = 5;
   private static final Duration OLD_DISK_AGE = Duration.ofSeconds(4);
 
   /** Returns why this machine cannot inject {@code fault}, if it cannot. */
@@ -167,17 +168,32 @@ record FaultInjector(
         server.start();
       }
       case PAUSE_REPLAY -> {
-        server.executeSql("SELECT pg_wal_replay_pause()");
+        executeWithRetries(server, "SELECT pg_wal_replay_pause()");
         sleepUninterruptibly(hold.plus(FaultFleet.MAX_REPLICA_LAG));
-        server.executeSql("SELECT pg_wal_replay_resume()");
+        executeWithRetries(server, "SELECT pg_wal_replay_resume()");
       }
       case DROP_CONNECTIONS ->
           repeatAction(() ->
-              server.executeSql(
+              executeWithRetries(
+                  server,
                   "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '%s'"
                       .formatted(PostgresServer.READER_USER)));
       case REWRITE_TABLE -> repeatAction(() -> rewriteTable(server, table));
       default -> throw new IllegalArgumentException(fault + " is not a fault of a source");
+    }
+  }
+
+  /** On a replica, a recovery conflict can cancel the checker's own statements too. */
+  private static void executeWithRetries(PostgresServer server, String sql) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        server.executeSql(sql);
+        return;
+      } catch (TestbedException e) {
+        if (attempt == MAX_STATEMENT_ATTEMPTS) {
+          throw e;
+        }
+      }
     }
   }
 
