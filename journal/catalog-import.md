@@ -32,3 +32,11 @@ until the scan has passed. The first publication waits up to 5 s for that, so sm
 have a period without pruning. Repeating the scan after 500 times its duration costs 0.2% of a core.
 That leaves a window for a stray write. Only a CHECK constraint at the source closes it, and with
 `constraint_exclusion = on` the same query then reads nothing.
+
+## 300 sources: an attempt that measured the wrong thing
+One node was given 300 sources of 10 tables that were all the same PostgreSQL server, with everything
+on three cores of an overloaded machine. All 300 connected within 9 s, and a count over 300 partitions
+was right. But health took 181 s and the query 7 to 32 s, because the cores were saturated: over 10
+minutes the control connections used 1,225 s of CPU, or 0.64% of a core each, and the workers, which
+import and poll, used 50 s. Load probes have a budget for each server, and 300 budgets are two cores.
+A valid run needs separate servers with cores to match.
