@@ -72,11 +72,14 @@ final class SpillFile implements AutoCloseable {
 
   private synchronized Extent allocateExtent(int length) {
     throwIfClosed();
-    if (!diskBudget.tryReserve(length)) {
+    // A file leaves as much free as it holds, so that a runaway query fails before its neighbors
+    // do.
+    long freeByteCount = diskBudget.getMaxByteCount() - diskBudget.getUsedByteCount();
+    if (size > freeByteCount || !diskBudget.tryReserve(length)) {
       throw new QueryException(
           SqlState.DISK_FULL,
-          "intermediate results exceed the node's spill limit of %d MB"
-              .formatted(diskBudget.getMaxByteCount() >> 20));
+          "an intermediate result of %d MB exceeds its share of the node's spill limit of %d MB"
+              .formatted(size >> 20, diskBudget.getMaxByteCount() >> 20));
     }
     size += length;
     return new Extent(size - length, length);

@@ -123,6 +123,8 @@ public final class Node implements AutoCloseable {
                 admission,
                 worker));
 
+    closer.register(coordinator::close);
+
     var clients =
         new ClientInterfaces(
             () -> config,

@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts queries on this node, and takes over those of nodes that have failed. */
-public final class Coordinator implements QueryService {
+public final class Coordinator implements QueryService, AutoCloseable {
   private static final long UNAVAILABLE_RETRY_MILLIS = 1_000;
 
   private static final Duration MAX_WARM_UP_DELAY = Duration.ofMinutes(2);
@@ -34,6 +34,7 @@ public final class Coordinator implements QueryService {
   private final CoordinatorServices services;
   private final ReportRouter reportRouter;
   private final QueryDirectory directory;
+  private final SupersessionMonitor supersessionMonitor;
 
   /** An attempt that is executing while the log saves its query. */
   private record Submission(QueryAttempt attempt, CompletableFuture<SavedQuery> save) {}
@@ -42,6 +43,7 @@ public final class Coordinator implements QueryService {
     this.services = services;
     reportRouter = new ReportRouter(services.exchange());
     directory = new QueryDirectory(services);
+    supersessionMonitor = new SupersessionMonitor(services, directory);
     services.queryLog().onTakeover(new QueryTakeover(services, this::startAttempt)::takeOverQuery);
   }
 
@@ -55,6 +57,17 @@ public final class Coordinator implements QueryService {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
     }
     new WarmUp(services, reportRouter).runRounds(this::isIdle);
+  }
+
+  /** Stops the unfinished queries and leaves them in the log, for another node to take over. */
+  @Override
+  public void close() {
+    supersessionMonitor.close();
+    directory
+        .listAttempts()
+        .forEach(attempt ->
+            attempt.discard(
+                QueryError.of(SqlState.CANNOT_CONNECT_NOW, "the node is shutting down")));
   }
 
   /** Returns whether every query of this node has published its final state. */
@@ -254,11 +267,11 @@ public final class Coordinator implements QueryService {
     try {
       SavedQuery saved = new CancellationToken().await(submission.save());
       if (!saved.report().id().equals(attempt.getSavedReport().id())) {
-        attempt.discard();
+        attempt.discard(QueryAttempt.CANCELLED);
       }
       return saved;
     } catch (QueryException refusal) {
-      attempt.discard();
+      attempt.discard(QueryAttempt.CANCELLED);
       QueryMetrics.recordRefusal(refusal.getError());
       throw refusal;
     }

@@ -179,9 +179,11 @@ final class QueryAttempt {
     return isCancelled ? QueryState.CANCELLED : QueryState.FAILED;
   }
 
-  /** Stops an attempt whose query was not saved, and which therefore has nothing to publish. */
-  void discard() {
-    if (setOutcome(QueryState.CANCELLED, CANCELLED)) {
+  /**
+   * Stops without publishing: the query was not saved, or its outcome is another node's to decide.
+   */
+  void discard(QueryError reason) {
+    if (setOutcome(QueryState.FAILED, reason)) {
       publication.complete(getReport());
     }
   }

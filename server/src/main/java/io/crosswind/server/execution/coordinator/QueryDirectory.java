@@ -52,6 +52,10 @@ final class QueryDirectory {
     var _ = attempt.getPublication().thenRun(() -> attempts.remove(id, attempt));
   }
 
+  List<QueryAttempt> listAttempts() {
+    return List.copyOf(attempts.values());
+  }
+
   boolean isEmpty() {
     return attempts.isEmpty();
   }

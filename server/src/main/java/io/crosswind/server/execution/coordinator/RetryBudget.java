@@ -13,13 +13,17 @@ import java.util.function.Supplier;
  * separate incidents, so that a long query survives several.
  */
 final class RetryBudget {
-  private static final long MAX_INCIDENT_NANOS = Duration.ofSeconds(12).toNanos();
+  private static final long MAX_INCIDENT_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** A retry that has run for this long has succeeded, and the next failure is a new incident. */
+  private static final long RECOVERY_NANOS = Duration.ofSeconds(4).toNanos();
+
   private static final long FIRST_DELAY_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int MAX_RETRY_COUNT = 60;
+  private static final int MAX_INCIDENT_COUNT = 10;
 
   private final LongSupplier nanoClock;
-  private int retryCount;
+  private int incidentCount;
   private long incidentStartNanos;
   private long lastRetryNanos;
   private long delayNanos;
@@ -29,8 +33,13 @@ final class RetryBudget {
   }
 
   synchronized boolean isExhausted() {
-    return retryCount >= MAX_RETRY_COUNT
-        || lastRetryNanos - incidentStartNanos > MAX_INCIDENT_NANOS;
+    return hasRecovered()
+        ? incidentCount >= MAX_INCIDENT_COUNT
+        : lastRetryNanos - incidentStartNanos > MAX_INCIDENT_NANOS;
+  }
+
+  private boolean hasRecovered() {
+    return incidentCount == 0 || nanoClock.getAsLong() - lastRetryNanos > RECOVERY_NANOS;
   }
 
   /**
@@ -60,13 +69,14 @@ final class RetryBudget {
   /** Returns whether the backoff since the last retry has passed, and if so counts a retry. */
   synchronized boolean tryStartRetry() {
     long nowNanos = nanoClock.getAsLong();
-    if (retryCount == 0 || nowNanos - lastRetryNanos > 3 * MAX_INCIDENT_NANOS) {
+    if (hasRecovered()) {
+      incidentCount++;
       incidentStartNanos = nowNanos;
       delayNanos = 0;
     } else if (nowNanos - lastRetryNanos < delayNanos) {
       return false;
     }
-    retryCount++;
+
     lastRetryNanos = nowNanos;
     delayNanos = Math.clamp(2 * delayNanos, FIRST_DELAY_NANOS, MAX_DELAY_NANOS);
     return true;

@@ -22,7 +22,7 @@ class RetryBudgetTest {
 
   @Test
   void isExhaustedByOneLongIncident() {
-    for (int second = 0; second <= 13; second++) {
+    for (int second = 0; second <= 21; second++) {
       assertThat(budget.isExhausted()).isFalse();
       assertThat(budget.tryStartRetry()).isTrue();
       advanceClock(1_000);
@@ -31,12 +31,14 @@ class RetryBudgetTest {
   }
 
   @Test
-  void survivesIncidentsThatAreFarApart() {
-    for (int incident = 0; incident < 20; incident++) {
+  void survivesTenSeparateIncidents() {
+    for (int incident = 0; incident < 10; incident++) {
+      assertThat(budget.isExhausted()).isFalse();
       assertThat(budget.tryStartRetry()).isTrue();
       assertThat(budget.isExhausted()).isFalse();
-      advanceClock(60_000);
+      advanceClock(13_000);
     }
+    assertThat(budget.isExhausted()).isTrue();
   }
 
   private void advanceClock(long millis) {

@@ -1,0 +1,70 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.cluster.QueryLog;
+import io.crosswind.server.cluster.SavedQuery;
+import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.query.QueryReport;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops attempts that the log has given to another node, so that they do not load the sources. That
+ * happens only to a node that was paused or cut off, so the log is asked only after a pause or a
+ * change of membership.
+ */
+final class SupersessionMonitor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SupersessionMonitor.class);
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final QueryError SUPERSEDED =
+      QueryError.of(
+          SqlState.CONNECTION_FAILURE,
+          "this node was unreachable, and another one has taken over the query");
+
+  private final QueryLog queryLog;
+  private final QueryDirectory directory;
+  private final AtomicBoolean isCheckDue = new AtomicBoolean();
+  private final PeriodicTask task;
+  private long lastTickNanos = System.nanoTime();
+
+  SupersessionMonitor(CoordinatorServices services, QueryDirectory directory) {
+    queryLog = services.queryLog();
+    this.directory = directory;
+    services.membership().addListener(() -> isCheckDue.set(true));
+    task = new PeriodicTask("supersession-monitor", INTERVAL, this::checkAttempts);
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private void checkAttempts() {
+    boolean wasPaused = System.nanoTime() - lastTickNanos > MIN_PAUSE_NANOS;
+    if (isCheckDue.getAndSet(false) || wasPaused) {
+      directory
+          .listAttempts()
+          .forEach(attempt -> Thread.startVirtualThread(() -> checkAttempt(attempt)));
+    }
+    lastTickNanos = System.nanoTime();
+  }
+
+  private void checkAttempt(QueryAttempt attempt) {
+    QueryReport own = attempt.getSavedReport();
+    try {
+      queryLog
+          .findQuery(own.id())
+          .map(SavedQuery::report)
+          .filter(logged -> logged.attempt() > own.attempt() || logged.state().isFinal())
+          .ifPresent(_ -> attempt.discard(SUPERSEDED));
+    } catch (QueryException noLeader) {
+      LOGGER.debug("cannot check the owner of query {}: {}", own.id(), noLeader.getMessage());
+      isCheckDue.set(true);
+    }
+  }
+}
