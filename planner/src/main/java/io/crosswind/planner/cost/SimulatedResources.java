@@ -106,15 +106,42 @@ final class SimulatedResources {
     return pipe;
   }
 
-  private SiteResource createSite(Site site) {
-    LoadState load = model.getLoad(site);
+  /**
+   * Returns the other queries' stages that can delay this query. A gateway starts stages by their
+   * query's arrival, so those that have arrived since this query's stages did are behind it.
+   */
+  private Backlog findBacklogAhead(Site site, LoadState load) {
     Backlog backlog = load.backlog();
+    double waitedSeconds = 0;
+    boolean hasRunningStage = false;
+    boolean hasUnstartedStage = false;
     for (ExecutionProgress.DispatchedStage dispatched : progress.stages().values()) {
-      if (dispatched.stage().site().equals(site)
-          && dispatched.progress().state() != StageProgress.State.FINISHED) {
+      StageProgress stage = dispatched.progress();
+      if (dispatched.stage().site().equals(site) && !stage.state().isFinal()) {
         backlog = backlog.removeStage(dispatched.stage().work().expected().idleSeconds());
+        waitedSeconds = Math.max(waitedSeconds, stage.queueSeconds());
+        hasRunningStage |= stage.state() == StageProgress.State.RUNNING;
+        hasUnstartedStage |= stage.state() != StageProgress.State.RUNNING;
       }
     }
+    double stageCount = backlog.countStages();
+    if (stageCount < load.slotCount() || !(hasRunningStage || hasUnstartedStage)) {
+      return backlog;
+    }
+    double queuedFraction =
+        hasUnstartedStage
+            ? 1 - waitedSeconds / (load.withBacklog(backlog).predictDrainSeconds() + 1e-9)
+            : 0;
+    double fraction = Math.max(queuedFraction, Math.max(1, load.slotCount() - 1) / stageCount);
+    return new Backlog(
+        backlog.groups().stream()
+            .map(group -> new Backlog.Group(group.stageCount() * fraction, group.idleSeconds()))
+            .toList());
+  }
+
+  private SiteResource createSite(Site site) {
+    LoadState load = model.getLoad(site);
+    Backlog backlog = findBacklogAhead(site, load);
     var processor = new SharedResource(events, load::computeSlowdown);
     for (Backlog.Group group : backlog.groups()) {
       processor.addTask(group.idleSeconds(), group.stageCount(), () -> {});

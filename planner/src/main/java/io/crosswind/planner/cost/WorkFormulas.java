@@ -65,11 +65,6 @@ public final class WorkFormulas {
         + fetchedPageCount * RANDOM_PAGE_SECONDS;
   }
 
-  /** {@code expressionCount} conditions or computed columns over {@code rowCount} rows. */
-  public static double estimateExpressionSeconds(double rowCount, int expressionCount) {
-    return rowCount * expressionCount * EXPRESSION_SECONDS;
-  }
-
   /** A hash join in PostgreSQL, which builds on the smaller side. */
   public static double estimateJoinSeconds(
       double leftRowCount, double rightRowCount, double outputRowCount) {

@@ -22,9 +22,15 @@ public final class LoadProber {
   private static final double CENSUS_INTERVAL_SECONDS = 0.5;
   private static final double GAP_INTERVAL_SECONDS = 4;
 
+  /** A server without a stage for this long is probed rarely, unless a census shows a change. */
+  private static final double UNUSED_SECONDS = 60;
+
+  private static final double UNUSED_GAP_INTERVAL_SECONDS = 20;
+
   private final LoadEstimator load;
   private final TokenBucket budget = new TokenBucket(5 * GAP_PROBE_SECONDS);
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
+  private double lastUseSeconds = Double.NEGATIVE_INFINITY;
   private double explainedBusyCount;
   private int previousBusyCount;
   private boolean isGapProbeRequested;
@@ -40,7 +46,10 @@ public final class LoadProber {
     ProbeKind kind = ProbeKind.NONE;
     if (idleSeconds >= minIntervalSeconds) {
       boolean isUrgent = isGapProbeRequested || load.isStepSuspected();
-      boolean isDue = load.getProbeAgeSeconds(nowSeconds) >= GAP_INTERVAL_SECONDS;
+      boolean isUnused = nowSeconds - lastUseSeconds > UNUSED_SECONDS;
+      boolean isDue =
+          load.getProbeAgeSeconds(nowSeconds)
+              >= (isUnused ? UNUSED_GAP_INTERVAL_SECONDS : GAP_INTERVAL_SECONDS);
       if ((isUrgent || isDue) && balance >= GAP_PROBE_SECONDS) {
         kind = ProbeKind.GAP;
         isGapProbeRequested = false;
@@ -67,6 +76,10 @@ public final class LoadProber {
                   && Math.min(Math.abs(change), Math.abs(previousChange)) > Math.log(1.3));
     }
     previousBusyCount = busyCount;
+  }
+
+  void recordUse(double nowSeconds) {
+    lastUseSeconds = nowSeconds;
   }
 
   /** Asks for a gap probe as soon as the budget allows, because a stage was unexpectedly slow. */

@@ -110,6 +110,7 @@ public final class SiteMonitor {
     if (isRunning && !stage.isRunning) {
       double idleSeconds = stage.work.expected().idleSeconds() + 1e-6;
       stage.weight = idleSeconds / (idleSeconds + roundTripSeconds);
+      prober.recordUse(nowSeconds);
       runningCount++;
       runningWeight += stage.weight;
       stage.hasRun = true;

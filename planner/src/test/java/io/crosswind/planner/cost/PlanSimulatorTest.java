@@ -96,6 +96,16 @@ class PlanSimulatorTest {
   }
 
   @Test
+  void keepsPositionOfQueuedAndRunningStages() {
+    Stage scan = createScan(0, 100, 0.1);
+    cluster.addServer(EU_SERVER, "eu", IDLE.withBacklog(Backlog.of(51, 0.1)), LAN);
+    var queued = new StageProgress(StageProgress.State.QUEUED, 0, 0, 0, 4, 0, 0);
+    assertThat(predictPlan(createProgress(scan, queued, List.of()), scan).seconds())
+        .isCloseTo(1.15, within(0.02));
+    assertThat(predictPlan(createProgress(scan, 0), scan).seconds()).isCloseTo(0.45, within(0.02));
+  }
+
+  @Test
   void chargesOnlyUndeliveredBytesOfFinishedStage() {
     Stage scan = createScan(0, 1e7, 5);
     var finished = new StageProgress(StageProgress.State.FINISHED, 10, 10_000_000, 0, 0, 5, 0);
