@@ -40,3 +40,9 @@ connection, so a statement first gets one round trip plus 50 ms to finish.
 |---|---|---|
 | Cancel until no statement or transaction is left | 148 ms | 449 ms |
 | Another session's LOCK TABLE behind our scan | 284 ms | 632 ms |
+
+## Effect on a source's own transactions
+One source on its own core ran 100 local transactions a second, timed on its clock from their scheduled
+start, in alternate 20 s windows without and with 3,000 freight queries an hour. Their p99 was 5.7 and
+6.0 ms, 4.9 and 5.6 ms, and 4.2 and 4.8 ms: 4 to 15% worse. This is weak evidence. The machine was
+shared, probes ran in both windows, and at scale 0.1 the queries used only about 1% of that core.
