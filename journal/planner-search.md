@@ -36,6 +36,7 @@ Best of 25 to 30 runs on a shared machine, parse and search together:
 |---|---|
 | Freight templates, 20 sources | 0.3 to 2.8; the five-table report 6.5 |
 | Freight templates, 305 sources, three finalists | up to 9; the five-table report 36, which is why large plans now skip the comparison of finalists |
+| The same, one finalist | up to 5; the five-table report 15 |
 | 40-table join, 400 evaluations for each of 10 decompositions | 2,970 |
 | The same, with a budget divided by the square of the fragments | 180 |
 
@@ -63,5 +64,8 @@ Predicted times on the freight catalog (scale 0.3), not measured:
 | `x IN (subquery) OR ...`, with the subquery shipped | 378 | 270 |
 | A `WITH` query read twice by key, copied | 222 | 188 |
 
-Not built: partial `stddev` and `variance`, because the scale of SQL's `sqrt` may differ from that of the aggregate's
-final function; and fetching wide columns after a top-N, which costs a second round trip to save N rows per source.
+Partial `variance` and `stddev` repeat the final function's arithmetic in SQL. `sqrt` picks another scale than the
+aggregate does, so the root is taken with enough digits to exclude double rounding and then rounded. Floats are left
+out, because a sum of squares cancels badly.
+
+Not built: fetching wide columns after a top-N, which costs a second round trip to save N rows per source.

@@ -134,6 +134,9 @@ final class PartialAggregator {
       case "count" -> new Cast(Call.of("COALESCE", combineCount(call, isPushable), ZERO), "bigint");
       case "sum" -> new Cast(combineSum(call, isPushable), context.types.getType(call).name());
       case "avg" -> combineAverage(call, isPushable);
+      case "variance", "var_samp", "var_pop" -> combineVariance(call, isPushable);
+      case "stddev", "stddev_samp", "stddev_pop" ->
+          computeDeviation(combineVariance(call, isPushable));
       default -> {
         isValid = false;
         yield call;
@@ -179,6 +182,38 @@ final class PartialAggregator {
         "/",
         new Cast(combineSum(sum, isPushable), type),
         new Cast(combineCount(call.withName("count"), isPushable), type));
+  }
+
+  /**
+   * Repeats the arithmetic of PostgreSQL's final function for exact types, with the same scales.
+   */
+  private Expression combineVariance(Call call, boolean isPushable) {
+    isValid &= Types.isExactNumber(context.types.getType(call.arguments().getFirst()));
+    Expression value = new Cast(call.arguments().getFirst(), "numeric");
+    Expression count = combineCount(call.withName("count"), isPushable);
+    Expression sum = combineSum(replaceArgument(call.withName("sum"), value), isPushable);
+    Expression squareSum =
+        combineSum(
+            replaceArgument(call.withName("sum"), new Operator("*", value, value)), isPushable);
+    Expression numerator =
+        new Operator("-", new Operator("*", count, squareSum), new Operator("*", sum, sum));
+    Expression freedom =
+        call.name().endsWith("_pop") ? count : new Operator("-", count, Constant.ofInteger(1));
+    return Template.format(
+        "CASE WHEN ? = 0 THEN NULL WHEN ? = 0 THEN 0 ELSE ? / (? * ?) END",
+        freedom,
+        numerator,
+        numerator,
+        count,
+        freedom);
+  }
+
+  /** The aggregate rounds to the variance's scale. The extra digits rule out double rounding. */
+  private static Expression computeDeviation(Expression variance) {
+    Expression scale = Call.of("COALESCE", Call.of("scale", variance), ZERO);
+    Expression extendedScale =
+        new Operator("*", Constant.ofInteger(3), Call.of("length", new Cast(variance, "text")));
+    return Call.of("round", Call.of("sqrt", Call.of("round", variance, extendedScale)), scale);
   }
 
   private static Call replaceArgument(Call call, Expression argument) {

@@ -163,3 +163,9 @@ SELECT a.id, b.id FROM one a JOIN parts b ON a.v_int8 = b.v_int4 AND a.v_varchar
 SELECT a.id, b.id FROM one a LEFT JOIN views b ON a.id = b.id + 2 AND a.v_numeric = b.v_numeric AND a.v_enum = b.v_enum;
 SELECT id FROM parts WHERE (id % 3, v_date) IN (SELECT id % 3, v_date FROM one WHERE id > 4);
 SELECT id FROM parts p WHERE NOT EXISTS (SELECT FROM one o WHERE o.id = p.id - 2 AND o.v_uuid = p.v_uuid);
+
+-- Partial variances.
+SELECT id % 7, variance(v_int4), var_pop(v_int8), stddev(v_int8), stddev_pop(id), stddev(id / 7.0), stddev(id * 1e-9), var_samp(3.10), stddev(v_numeric), var_pop(v_numeric) FROM parts GROUP BY 1;
+SELECT stddev(id), stddev_pop(id), variance(id) FILTER (WHERE id = 1), stddev_pop(id) FILTER (WHERE false) FROM parts WHERE id < 2;
+SELECT o.id, stddev(p.id), var_pop(p.v_int2), stddev_pop(o.id + p.id), variance(o.v_int4) FROM one o LEFT JOIN parts p ON p.id % 5 = o.id GROUP BY 1;
+SELECT stddev(id), variance(id) FROM parts WHERE id > 99;
