@@ -47,6 +47,16 @@ acknowledgement was dropped and adding a voter never finished. Call IDs now iden
 Ratis confirms a retransmitted entry that is already in its memory without waiting for the first copy's
 sync. The transport therefore releases replies in order.
 
+The fault checker, on four saturated cores, found the log unavailable for a minute with every voter up.
+Three causes were fixed together, from the logs and the source, so their separate gains are unknown:
+
+- Each commit that timed out was appended again, and the backlog never shrank. A retry now waits for the
+  pending entry, and a node with overdue commits refuses new saves.
+- Virtual threads called into Ratis. One that is next in a lock's queue but has no carrier blocks the
+  appender's heartbeats too. The log's requests now run on platform threads.
+- Leader placement left unreachable submitters out of a candidate's mean, so a voter looked better for having
+  lost a link. They now cost 500 ms, and an advantage must last 3 s.
+
 ## Old disks
 
 | Option | Verdict |

@@ -29,7 +29,7 @@ final class GossipMembership implements Membership {
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
 
-  private record FetchGateways() {}
+  private record FetchGateways() implements Exchange.UrgentRequest {}
 
   /** {@code aliveSinceNanos} is null from the node's failure until its next status. */
   private record Peer(NodeStatus status, @Nullable Long aliveSinceNanos) {}

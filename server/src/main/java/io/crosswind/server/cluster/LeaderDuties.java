@@ -20,6 +20,7 @@ final class LeaderDuties {
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MIN_STABLE_UPTIME = Duration.ofSeconds(3);
   private static final Duration CLOCK_INTERVAL = Duration.ofSeconds(60);
+  private static final Duration MIN_ADVANTAGE_DURATION = Duration.ofSeconds(3);
   private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(10);
 
   /** A report outlives its result, so that an expired result is not mistaken for an unknown ID. */
@@ -30,6 +31,8 @@ final class LeaderDuties {
   private final GossipMembership membership;
   private final LogService log;
   private final LeaderPlacement placement;
+  private Optional<String> preferredLeader = Optional.empty();
+  private long preferredSinceNanos;
   private long clockTerm;
   private long clockNanos;
   private long nextTransferNanos = System.nanoTime();
@@ -140,7 +143,14 @@ final class LeaderDuties {
     Optional<String> better =
         placement.findBetterLeader(
             localNode, rttMillis, activeVoters, membership.listNodes().getFirst().id());
-    if (better.isPresent()) {
+    if (!better.equals(preferredLeader)) {
+      preferredLeader = better;
+      preferredSinceNanos = System.nanoTime();
+    }
+    // A transfer suspends saves for a few round trips, so a brief advantage does not justify one.
+    boolean isLasting = System.nanoTime() - preferredSinceNanos >= MIN_ADVANTAGE_DURATION.toNanos();
+    if (better.isPresent() && (isLasting || isDraining)) {
+      preferredLeader = Optional.empty();
       nextTransferNanos = System.nanoTime() + MIN_TRANSFER_INTERVAL.toNanos();
       LOG.info("transferring the query log's leadership to node {}", better.get());
       voter.transferLeadership(better.get());

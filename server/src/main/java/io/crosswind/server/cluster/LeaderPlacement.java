@@ -15,6 +15,9 @@ final class LeaderPlacement {
   private static final double MIN_GAIN_MILLIS = 10;
   private static final double MIN_GAIN_RATIO = 0.2;
 
+  /** Charged for saves from a node whose direct link to the candidate is down. */
+  private static final int RELAYED_RTT_MILLIS = 500;
+
   /** Until queries arrive, this many are assumed to come from the first listed node. */
   private static final double PRIOR_SAVE_COUNT = 3;
 
@@ -67,11 +70,9 @@ final class LeaderPlacement {
     double totalWeight = 0;
     for (Map.Entry<String, Double> origin : weights.entrySet()) {
       int forwardMillis = rttMillis.getOrDefault(origin.getKey(), Integer.MAX_VALUE);
-      if (forwardMillis != Integer.MAX_VALUE) {
-        totalMillis += origin.getValue() * forwardMillis;
-        totalWeight += origin.getValue();
-      }
+      totalMillis += origin.getValue() * Math.min(forwardMillis, RELAYED_RTT_MILLIS);
+      totalWeight += origin.getValue();
     }
-    return majorityMillis + (totalWeight == 0 ? 0 : totalMillis / totalWeight);
+    return majorityMillis + totalMillis / totalWeight;
   }
 }

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster;
 
+import com.google.common.base.Throwables;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -16,10 +17,10 @@ final class LogService {
   static final long RETRY_AFTER_MILLIS = 1_000;
 
   /** {@code incarnation} is the sender's. The response is a {@link Command.Result}. */
-  record Commit(Command command, long incarnation) {}
+  record Commit(Command command, long incarnation) implements Exchange.UrgentRequest {}
 
   /** The response is {@link Queries} with at most one query. */
-  record Find(String id) {}
+  record Find(String id) implements Exchange.UrgentRequest {}
 
   record ListRecent(int maxCount) {}
 
@@ -69,8 +70,8 @@ final class LogService {
     } catch (IOException failure) {
       QueryException refusal =
           createRefusal(
-              "node %s could not commit to a majority of voters"
-                  .formatted(membership.getLocalNode()));
+              "node %s could not commit: %s"
+                  .formatted(membership.getLocalNode(), Throwables.getRootCause(failure)));
       refusal.addSuppressed(failure);
       throw refusal;
     }

@@ -31,6 +31,9 @@ public interface QueryLog {
   /** Returns whether a leader is known, so that a save is expected to succeed. */
   boolean hasQuorum();
 
+  /** Returns whether saves are refused because earlier commits are overdue. */
+  boolean hasBacklog();
+
   /**
    * {@code listener} runs on a new virtual thread, once, on the node that now owns an unfinished
    * query of a dead or restarted node. The report has this node and the next attempt number. The

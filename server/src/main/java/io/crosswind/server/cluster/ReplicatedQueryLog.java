@@ -74,7 +74,7 @@ final class ReplicatedQueryLog implements QueryLog {
     if (!hasQuorum()) {
       return CompletableFuture.failedFuture(createQuorumRefusal());
     }
-    if (overdueCommandCount.get() > MAX_OVERDUE_COMMAND_COUNT) {
+    if (hasBacklog()) {
       return CompletableFuture.failedFuture(
           LogService.createRefusal("it is working off a backlog"));
     }
@@ -140,6 +140,11 @@ final class ReplicatedQueryLog implements QueryLog {
     return !isClosed
         && voters.stream().filter(membership::isAlive).count() > voters.size() / 2
         && System.nanoTime() - leaderSeenNanos < ELECTION_GRACE.toNanos();
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return overdueCommandCount.get() > MAX_OVERDUE_COMMAND_COUNT;
   }
 
   @Override

@@ -12,6 +12,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class TakeoverScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(TakeoverScheduler.class);
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
+  private static final int TRANSFER_THREAD_COUNT = 256;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   /**
@@ -30,6 +34,17 @@ final class TakeoverScheduler {
   private final GossipMembership membership;
   private final ClusterState state;
   private final LogService log;
+
+  /** Platform threads, because a commit takes Ratis's locks. Each query is queued at most once. */
+  private final ThreadPoolExecutor transferExecutor =
+      new ThreadPoolExecutor(
+          TRANSFER_THREAD_COUNT,
+          TRANSFER_THREAD_COUNT,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("takeover-", 0).factory());
+
   private final Set<String> busyIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> deliveredAttempts = new ConcurrentHashMap<>();
 
@@ -39,6 +54,7 @@ final class TakeoverScheduler {
     this.membership = membership;
     this.state = state;
     this.log = log;
+    transferExecutor.allowCoreThreadTimeOut(true);
   }
 
   void scheduleTakeovers() {
@@ -51,7 +67,7 @@ final class TakeoverScheduler {
     for (LoggedQuery query : state.listUnfinishedQueries()) {
       String id = query.getReport().id();
       if ((isOrphaned(query) || isUndelivered(query)) && busyIds.add(id)) {
-        Thread.startVirtualThread(() -> transferQuery(id));
+        transferExecutor.execute(() -> transferQuery(id));
       }
     }
   }

@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 final class VoterSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(VoterSupervisor.class);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+  private static final Duration COMMIT_STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
 
   /** Longer than a round trip, so that the next voter sees the first one's request. */
@@ -21,6 +22,8 @@ final class VoterSupervisor {
   private final GossipMembership membership;
   private long nextStartNanos = System.nanoTime();
   private long leaderSeenNanos = System.nanoTime();
+  private long committedIndex;
+  private long progressNanos;
   private boolean isClosed;
 
   VoterSupervisor(RaftVoter voter, GossipMembership membership) {
@@ -40,6 +43,11 @@ final class VoterSupervisor {
       } else if (voter.hasFailed()) {
         voter.stop();
         throw new IOException("the Raft server stopped");
+      } else if (isLeaderStuck()) {
+        voter.stop();
+        throw new IOException(
+            "the leader has committed nothing for %d s"
+                .formatted(COMMIT_STALL_TIMEOUT.toSeconds()));
       } else if (voter.isStarted()) {
         replaceDeadLeader();
       } else {
@@ -61,6 +69,18 @@ final class VoterSupervisor {
     } catch (IOException failure) {
       LOG.warn("cannot close the query log", failure);
     }
+  }
+
+  /** A leader whose heartbeats work keeps its term even if it cannot commit, unless it restarts. */
+  private boolean isLeaderStuck() {
+    RaftVoter.State state = voter.getState();
+    if (state.leaderTerm() == 0
+        || state.committedIndex() == state.lastIndex()
+        || state.committedIndex() != committedIndex) {
+      committedIndex = state.committedIndex();
+      progressNanos = System.nanoTime();
+    }
+    return System.nanoTime() - progressNanos > COMMIT_STALL_TIMEOUT.toNanos();
   }
 
   private boolean isRetired() {

@@ -19,6 +19,12 @@ public interface Exchange {
     BULK
   }
 
+  /**
+   * Marks a request that is answered on a platform thread. Virtual threads are not preempted, so on
+   * a saturated node they wait for seconds, and so does every thread behind them in a lock's queue.
+   */
+  interface UrgentRequest {}
+
   /** Chooses the path of each message. A silent link is bypassed whatever the router says. */
   interface Router {
     /** Returns the node to relay through, or null for the direct link. Must not block. */
@@ -38,14 +44,14 @@ public interface Exchange {
   void sendDirect(String node, Object message, Priority priority);
 
   /**
-   * {@code handler} gets the sender and the request on a new virtual thread and returns a non-null
-   * record or scalar. Its exception reaches the caller as a QueryException.
+   * {@code handler} gets the sender and the request on its own thread and returns a non-null record
+   * or scalar. Its exception reaches the caller as a QueryException.
    */
   <Q, R> void registerCallHandler(Class<Q> type, BiFunction<String, Q, R> handler);
 
   /**
    * Sends a request once. On timeout, or once the node is unreachable, the future fails with a
-   * transient QueryException (08006). The future completes on a virtual thread.
+   * transient QueryException (08006). The future never completes on the event loop.
    */
   <R> CompletableFuture<R> call(String node, Object request, Class<R> type, Duration timeout);
 

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class TcpExchange implements Exchange, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TcpExchange.class);
 
+  private static final int MAX_URGENT_THREAD_COUNT = 1_024;
+
   private record Handler(Class<?> type, BiFunction<String, Object, Object> function) {}
 
   private record PendingCall(String node, CompletableFuture<Envelope> response) {}
@@ -35,6 +40,15 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   // A random start keeps a response to an earlier process from matching a new call.
   private final AtomicLong lastCallId =
       new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
+  private final Executor urgentExecutor =
+      new ThreadPoolExecutor(
+          0,
+          MAX_URGENT_THREAD_COUNT,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("urgent-call-", 0).factory(),
+          (task, _) -> Thread.startVirtualThread(task));
   private volatile Router router = (_, _) -> null;
 
   public TcpExchange(ClusterConfig config, String nodeId) {
@@ -165,6 +179,12 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     transport.close();
   }
 
+  private Executor chooseExecutor(Class<?> requestType) {
+    return UrgentRequest.class.isAssignableFrom(requestType)
+        ? urgentExecutor
+        : Thread::startVirtualThread;
+  }
+
   private boolean isLocal(String node) {
     return node.equals(transport.getLocalNode());
   }
@@ -184,7 +204,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
           Handler handler = getCallHandler(Envelope.getTypeId(request.getClass()));
           return type.cast(handler.function().apply(transport.getLocalNode(), request));
         },
-        Thread::startVirtualThread);
+        chooseExecutor(request.getClass()));
   }
 
   private <R> CompletableFuture<R> callRemotely(String node, Object request, Class<R> type) {
@@ -193,7 +213,8 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     CompletableFuture<Envelope> response = new CompletableFuture<>();
     pendingCalls.put(callId, new PendingCall(node, response));
     CompletableFuture<R> result =
-        response.thenApplyAsync(reply -> decodeResponse(reply, type), Thread::startVirtualThread);
+        response.thenApplyAsync(
+            reply -> decodeResponse(reply, type), chooseExecutor(request.getClass()));
     var _ = result.whenComplete((_, _) -> pendingCalls.remove(callId));
     sendEnvelope(node, envelope);
     return result;
@@ -206,7 +227,9 @@ public final class TcpExchange implements Exchange, AutoCloseable {
 
   private void receiveEnvelope(String sender, Envelope envelope) {
     if (envelope.callId() > 0) {
-      Thread.startVirtualThread(() -> sendEnvelope(sender, answerCall(sender, envelope)));
+      Handler handler = handlers.get(envelope.typeId());
+      chooseExecutor(handler == null ? Object.class : handler.type())
+          .execute(() -> sendEnvelope(sender, answerCall(sender, envelope)));
     } else if (envelope.callId() < 0) {
       PendingCall call = pendingCalls.get(-envelope.callId());
       if (call != null) {

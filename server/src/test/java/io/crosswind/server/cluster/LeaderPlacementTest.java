@@ -14,6 +14,24 @@ class LeaderPlacementTest {
           "eu", Map.of("east", 85, "west", 140, "eu", 0));
 
   @Test
+  void neverPrefersVoterBecauseOneOfItsLinksIsDown() {
+    int down = Integer.MAX_VALUE;
+    Map<String, Map<String, Integer>> rttMillis =
+        Map.of(
+            "east",
+            Map.of("east", 0, "west", 65, "eu", 85),
+            "west",
+            Map.of("east", 65, "west", 0, "eu", down),
+            "eu",
+            Map.of("east", 85, "west", down, "eu", 0));
+    LeaderPlacement placement = new LeaderPlacement();
+    IntStream.range(0, 1_000)
+        .forEach(index -> placement.recordSave(index % 2 == 0 ? "eu" : "west"));
+
+    assertThat(placement.findBetterLeader("east", rttMillis, rttMillis.keySet(), "east")).isEmpty();
+  }
+
+  @Test
   void prefersTheFirstNodeUntilQueriesArriveElsewhere() {
     LeaderPlacement placement = new LeaderPlacement();
     assertThat(placement.findBetterLeader("eu", RTT_MILLIS, RTT_MILLIS.keySet(), "east"))

@@ -62,7 +62,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     START_ELECTION
   }
 
-  private record Call(Procedure procedure, byte[] proto) {}
+  private record Call(Procedure procedure, byte[] proto) implements Exchange.UrgentRequest {}
 
   private final Exchange exchange;
   private final LongPredicate isElectable;

@@ -31,6 +31,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -54,6 +55,7 @@ public final class RaftVoter {
    *
    * @param leaderTerm the term if this node is the leader and has applied all earlier terms, else 0
    * @param followedLeader the leader, if this node is a follower that knows one
+   * @param voters the old voters until a change of voters is complete
    */
   public record State(
       long leaderTerm,
@@ -162,6 +164,7 @@ public final class RaftVoter {
       return State.STOPPED;
     }
     RaftServer.Division division = current.division();
+    RaftConfiguration configuration = division.getRaftConf();
     long term = division.getInfo().getCurrentTerm();
     RaftPeerId leader = division.getInfo().isFollower() ? division.getInfo().getLeaderId() : null;
     return new State(
@@ -169,9 +172,10 @@ public final class RaftVoter {
         leader == null ? null : leader.toString(),
         division.getRaftLog().getNextIndex() - 1,
         division.getRaftLog().getLastCommittedIndex(),
-        division.getRaftConf().getCurrentPeers().stream()
-            .map(peer -> peer.getId().toString())
-            .collect(Collectors.toSet()));
+        (configuration.getPreviousPeers().isEmpty()
+                ? configuration.getCurrentPeers()
+                : configuration.getPreviousPeers())
+            .stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()));
   }
 
   /**

@@ -168,6 +168,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
     if (!services.catalogService().isLoaded()) {
       return Optional.of("the node is importing the schemas of the sources");
     }
+    if (services.queryLog().hasQuorum() && services.queryLog().hasBacklog()) {
+      return Optional.of("the query log is working off a backlog");
+    }
     return services.queryLog().hasQuorum()
         ? Optional.empty()
         : Optional.of("the cluster has no quorum, so queries cannot be saved");
