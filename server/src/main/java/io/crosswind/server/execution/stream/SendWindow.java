@@ -136,6 +136,12 @@ final class SendWindow {
         && !Objects.equals(pending.relay, link.findRelay(pending.byteCount))) {
       return true;
     }
+    // The first acknowledgement through a new relay is lost if the way back has not moved yet.
+    if (pending.relay != null
+        && Math.min(ageNanos, nowNanos - lastProgressNanos)
+            > (REROUTE_DELAY_NANOS + 2 * minRoundTripNanos) << backoffExponent) {
+      return true;
+    }
     long delayNanos = RESEND_DELAY_NANOS << backoffExponent;
     return ageNanos > delayNanos
         && (pending.byteCount <= MAX_SMALL_CHUNK_BYTES
