@@ -152,7 +152,7 @@ final class BlockSplitter {
         || groups.size() < block.from().size()) {
       return false;
     }
-    List<Expression> original = listJoinConjuncts(unsplit);
+    List<Expression> original = Blocks.listJoinConjuncts(unsplit);
     Set<String> aliases = new HashSet<>();
     groups.forEach(each -> aliases.addAll(each.aliases));
     if (original.isEmpty()
@@ -164,17 +164,11 @@ final class BlockSplitter {
     }
     Set<String> shippedAliases = new HashSet<>(aliases);
     shippedAliases.removeAll(group.aliases);
-    return listJoinConjuncts(block).stream()
+    return Blocks.listJoinConjuncts(block).stream()
             .allMatch(conjunct -> canShipSubqueries(conjunct, group))
         && listUsedColumns(shippedAliases).stream()
             .allMatch(column ->
                 shippability.isShippableValue(context.types.getType(column), group.sources));
-  }
-
-  private static List<Expression> listJoinConjuncts(Select select) {
-    List<Expression> conjuncts = new ArrayList<>(select.where());
-    select.from().forEach(entry -> conjuncts.addAll(entry.on()));
-    return conjuncts;
   }
 
   /** Arrays have no index, so a correlated subquery must be one that PostgreSQL runs as a join. */
@@ -252,8 +246,8 @@ final class BlockSplitter {
     if (extractCompleteAggregation(group)) {
       return true;
     }
-    PartialAggregator.Result result =
-        new PartialAggregator(context, shippability, group, block).splitAggregates().orElse(null);
+    PartialAggregator aggregator = new PartialAggregator(context, shippability, group, block);
+    PartialAggregator.Result result = aggregator.splitAggregates().orElse(null);
     if (result == null) {
       return false;
     }
@@ -262,18 +256,7 @@ final class BlockSplitter {
     Set<Expression> groupKeys = listUsedColumns(group.aliases);
     Stream.concat(result.keyExpressions().stream(), result.partials().stream())
         .forEach(each -> groupKeys.remove(context.exposeExpression(group.getAlias(), each)));
-    // Merged rows must be interchangeable, unless the block itself merges them.
-    List<Expression> blockKeys =
-        block.from().size() == 1 && block.where().isEmpty() && unaggregated.grouping() != null
-            ? unaggregated.grouping().keys()
-            : List.of();
-    if (!Stream.concat(groupKeys.stream(), result.keyExpressions().stream())
-        .allMatch(key ->
-            (context.types.isByteComparable(context.types.getType(key))
-                    || (!(key instanceof Column)
-                        || (blockKeys.contains(key)
-                            && result.partials().size() == countAggregates(block))))
-                && shippability.isShippableKey(key, group.sources))) {
+    if (!groupKeys.stream().allMatch(key -> aggregator.canGroupBy(key, result.residual()))) {
       block = unaggregated;
       return false;
     }
@@ -287,14 +270,6 @@ final class BlockSplitter {
     replaceGroup(group, outputs, keys, targets -> group.createBody(targets).withGrouping(grouping));
     decomposer.markLastFragmentAsPartialAggregate();
     return true;
-  }
-
-  private long countAggregates(Select select) {
-    Set<Expression> aggregates = new HashSet<>();
-    for (Expression output : Expressions.listOutputExpressions(select)) {
-      Expressions.visitShallow(output, aggregates::add);
-    }
-    return aggregates.stream().filter(context.functions::isAggregate).count();
   }
 
   /** Groups at the sources alone if no group spans two of them. */

@@ -15,8 +15,10 @@ import io.crosswind.planner.sql.Query.Grouping;
 import io.crosswind.planner.sql.Query.Select;
 import io.crosswind.planner.sql.Query.With;
 import io.crosswind.planner.sql.Trees;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -76,6 +78,12 @@ final class Blocks {
           removeDefinedNames(child, names);
           return child;
         });
+  }
+
+  static List<Expression> listJoinConjuncts(Select select) {
+    List<Expression> conjuncts = new ArrayList<>(select.where());
+    select.from().forEach(entry -> conjuncts.addAll(entry.on()));
+    return conjuncts;
   }
 
   static int countReferences(Query query, CommonTable table) {

@@ -9,9 +9,11 @@ import io.crosswind.planner.sql.Expression.Constant;
 import io.crosswind.planner.sql.Expression.Operator;
 import io.crosswind.planner.sql.Expression.Template;
 import io.crosswind.planner.sql.Expressions;
+import io.crosswind.planner.sql.FromEntry.FragmentReference;
 import io.crosswind.planner.sql.Query.Grouping;
 import io.crosswind.planner.sql.Query.Select;
 import io.crosswind.planner.sql.Trees;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -80,6 +82,45 @@ final class PartialAggregator {
     return isValid
         ? Optional.of(new Result(residual.withGrouping(finalGrouping), keyExpressions, partials))
         : Optional.empty();
+  }
+
+  /**
+   * Returns whether rows with equal values of {@code column} are interchangeable for {@code
+   * residual}. Values such as 1.0 and 1.00 are, if it only compares them or groups by them.
+   */
+  boolean canGroupBy(Expression column, Select residual) {
+    ValueType type = context.types.getType(column);
+    if (!shippability.isShippableKey(column, group.sources)) {
+      return false;
+    }
+    if (context.types.isByteComparable(type)) {
+      return true;
+    }
+    List<Expression> uses = new ArrayList<>();
+    for (Expression conjunct : Blocks.listJoinConjuncts(residual)) {
+      uses.addAll(
+          conjunct instanceof Operator(var symbol, var left, var right)
+                  && FunctionTraits.COMPARISONS.contains(symbol)
+              ? List.of(left, right)
+              : List.of(conjunct));
+    }
+    List<Expression> outputs = Expressions.listOutputExpressions(residual);
+    uses.addAll(residual.grouping() == null ? outputs : residual.grouping().keys());
+    return Types.isOrderedScalar(type.name())
+        && context.types.isDeterministic(type)
+        && residual.from().stream()
+            .allMatch(entry ->
+                entry.alias().equals(group.getAlias())
+                    || entry.relation() instanceof FragmentReference)
+        && uses.stream()
+            .allMatch(use -> use.equals(column) || !Expressions.contains(use, column::equals))
+        && outputs.stream()
+            .noneMatch(output ->
+                Expressions.contains(
+                    output,
+                    node ->
+                        context.functions.isAggregate(node)
+                            && Expressions.contains(node, column::equals)));
   }
 
   private boolean isPushableKey(Expression key) {

@@ -27,6 +27,7 @@ import io.crosswind.planner.sql.Query.Select;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -96,8 +97,26 @@ final class Shippability {
           "EXTRACT",
           "date_trunc",
           "date_part");
+
+  /** The otherwise shippable functions that the oldest supported source, version 14, lacks. */
+  private static final Map<Integer, Set<String>> FUNCTIONS_BY_FIRST_VERSION =
+      Map.of(
+          15, Set.of("regexp_count", "regexp_instr", "regexp_like", "regexp_substr"),
+          16, Set.of("any_value", "erf", "erfc"),
+          17,
+              Set.of(
+                  "to_bin",
+                  "to_oct",
+                  "uuid_extract_timestamp",
+                  "uuid_extract_version",
+                  "unicode_assigned",
+                  "xmltext"),
+          18,
+              Set.of(
+                  "array_reverse", "array_sort", "casefold", "crc32", "crc32c", "gamma", "lgamma"));
+
   private static final Pattern LOCAL_WORDS =
-      Pattern.compile("USER|CURRENT_[A-Z]|SELECT|OPERATOR|COLLAT(?!E \"C\")");
+      Pattern.compile("USER|JSON|CURRENT_[A-Z]|SELECT|OPERATOR|COLLAT(?!E \"C\")");
   private static final Pattern DATE_FORMAT_WITHOUT_LOCALE =
       Pattern.compile("(?!.*[Tt][Mm])(?=.*(YY|MM|DD|HH|Mon|Day|Dy|Q|IW)).*");
 
@@ -172,13 +191,27 @@ final class Shippability {
       case Constant constant -> isShippableType(constant.type(), sources);
       case Cast cast -> isShippableType(cast.type(), sources);
       case Operator operator -> !operator.symbol().equals("@@");
-      case Call call -> isShippableCall(call);
+      case Call call -> isShippableCall(call) && existsAtSources(call, sources);
       case Template template ->
           template.texts().stream()
               .noneMatch(text -> text.length() > 3 && LOCAL_WORDS.matcher(text).find());
       case Parameter _ -> false;
       default -> true;
     };
+  }
+
+  private boolean existsAtSources(Call call, List<String> sources) {
+    boolean hasPosition =
+        call.name().equals("regexp_replace")
+            && call.arguments().size() > 3
+            && Types.isInteger(context.types.getType(call.arguments().get(3)).name());
+    String name = hasPosition ? "regexp_instr" : call.name(); // Those overloads are as recent.
+    return FUNCTIONS_BY_FIRST_VERSION.entrySet().stream()
+        .filter(entry -> entry.getValue().contains(name))
+        .allMatch(entry ->
+            sources.stream()
+                .map(context.request.catalog().sources()::get)
+                .allMatch(profile -> profile != null && profile.majorVersion() >= entry.getKey()));
   }
 
   private boolean isShippableCall(Call call) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,9 +38,6 @@ final class StepEvaluator {
   /** A node stage with less input than this runs at the coordinator. */
   private static final double MIN_REMOTE_STAGE_BYTES = 200_000;
 
-  /** Servers behind one node count as one if their times are within about this factor. */
-  private static final double SPEED_CLASS_RATIO = 1.6;
-
   /**
    * A source holds array parameters in memory. This many bytes cost a second, and twice as many
    * eight.
@@ -49,26 +45,16 @@ final class StepEvaluator {
   private static final double COSTLY_PARAMETER_BYTES = 16e6;
 
   private static final double MESSAGE_BYTES = 500;
-  private static final Work NOMINAL_WORK = new Work(100, 5_000, 0.02);
 
   final Map<String, Site.Server> servers;
 
   private final QueryContext context;
   private final QueryEstimator estimator;
   private final CostModel costModel;
+  private final ServerGroups serverGroups;
   final Observations observations;
   private final @Nullable RandomGenerator siteRandom;
-  private final Map<Site.Server, Double> nominalSeconds = new HashMap<>();
   private final Map<Long, Step> steps = new HashMap<>();
-  private final IdentityHashMap<List<String>, List<Gateway>> gatewaysBySources =
-      new IdentityHashMap<>();
-
-  /**
-   * The similarly fast servers of a fragment behind one node. {@code share} is their fraction of
-   * its servers.
-   */
-  private record Gateway(
-      Site.Server slowestServer, double share, double nodeShare, int serverCount) {}
 
   /** {@code siteRandom} places each node stage on a random node unless it is null. */
   StepEvaluator(
@@ -83,6 +69,7 @@ final class StepEvaluator {
     this.costModel = costModel;
     this.observations = observations;
     this.servers = servers;
+    this.serverGroups = new ServerGroups(costModel, servers);
     this.siteRandom = siteRandom;
   }
 
@@ -218,11 +205,11 @@ final class StepEvaluator {
   private Step placeAtSources(Step step) {
     List<Step.Location> locations = new ArrayList<>();
     double costSeconds = 0;
-    for (Gateway gateway : listGateways(step.getFragment().sources())) {
+    for (ServerGroups.Group group : serverGroups.listGroups(step.getFragment().sources())) {
       Placement placement =
-          predictPlacement(step, gateway.slowestServer(), gateway.share(), gateway.nodeShare(), 0);
+          predictPlacement(step, group.slowestServer(), group.share(), group.nodeShare(), 0);
       locations.add(placement.location());
-      costSeconds += placement.transferCost() + placement.workCost() * gateway.serverCount();
+      costSeconds += placement.transferCost() + placement.workCost() * group.serverCount();
     }
     double parameterBytes =
         step.inputs().values().stream().mapToDouble(Step::getByteCount).sum()
@@ -377,38 +364,5 @@ final class StepEvaluator {
       }
     }
     return Math.max(0, seconds);
-  }
-
-  private List<Gateway> listGateways(List<String> sources) {
-    return gatewaysBySources.computeIfAbsent(sources, this::groupServers);
-  }
-
-  private List<Gateway> groupServers(List<String> sources) {
-    Map<Map.Entry<String, Long>, List<Site.Server>> groups = new LinkedHashMap<>();
-    Map<String, Integer> countsByNode = new HashMap<>();
-    for (String source : sources) {
-      Site.Server server = Objects.requireNonNull(servers.get(source));
-      long speedClass =
-          Math.round(Math.log(predictNominalSeconds(server)) / Math.log(SPEED_CLASS_RATIO));
-      groups
-          .computeIfAbsent(Map.entry(server.node(), speedClass), _ -> new ArrayList<>())
-          .add(server);
-      countsByNode.merge(server.node(), 1, Integer::sum);
-    }
-    List<Gateway> gateways = new ArrayList<>();
-    for (List<Site.Server> members : groups.values()) {
-      Site.Server slowest =
-          Collections.max(members, Comparator.comparingDouble(this::predictNominalSeconds));
-      double nodeShare = countsByNode.getOrDefault(slowest.node(), 0) / (double) sources.size();
-      gateways.add(
-          new Gateway(
-              slowest, members.size() / (double) sources.size(), nodeShare, members.size()));
-    }
-    return gateways;
-  }
-
-  private double predictNominalSeconds(Site.Server server) {
-    return nominalSeconds.computeIfAbsent(
-        server, _ -> costModel.predictStageSeconds(server, NOMINAL_WORK, 0));
   }
 }

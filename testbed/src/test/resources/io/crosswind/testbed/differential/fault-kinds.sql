@@ -169,3 +169,8 @@ SELECT id % 7, variance(v_int4), var_pop(v_int8), stddev(v_int8), stddev_pop(id)
 SELECT stddev(id), stddev_pop(id), variance(id) FILTER (WHERE id = 1), stddev_pop(id) FILTER (WHERE false) FROM parts WHERE id < 2;
 SELECT o.id, stddev(p.id), var_pop(p.v_int2), stddev_pop(o.id + p.id), variance(o.v_int4) FROM one o LEFT JOIN parts p ON p.id % 5 = o.id GROUP BY 1;
 SELECT stddev(id), variance(id) FROM parts WHERE id > 99;
+
+-- Partial aggregates by keys whose equal values differ in text.
+SELECT o.id, count(*), sum(p.id) FROM one o JOIN parts p ON p.v_numeric = o.v_numeric AND p.v_interval >= o.v_interval GROUP BY 1;
+SELECT o.id, count(*), sum(p.v_numeric * o.id), count(DISTINCT p.v_numeric::text) FROM one o JOIN parts p ON p.v_numeric = o.v_numeric GROUP BY 1;
+SELECT o.id, count(*) FROM one o JOIN parts p ON p.v_numeric = o.v_numeric AND scale(p.v_numeric) <> scale(o.v_numeric) GROUP BY 1;

@@ -1,0 +1,71 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Groups a fragment's servers, so that a search takes time by regions and not by partitions. */
+final class ServerGroups {
+  /** Servers behind one node count as one if their times are within about this factor. */
+  private static final double SPEED_CLASS_RATIO = 1.6;
+
+  private static final Work NOMINAL_WORK = new Work(100, 5_000, 0.02);
+
+  private final Map<Site.Server, Double> nominalSeconds = new HashMap<>();
+  private final IdentityHashMap<List<String>, List<Group>> groupsBySources =
+      new IdentityHashMap<>();
+  private final CostModel costModel;
+  private final Map<String, Site.Server> servers;
+
+  /**
+   * The similarly fast servers of a fragment behind one node. {@code share} is their fraction of
+   * its servers.
+   */
+  record Group(Site.Server slowestServer, double share, double nodeShare, int serverCount) {}
+
+  ServerGroups(CostModel costModel, Map<String, Site.Server> servers) {
+    this.costModel = costModel;
+    this.servers = servers;
+  }
+
+  List<Group> listGroups(List<String> sources) {
+    return groupsBySources.computeIfAbsent(sources, this::groupServers);
+  }
+
+  private List<Group> groupServers(List<String> sources) {
+    Map<Map.Entry<String, Long>, List<Site.Server>> groups = new LinkedHashMap<>();
+    Map<String, Integer> countsByNode = new HashMap<>();
+    for (String source : sources) {
+      Site.Server server = Objects.requireNonNull(servers.get(source));
+      long speedClass =
+          Math.round(Math.log(predictNominalSeconds(server)) / Math.log(SPEED_CLASS_RATIO));
+      groups
+          .computeIfAbsent(Map.entry(server.node(), speedClass), _ -> new ArrayList<>())
+          .add(server);
+      countsByNode.merge(server.node(), 1, Integer::sum);
+    }
+    List<Group> result = new ArrayList<>();
+    for (List<Site.Server> members : groups.values()) {
+      Site.Server slowest =
+          Collections.max(members, Comparator.comparingDouble(this::predictNominalSeconds));
+      double nodeShare = countsByNode.getOrDefault(slowest.node(), 0) / (double) sources.size();
+      result.add(
+          new Group(slowest, members.size() / (double) sources.size(), nodeShare, members.size()));
+    }
+    return result;
+  }
+
+  private double predictNominalSeconds(Site.Server server) {
+    return nominalSeconds.computeIfAbsent(
+        server, _ -> costModel.predictStageSeconds(server, NOMINAL_WORK, 0));
+  }
+}
