@@ -32,3 +32,25 @@ Shutdown hooks do not run after SIGKILL, and `PR_SET_PDEATHSIG` fires when the p
 and misses the private PostgreSQL of a killed node. A small shell process reads process IDs from a
 pipe and cleans up when the pipe closes. Normal shutdown uses the same path, so every test covers it.
 It takes 0.25 s for four servers.
+
+## Nodes need their own sessions
+
+In the first fault runs on a busy machine a node needed 40 to 70 s to restart, and the cluster looked
+far less available than it was. `/proc/PID/autogroup` showed why: all nodes had inherited the
+testbed's session and shared one CPU weight, while every PostgreSQL backend had a weight of its own.
+With `setsid` for each node, restarts in the same seeded runs took 11 to 24 s at a higher load average.
+A fix to the query log landed at the same time, so the two gains are not separated.
+
+## JVM options of the launcher
+
+Five nodes started at once on two cores of a shared machine, two rounds:
+
+| Options | Until all are healthy | CPU of one node |
+|---|---|---|
+| G1, pause goal 20 ms (chosen) | 26, 31 s | 10.5, 12.0 s |
+| ZGC | 33, 37 s | 14.5, 14.8 s |
+| Parallel | 30, 32 s | 11.9, 11.7 s |
+| G1, first-tier compiler only | 21, 23 s | 8.1, 8.5 s |
+
+G1 starts fastest among the collectors. Their effect on query latency has not been measured. Only the
+demo, on few cores, turns the optimizing compiler off. An AOT cache has not been tried.

@@ -6,6 +6,7 @@ import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.WorkloadKind;
+import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.fleet.Layout;
@@ -57,7 +58,7 @@ public final class Demo {
   public static Deployment startDeployment() throws InterruptedException {
     Workload workload = WorkloadKind.FREIGHT.createWorkload(SOURCE_COUNT, SCALE);
     // Sources that share a core get half of it, so that a busy one leaves time for the others.
-    double cpuShare = Runtime.getRuntime().availableProcessors() < SOURCE_COUNT ? 0.5 : 1;
+    double cpuShare = sharesCores() ? 0.5 : 1;
     List<SourceSpec> sources =
         Deployment.listSourceSpecs(workload, /* hasReplicas= */ false).stream()
             .map(source -> source.withCpuShare(cpuShare))
@@ -69,7 +70,12 @@ public final class Demo {
   public boolean runPhases() throws SQLException {
     Fleet fleet = deployment.fleet();
     output.println("Starting one Crosswind node in each region");
-    fleet.startCluster(deployment.createClusterSpec(Layout.REGIONAL));
+    ClusterSpec cluster = deployment.createClusterSpec(Layout.REGIONAL);
+    if (sharesCores() && System.getenv("JAVA_OPTS") == null) {
+      // On few cores, the optimizing compilers of five JVMs delay start-up by a third.
+      cluster = cluster.withEnvironmentVariable("JAVA_OPTS", "-XX:TieredStopAtLevel=1");
+    }
+    fleet.startCluster(cluster);
     runPhase("First queries: cold nodes and no history");
     runPhase("Steady conditions");
 
@@ -91,6 +97,10 @@ public final class Demo {
       network.setLink(homeRegion, CONGESTED_REGION, normal);
     }
     return differenceCount == 0;
+  }
+
+  private static boolean sharesCores() {
+    return Runtime.getRuntime().availableProcessors() < SOURCE_COUNT;
   }
 
   private String findSourceOf(String tableName) {

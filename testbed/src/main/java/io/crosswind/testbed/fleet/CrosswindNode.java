@@ -141,7 +141,11 @@ public final class CrosswindNode {
   }
 
   public void waitUntilHealthy() {
-    getProcess().waitUntilReady(this::isHealthy, HEALTH_TIMEOUT);
+    waitUntilHealthy(HEALTH_TIMEOUT);
+  }
+
+  void waitUntilHealthy(Duration timeout) {
+    getProcess().waitUntilReady(this::isHealthy, timeout);
   }
 
   public boolean isHealthy() {

@@ -10,6 +10,7 @@ import io.crosswind.testbed.wan.Network;
 import io.crosswind.testbed.wan.SimulatedNetwork;
 import io.crosswind.testbed.wan.Site;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +26,9 @@ import java.util.Optional;
  */
 public final class Fleet implements AutoCloseable {
   private static final double REFERENCE_CPU_SHARE = 1;
+
+  /** Five nodes that share two busy cores need about two minutes. */
+  private static final Duration CLUSTER_START_TIMEOUT = Duration.ofMinutes(6);
 
   private final FleetContext context;
   private final PostgresServer reference;
@@ -140,7 +144,7 @@ public final class Fleet implements AutoCloseable {
       node.configure(cluster, getConfigurationFile(), security);
       node.start();
     }
-    Parallel.runForEach(nodes, CrosswindNode::waitUntilHealthy);
+    Parallel.runForEach(nodes, node -> node.waitUntilHealthy(CLUSTER_START_TIMEOUT));
   }
 
   /** Kills all nodes and deletes their data directories. The databases keep running. */
