@@ -54,3 +54,26 @@ on random values; the rest use `record_send`, once per batch and column.
 A cancel request is unauthenticated, so broadcasting it would let one packet cause traffic on every
 link. The upper bits of the process ID are a hash of the node's ID instead. An index into the
 configured nodes would change when the configuration does.
+
+`record_send` needs text that parses back. Under `DateStyle = SQL` a timestamp ends in an abbreviation
+such as `IST`, which PostgreSQL reads as Israel's even if it was printed for India. The first
+version converted it anyway, and its test passed because it used a zone with a unique abbreviation.
+Binary results are now refused under settings whose text is lossy.
+
+## Memory that clients hold
+
+Limits per session were the first design: 16 MiB of read-ahead and 8 million characters of prepared
+statements. Multiplied by 10,000 sessions they bound nothing. Each client now has 64 KiB of its own,
+and everything above that comes from one budget of a sixteenth of the heap. Large requests can be
+refused because of other clients, but ordinary ones cannot.
+
+## Exports
+
+Of 10.5 million rows through one node, JDBC took 13.7 s where the busiest link needs 11.9 s, so the
+encoder was left as it is. HTTP took 28.6 s: a stored result can be read only once the query has
+succeeded, and its pages are read one after another. In a profile that covered both, JSON string
+escaping had 12% of the node's samples and `DataRow` encoding 7%.
+
+Two earlier runs on the same overloaded machine failed: after the first export the node refused the
+next query for lack of a quorum, once on a single node that had logged nothing for 27 s. The host was
+short of memory at the time. The cause was not found, and a third run with a GC log did not show it.
