@@ -66,7 +66,7 @@ public final class ConfigurationFile {
     entry.put("password_env", PASSWORD_VARIABLE);
     entry.put(
         "url",
-        "postgresql://%s@%s:%d/%s"
+        "postgresql://%s@%s:%d/%s?sslmode=disable"
             .formatted(PostgresServer.READER_USER, host, port, PostgresServer.DATABASE));
     return entry;
   }
