@@ -174,3 +174,9 @@ SELECT stddev(id), variance(id) FROM parts WHERE id > 99;
 SELECT o.id, count(*), sum(p.id) FROM one o JOIN parts p ON p.v_numeric = o.v_numeric AND p.v_interval >= o.v_interval GROUP BY 1;
 SELECT o.id, count(*), sum(p.v_numeric * o.id), count(DISTINCT p.v_numeric::text) FROM one o JOIN parts p ON p.v_numeric = o.v_numeric GROUP BY 1;
 SELECT o.id, count(*) FROM one o JOIN parts p ON p.v_numeric = o.v_numeric AND scale(p.v_numeric) <> scale(o.v_numeric) GROUP BY 1;
+-- Two key columns of one input that come from different rows of it.
+WITH w AS MATERIALIZED (SELECT id, v_int4 FROM one WHERE id < 6) SELECT p.id FROM parts p, w a, w b WHERE p.id = a.id AND p.v_int4 = b.v_int4;
+WITH w AS MATERIALIZED (SELECT id, v_int4 FROM one WHERE id < 6) SELECT id FROM parts WHERE id IN (SELECT id FROM w) AND v_int4 IN (SELECT v_int4 FROM w);
+SELECT p.id, a.v_int4, b.id FROM parts p, one a, one b WHERE p.id = a.id AND p.v_int4 = b.v_int4 AND a.id < 6 AND b.id < 6;
+SELECT a.id, s.total FROM one a JOIN (SELECT id, v_int4, count(*) OVER (PARTITION BY id) AS total FROM parts) s USING (id, v_int4);
+SELECT a.id FROM one a WHERE (a.id, a.v_int4) NOT IN (SELECT v_int2, v_int4 FROM parts WHERE v_int2 > 1);
