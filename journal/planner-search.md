@@ -41,7 +41,7 @@ Best of 25 to 30 runs on a shared machine, parse and search together:
 | The same, with a budget divided by the square of the fragments | 180 |
 
 A cold JVM matters more than the algorithm: the mean was 61 ms over the first 31 queries, 17 ms over the next 31, and
-about 10 ms until some 600, against 1.8 ms when compiled. The profile is flat, with no method above a few percent.
+about 10 ms until some 600, against 1.8 ms when compiled. The profile is flat: normalizing, decomposing, searching and emitting each take a fifth to a third.
 
 ## Estimation errors that changed plans
 
