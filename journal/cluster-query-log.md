@@ -81,3 +81,12 @@ ordinary restart.
   would break the promise. Known IDs are answered from memory.
 - **A refused save may still commit.** Its node then writes a failed state and frees the idempotency key,
   unless a resubmission has already been given the ID, in which case the query is taken over and runs.
+
+## Power loss
+
+The first run cut the power of two voters in turn and then of all 15 nodes twice. Of 1,235 acknowledged queries none
+was lost or wrong, but three failed: they were taken over by a node that had not yet imported the schemas. A takeover
+now retries that error, and in a second run with two losses of all nodes, all 464 succeeded.
+
+A snapshot is written on the thread that applies commits, every 10,000 entries, so saves pause meanwhile. That pause
+has not been measured.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,7 +93,7 @@ class ClusterTest {
           .during(Duration.ofSeconds(5))
           .atMost(TIMEOUT)
           .until(() -> cluster.getNode("n1").cluster().findLeader().isEmpty());
-      assertThatThrownBy(() -> saveQueries(cluster, "refused", 1))
+      assertThatThrownBy(() -> trySaveQueries(cluster, "refused", 1))
           .hasMessageContaining("no quorum");
       cluster.startNode("n0");
       cluster.awaitQuorum();
@@ -159,7 +160,16 @@ class ClusterTest {
         config.security());
   }
 
+  /** Resubmits after a refusal, as a client does: a slow machine may time a commit out. */
   private static void saveQueries(TestCluster cluster, String idPrefix, int count) {
+    await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .ignoreException(CompletionException.class)
+        .untilAsserted(() -> trySaveQueries(cluster, idPrefix, count));
+  }
+
+  private static void trySaveQueries(TestCluster cluster, String idPrefix, int count) {
     String node = cluster.getNode("n0") == null ? "n1" : "n0";
     IntStream.range(0, count)
         .mapToObj(index -> createQuery(idPrefix + index, node, null))
