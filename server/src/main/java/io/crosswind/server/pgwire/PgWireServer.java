@@ -7,12 +7,12 @@ import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.session.QueryDispatcher;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -36,9 +36,7 @@ public final class PgWireServer implements AutoCloseable {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofMillis(500);
   private static final Logger LOGGER = LoggerFactory.getLogger(PgWireServer.class);
 
-  private final Set<ClientSocket> sockets =
-      Metrics.gaugeCollectionSize(
-          "crosswind.sql.connections", List.of(), ConcurrentHashMap.newKeySet());
+  private final Set<ClientSocket> sockets = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
   private final ClientConnection.Services services;
@@ -52,6 +50,7 @@ public final class PgWireServer implements AutoCloseable {
       AccessControl accessControl,
       Exchange exchange,
       Membership membership) {
+    Gauge.builder("crosswind.sql.connections", sockets::size).register(Metrics.globalRegistry);
     services =
         new ClientConnection.Services(
             dispatcher,

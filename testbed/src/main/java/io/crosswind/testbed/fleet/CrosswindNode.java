@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One {@code bin/crosswind server} process. Its ports stay the same across restarts. */
 public final class CrosswindNode {
+  private static final int MAX_SMALL_MACHINE_CORE_COUNT = 4;
   private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(2);
   private static final int HEALTH_REQUEST_TIMEOUT_MILLIS = 5000;
   private static final int CLUSTER_PORT_COUNT = 4;
@@ -68,6 +69,12 @@ public final class CrosswindNode {
     arguments.addAll(List.of("--data-dir", getDataDirectory().toString()));
     command = arguments;
     environment = new HashMap<>(spec.environment());
+    if (Runtime.getRuntime().availableProcessors() <= MAX_SMALL_MACHINE_CORE_COUNT
+        && System.getenv("JAVA_OPTS") == null) {
+      // Several nodes share the cores, and the optimizing compiler would double their start-up
+      // time.
+      environment.putIfAbsent("JAVA_OPTS", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
+    }
     environment.put(ConfigurationFile.PASSWORD_VARIABLE, PostgresServer.READER_PASSWORD);
   }
 

@@ -180,3 +180,6 @@ WITH w AS MATERIALIZED (SELECT id, v_int4 FROM one WHERE id < 6) SELECT id FROM 
 SELECT p.id, a.v_int4, b.id FROM parts p, one a, one b WHERE p.id = a.id AND p.v_int4 = b.v_int4 AND a.id < 6 AND b.id < 6;
 SELECT a.id, s.total FROM one a JOIN (SELECT id, v_int4, count(*) OVER (PARTITION BY id) AS total FROM parts) s USING (id, v_int4);
 SELECT a.id FROM one a WHERE (a.id, a.v_int4) NOT IN (SELECT v_int2, v_int4 FROM parts WHERE v_int2 > 1);
+
+-- An aggregate's argument overflows only on rows that the join removes.
+SELECT sum(p.id * 2000000000) FROM parts p JOIN one o ON p.id < o.id AND o.id < 3;

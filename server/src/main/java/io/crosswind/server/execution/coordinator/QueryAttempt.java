@@ -32,6 +32,8 @@ final class QueryAttempt {
   static final QueryError CANCELLED =
       QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to user request");
 
+  private static final String NUMERIC_VALUE_OUT_OF_RANGE = "22003";
+
   private final QueryReport savedReport;
   private final Reservation reservation;
   private final CoordinatorServices services;
@@ -138,7 +140,10 @@ final class QueryAttempt {
     execution.fail(failure.getError());
     cancellation.throwIfCancelled();
     QueryError cause = failure.getError();
-    if (cause.kind() == QueryError.Kind.PERMANENT || retryBudget.isExhausted()) {
+    boolean mayBeEarlyOverflow =
+        cause.sqlState().equals(NUMERIC_VALUE_OUT_OF_RANGE) && query.mayAggregateEarly();
+    if ((cause.kind() == QueryError.Kind.PERMANENT && !mayBeEarlyOverflow)
+        || retryBudget.isExhausted()) {
       throw failure;
     }
     LOGGER
@@ -153,7 +158,9 @@ final class QueryAttempt {
                   ? reanalyzeQuery(query.request())
                   : query.request();
           return PlannedQuery.planQuery(
-              request, Instant.ofEpochMilli(savedReport.submittedEpochMs()), services);
+              mayBeEarlyOverflow ? PlannedQuery.disableEarlyAggregation(request) : request,
+              Instant.ofEpochMilli(savedReport.submittedEpochMs()),
+              services);
         });
     synchronized (this) {
       cancellation.throwIfCancelled();

@@ -1,0 +1,17 @@
+# Execution: what the fault checker found
+
+None of these returned a wrong row or lost a query. Each was fixed in the server.
+
+| Finding | Cause | Change |
+|---|---|---|
+| A succeeded query's report lacked one source's snapshot | Snapshots came in progress reports. A node died after its rows had arrived and before its report did. | Snapshots travel with the last chunk of a stream, once to each node. Waiting for the reports would have put a lost packet on every query's critical path; attaching the whole lineage to each stream grows with the square of the sources. |
+| 160 submissions got "no reachable server" while a gateway moved | The planner cannot tell a missing gateway from a dead source | Without a known cause, planning is repeated for 6 s and then refused with a retry hint |
+| 34 of 3,107 queries failed although retries would have helped | Failures up to 36 s apart shared one 12 s budget, so the second fault of a long query found it spent | A retry that runs for 4 s ends the incident; an incident may last 20 s, and a query may have 10 |
+| 5 queries ended as cancelled during a drain | Shutdown closed their spools and the coordinator published that error | Shutdown stops them unpublished, and the log hands them to another node |
+| A superseded attempt ran 54 s longer at a slow source | Fencing rejected its result, but nothing told it to stop | After a pause or a membership change, a node asks the log about its attempts |
+
+## A takeover starts over
+The new coordinator does not adopt stages or snapshots. Workers release a dead coordinator's work at once, because nothing may stay
+at a source for more than 2 s after its query is orphaned, and a takeover needs longer than that to be safe. Finished stages hold
+nothing at a source, and their content-addressed IDs would let a new attempt reuse them; that is not built. It matters only for
+queries that run much longer than a takeover.
