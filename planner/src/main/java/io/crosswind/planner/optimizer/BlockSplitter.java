@@ -333,6 +333,7 @@ final class BlockSplitter {
       // The keys of an entry that was shipped here come from its own fragment.
       if (outputs.containsAll(Expressions.findFreeColumns(key))
           && !decomposer.hasKeyColumn(id)
+          && !hasPendingGuard(key)
           && (key instanceof Column
               || group.sources.isEmpty()
               || shippability.isShippable(key, group.sources))) {
@@ -341,6 +342,19 @@ final class BlockSplitter {
     }
     outputs.addAll(keys.values());
     return keys;
+  }
+
+  /** Returns whether {@code key} can fail on a row that a conjunct left in the block removes. */
+  private boolean hasPendingGuard(Expression key) {
+    Set<Expression> operations = new HashSet<>();
+    Expressions.visitShallow(key, operations::add);
+    operations.removeIf(node -> !FunctionTraits.needsGuard(node, context.types));
+    Set<String> aliases = Expressions.findFreeAliases(key);
+    return !operations.isEmpty()
+        && Blocks.listJoinConjuncts(block).stream()
+            .anyMatch(conjunct ->
+                !Collections.disjoint(Expressions.findFreeAliases(conjunct), aliases)
+                    && !Expressions.contains(conjunct, operations::contains));
   }
 
   private void replaceGroup(

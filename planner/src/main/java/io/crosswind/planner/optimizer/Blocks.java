@@ -80,6 +80,24 @@ final class Blocks {
         });
   }
 
+  /**
+   * Returns whether a block that reads {@code relation} has a condition that can fail. If {@code
+   * relation} is a materialized WITH query, inlining it would expose that condition to more rows.
+   */
+  static boolean hasGuardedReader(Query query, Relation relation, TypeResolver types) {
+    List<Expression> conjuncts = new ArrayList<>();
+    Trees.rewriteBlocks(
+        query,
+        select -> {
+          if (select.from().stream().anyMatch(entry -> entry.relation().equals(relation))) {
+            conjuncts.addAll(listJoinConjuncts(select));
+          }
+          return select;
+        });
+    return conjuncts.stream()
+        .anyMatch(conjunct -> FunctionTraits.containsGuardedOperation(conjunct, types));
+  }
+
   static List<Expression> listJoinConjuncts(Select select) {
     List<Expression> conjuncts = new ArrayList<>(select.where());
     select.from().forEach(entry -> conjuncts.addAll(entry.on()));

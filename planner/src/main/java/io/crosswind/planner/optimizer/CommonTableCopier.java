@@ -56,7 +56,8 @@ final class CommonTableCopier {
       if (referenceCount > 1
           && !table.isMaterialized()
           && copiedEntryCount + entryCount <= MAX_COPIED_ENTRY_COUNT
-          && isDeterministic(table.query())) {
+          && isDeterministic(table.query())
+          && !Blocks.hasGuardedReader(result, new FromEntry.CommonTableReference(table.name()), context.types)) {
         copiedEntryCount += entryCount;
         result = Blocks.replaceReferences(result, table, () -> renameEntries(table.query()));
       }

@@ -158,6 +158,10 @@ final class FilterPropagator {
   }
 
   private boolean isTransitive(Operator equality) {
+    // A copied filter could run before the condition that guards its operand.
+    if (FunctionTraits.containsGuardedOperation(equality.left(), context.types)) {
+      return false;
+    }
     ValueType left = context.types.getType(equality.left());
     ValueType right = context.types.getType(equality.right());
     return (Types.isInteger(left.name()) && Types.isInteger(right.name()))

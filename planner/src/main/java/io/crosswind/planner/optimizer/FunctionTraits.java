@@ -205,6 +205,22 @@ final class FunctionTraits {
     };
   }
 
+  /**
+   * Returns whether {@code node} is an operator or a cast that queries commonly guard with another
+   * condition, such as a division. A cast between integers is not one.
+   */
+  static boolean needsGuard(Expression node, TypeResolver types) {
+    boolean isCandidate =
+        node instanceof Cast(var operand, var type)
+            ? !(Types.isInteger(type) && Types.isInteger(types.getType(operand).name()))
+            : node instanceof Operator;
+    return isCandidate && mayFail(node, types);
+  }
+
+  static boolean containsGuardedOperation(Expression expression, TypeResolver types) {
+    return Expressions.contains(expression, node -> needsGuard(node, types));
+  }
+
   private static boolean isNonZeroConstant(Expression expression) {
     return expression instanceof Cast cast
         ? isNonZeroConstant(cast.operand())

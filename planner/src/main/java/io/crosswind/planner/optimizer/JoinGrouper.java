@@ -233,6 +233,7 @@ final class JoinGrouper {
           && context.isEnabled(Rewrite.FILTER_PUSHDOWN)
           && isEligible.test(group)
           && group.aliases.containsAll(aliases)
+          && !isGuardedByAny(conjunct, remaining)
           && (group.sources.isEmpty()
               ? canEvaluateAtNode(conjunct)
               : colocation.canEvaluate(group, conjunct))) {
@@ -242,6 +243,14 @@ final class JoinGrouper {
       }
     }
     return remaining;
+  }
+
+  /** Returns whether {@code conjunct} can fail and one of {@code earlier} filters its table. */
+  private boolean isGuardedByAny(Expression conjunct, List<Expression> earlier) {
+    Set<String> aliases = Expressions.findFreeAliases(conjunct);
+    return FunctionTraits.containsGuardedOperation(conjunct, context.types)
+        && earlier.stream()
+            .anyMatch(each -> !Expressions.hasSublink(each) && Expressions.findFreeAliases(each).equals(aliases));
   }
 
   private boolean canEvaluateAtNode(Expression conjunct) {

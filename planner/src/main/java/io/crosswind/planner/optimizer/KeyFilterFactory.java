@@ -51,6 +51,7 @@ final class KeyFilterFactory {
         || Blocks.findOnlyAlias(operand) == null
         || !FunctionTraits.isStrict(keys, Set.of(keyAlias))
         || !isMovable(operand)
+        || FunctionTraits.containsGuardedOperation(operand, context.types)
         || !isMovable(keys)) {
       return Optional.empty();
     }

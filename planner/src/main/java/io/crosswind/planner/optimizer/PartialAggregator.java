@@ -42,7 +42,7 @@ final class PartialAggregator {
   private final Shippability shippability;
   private final JoinGroup group;
   private final Select block;
-  private final boolean isOnlyEntry;
+  private final boolean aggregatesEveryRow;
   private final Set<Expression> keyExpressions = new LinkedHashSet<>();
   private final Set<Expression> partials = new LinkedHashSet<>();
   private boolean isValid = true;
@@ -61,7 +61,15 @@ final class PartialAggregator {
     this.shippability = shippability;
     this.group = group;
     this.block = block;
-    this.isOnlyEntry = block.from().size() == 1 && block.where().isEmpty();
+    this.aggregatesEveryRow = block.from().size() == 1 && block.where().isEmpty() && !hasKeyCondition();
+  }
+
+  /** PostgreSQL applies a HAVING conjunct without aggregates before it aggregates the rows. */
+  private boolean hasKeyCondition() {
+    Grouping grouping = block.grouping();
+    return grouping != null
+        && grouping.having().stream()
+            .anyMatch(conjunct -> !Expressions.contains(conjunct, context.functions::isAggregate));
   }
 
   /** Splits the aggregates, if each of them can be split exactly. */
@@ -134,7 +142,7 @@ final class PartialAggregator {
   private boolean isPushable(Expression expression) {
     return group.aliases.containsAll(Expressions.findFreeAliases(expression))
         && !Expressions.hasSublink(expression)
-        && (isOnlyEntry || FunctionTraits.isSafeToEvaluateEarly(expression, context.types))
+        && (aggregatesEveryRow || FunctionTraits.isSafeToEvaluateEarly(expression, context.types))
         && shippability.isShippable(expression, group.sources);
   }
 

@@ -97,8 +97,9 @@ final class PlanEmitter {
                 && getNode(step).equals(getNode(input))
                 && findPipeline(step).isEmpty()
                 && findPipeline(input).isEmpty();
-        useCounts.merge(
-            input.key(), isOnSameNode && !isInSublink(step, inputId) ? 1 : 2, Integer::sum);
+        boolean canInline = isOnSameNode && !isInSublink(step, inputId)
+            && !Blocks.hasGuardedReader(step.getFragment().body(), new FragmentReference(inputId), context.types);
+        useCounts.merge(input.key(), canInline ? 1 : 2, Integer::sum);
       }
     }
     useCounts.forEach((key, count) -> {

@@ -89,6 +89,10 @@ final class PredicateSinker {
       return Optional.empty();
     }
     List<Expression> added = List.of(Expressions.substitute(predicate, definitions));
+    if (predicate instanceof KeyFilter
+        && FunctionTraits.containsGuardedOperation(added.getFirst(), context.types)) {
+      return Optional.empty();
+    }
     if (grouping == null
         || (!grouping.hasSets()
             && grouping.keys().containsAll(targets)

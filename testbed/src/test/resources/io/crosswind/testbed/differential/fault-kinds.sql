@@ -103,6 +103,13 @@ WITH drawn AS (SELECT id, random() AS r FROM one) SELECT count(*) FROM drawn a J
 SELECT 100 / b.v_int4 FROM one a JOIN parts b ON a.id = b.v_int4 WHERE a.id > 0;
 SELECT sum(100 / b.v_int4) FROM one a JOIN parts b ON a.id = b.v_int4 WHERE a.id > 0;
 SELECT CASE WHEN a.id > 0 THEN 100 / b.v_int4 END FROM one a JOIN parts b ON a.id = b.v_int4;
+SELECT id, sum(100 / id) FROM parts GROUP BY id HAVING id <> 0;
+SELECT a.id, b.id FROM one a JOIN parts b ON a.id = 20 / b.id WHERE b.id IN (1, 2, 3, 4, 5, 6, 7, 8) AND a.id < 9;
+SELECT a.id, b.id FROM one a JOIN parts b ON a.id = 20 / b.id WHERE b.id NOT IN (SELECT id FROM c_locale WHERE id < 1);
+WITH w AS (SELECT id FROM parts WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)) SELECT (SELECT count(*) FROM w WHERE 20 / id > 2), (SELECT count(*) FROM w WHERE 20 / id > 4);
+WITH w AS MATERIALIZED (SELECT id FROM parts WHERE id IN (SELECT id FROM c_locale WHERE id > 0)) SELECT id FROM w WHERE 20 / id > 2;
+SELECT b.id FROM c_locale b WHERE b.v_text ~ '^[0-9]+$' AND b.v_text::integer > 0;
+SELECT a.id FROM one a JOIN (SELECT DISTINCT 20 / id AS k FROM parts WHERE id IN (SELECT id FROM c_locale WHERE id > 0)) b ON k = a.id WHERE a.v_bool;
 /* fails */ SELECT 100 / v_int4 FROM parts;
 /* fails */ SELECT v_int8 + 1 FROM parts;
 SELECT pg_typeof(v_enum), pg_typeof(v_domain), pg_collation_for(v_caseless), current_schema FROM one WHERE id = 1;
