@@ -57,7 +57,8 @@ final class CommonTableCopier {
           && !table.isMaterialized()
           && copiedEntryCount + entryCount <= MAX_COPIED_ENTRY_COUNT
           && isDeterministic(table.query())
-          && !Blocks.hasGuardedReader(result, new FromEntry.CommonTableReference(table.name()), context.types)) {
+          && !Blocks.hasGuardedReader(
+              result, new FromEntry.CommonTableReference(table.name()), context.types)) {
         copiedEntryCount += entryCount;
         result = Blocks.replaceReferences(result, table, () -> renameEntries(table.query()));
       }

@@ -250,7 +250,8 @@ final class JoinGrouper {
     Set<String> aliases = Expressions.findFreeAliases(conjunct);
     return FunctionTraits.containsGuardedOperation(conjunct, context.types)
         && earlier.stream()
-            .anyMatch(each -> !Expressions.hasSublink(each) && Expressions.findFreeAliases(each).equals(aliases));
+            .anyMatch(each ->
+                !Expressions.hasSublink(each) && Expressions.findFreeAliases(each).equals(aliases));
   }
 
   private boolean canEvaluateAtNode(Expression conjunct) {

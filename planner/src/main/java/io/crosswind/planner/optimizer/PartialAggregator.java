@@ -61,7 +61,8 @@ final class PartialAggregator {
     this.shippability = shippability;
     this.group = group;
     this.block = block;
-    this.aggregatesEveryRow = block.from().size() == 1 && block.where().isEmpty() && !hasKeyCondition();
+    this.aggregatesEveryRow =
+        block.from().size() == 1 && block.where().isEmpty() && !hasKeyCondition();
   }
 
   /** PostgreSQL applies a HAVING conjunct without aggregates before it aggregates the rows. */

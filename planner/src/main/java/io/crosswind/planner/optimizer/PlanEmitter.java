@@ -97,8 +97,11 @@ final class PlanEmitter {
                 && getNode(step).equals(getNode(input))
                 && findPipeline(step).isEmpty()
                 && findPipeline(input).isEmpty();
-        boolean canInline = isOnSameNode && !isInSublink(step, inputId)
-            && !Blocks.hasGuardedReader(step.getFragment().body(), new FragmentReference(inputId), context.types);
+        boolean canInline =
+            isOnSameNode
+                && !isInSublink(step, inputId)
+                && !Blocks.hasGuardedReader(
+                    step.getFragment().body(), new FragmentReference(inputId), context.types);
         useCounts.merge(input.key(), canInline ? 1 : 2, Integer::sum);
       }
     }
