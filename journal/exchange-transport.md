@@ -82,3 +82,9 @@ in the local timer's ticks, so a process that resumes from a pause does not decl
 Switching a connection to the compressed stream after the greeting removed Netty's frame decoder, which
 forwards its remaining bytes synchronously. A heartbeat in the same packet as the greeting then arrived
 before the handler knew its link. Reconnecting hid the fault from the tests; only the log showed it.
+
+## Deaf nodes
+
+A node whose incoming packets were dropped was taken over only after 7.9 s. Its heartbeats kept arriving, because a warm
+connection has a large window, until it closed its connections after 6 s. Those heartbeats say that it hears no node, so
+such a node now counts as down.

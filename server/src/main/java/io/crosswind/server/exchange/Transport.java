@@ -175,7 +175,9 @@ final class Transport implements AutoCloseable {
     runOnEventLoop(this::sendHeartbeats);
   }
 
-  /** A node is reachable if this node hears it, or hears a node that does. */
+  /**
+   * A node is reachable if this node hears it, or hears a node that does, and it hears some node.
+   */
   void updateReachability() {
     List<Link> heardLinks = links.values().stream().filter(Link::isHeard).toList();
     Set<String> nodes = new HashSet<>(Set.of(localNode.id()));
@@ -185,6 +187,7 @@ final class Transport implements AutoCloseable {
         nodes.add(node);
       }
     }
+    heardLinks.stream().filter(this::isPeerDeaf).forEach(link -> nodes.remove(link.getPeer().id()));
     if (!nodes.equals(reachableNodes)) {
       reachableNodes = nodes;
       reachabilityListeners.forEach(Transport::runLogged);
@@ -194,6 +197,15 @@ final class Transport implements AutoCloseable {
   @Override
   public void close() {
     eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /**
+   * A node whose incoming packets are dropped keeps sending heartbeats until its window is full.
+   */
+  private boolean isPeerDeaf(Link link) {
+    return !link.hearsNode(localNode.id())
+        && links.keySet().stream()
+            .noneMatch(node -> !node.equals(link.getPeer().id()) && link.hearsNode(node));
   }
 
   private void handleTick() {
