@@ -37,7 +37,7 @@ A 14 kB probe every 1.4 s is 0.1% of a link, well inside the budget. It was stil
 cluster sent 353 kB/s over the WAN, while 8,400 queries an hour added 100 kB/s. The search after
 each recovery cost up to 2.4 MB more. On links at 2 Mbit/s the busiest carried 5.2%.
 
-Now the probe budget of a link is 120 B/s, plus a fifth of its real traffic, plus 2 kB/s while it is
+Now the probe budget of a link is 120 B/s, plus a fifth of its real traffic, plus 3 kB/s while it is
 degraded. Half of the budget is saved for hints: a shift of the round trip, or a late small message.
 A degraded link that proves 1.5 times faster is assumed to be back at its peak, without a search.
 The price is that a drop on a link with almost no traffic is found by the next transfer and not

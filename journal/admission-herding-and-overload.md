@@ -1,0 +1,60 @@
+# Herding and overload
+
+## Reproducing the herd
+
+In the deterministic simulator, five coordinators keep 200 queries in flight on three one-core
+copies of a source. After 40 s the first copy becomes four times slower. Each plot is that copy's
+share of the queries, one character a second; the even share is a third, then a fifth. The error is
+the mean distance from it, before and after the step.
+
+```
+Reports every 2 s, greedy: 11,298 queries, p99 4.62 s, error 0.393 and 0.316
+▃▃▁▁▅▅▁▁▅▅▁▁▅▅▁▁██▁▁▁▁██▁▁▁▁██▁▁▁▁██▁▁▁▁██▁▁▁▁▁▁██▁▁▁▁▁▁██▁▁▁▁▁▁██▁▁▁▁▁▁██▁▁▁▁▁▁
+Reports every 2 s, 10% noise: 11,885 queries, p99 4.42 s, error 0.256 and 0.346
+▃▃▁▁▅▅▁▁▅▅▁▁▅▅▁▁▅▅▁▁▅▅▁▁▅▅▁▁▅▅▂▁▅▅▁▁▅▅▁▁▅▄▁▁▁▁██▁▁▁▁▁▁██▁▁▁▁▁▁██▁▁▁▁▁▁██▁▁▁▁▁▁██
+Reports every 2 s, reservations, greedy: 13,711 queries, p99 4.50 s, error 0.298 and 0.242
+▃▃▃▃▃▃▂▂▅▄▄▄▁▁██▁▁▁▂▅▅▁▁██▁▁▃▂▇▆▁▁▃▃▆▄▁▁██▁▁▁▁▁▁▄▄▁▁▆▆▁▁▁▁▁▁▆▆▁▁▁▁▁▁▅▅▁▁▁▁▃▄▁▁▅▅
+Reports on change, greedy: 14,232 queries, p99 1.55 s, error 0.036 and 0.030
+▃▂▄▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▄▃▄▃▃▃▃▃▃▃▃▃▄▃▃▄▃▃▄▂▃▃▂▁▂▂▂▂▂▂▂▂▂▂▂▂▂▂▃▂▂▂▂▂▃▂▂▃▂▂▂▂▂▂▂▂▂▂▂▂▂▂
+Reports on change, reservations, 10% noise: 14,255 queries, p99 1.44 s, error 0.014 and 0.014
+▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▃▁▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂▂
+```
+
+Fresh reports are the remedy. Reservations alone recover the throughput but not the stability,
+because each coordinator sees only its own. Randomizing near-ties does little for stale reports: the
+costs are then not near each other. The three together are what runs.
+
+A backlog was first reported when it had changed by 20%. With 50 ms stages the queue is 3.5 s deep,
+and coordinators chose one copy until it had grown by 0.7 s. The share error without randomization
+was 0.103 at 20%, 0.028 at 10% and 0.022 at 3%. The threshold is now 5%.
+
+## The herd that the simulator did not have
+
+On the real cluster the shares still swung between 8% and 75%, and the logs had about seven plan
+switches for every ten queries. The simulator does not replan. The plan simulation treated a queued
+or running stage as a new arrival behind the whole backlog, so its predicted end never came closer,
+the query was "slower than planned", and it moved to the back of the other copy's queue. A stage now
+keeps its position: a running one shares only with the other slots, and a queued one has the backlog
+less the time that it has waited.
+
+REAL
+
+## What to refuse on
+
+| Option | Outcome |
+|---|---|
+| The queue time on the plan's critical path | Built first. Under processor sharing that includes the slowdown of one long stage beside another, so a single overestimated stage made an idle node refuse other long queries. It also ignored links and the coordinator. |
+| A quarter of the queue reserved for other users | Built first. It refused a single user at 7.5 s, below the configured limit, and the gateway already serves users in turn. |
+| The longest wait at any needed resource, for the first 2 s of the stage, under the gateway's turns between users | Chosen. |
+
+The first overload run, with unconfined nodes on a machine that was already saturated, collapsed:
+goodput was 23%, 4% and 0% of capacity at 2, 5 and 10 times that capacity, refusals took up to 51 s,
+and the query log lost its quorum. Every refusal cost an analysis and a plan, and nothing bounded
+the queries being planned. That run is not comparable with the later ones, which were confined to
+six cores and had a source as the bottleneck. It led to the bound on queries in preparation, the
+limit by Little's law while the CPU is saturated, and the reuse of a refusal for statements that
+differ only in constants. The gain of each was not measured separately.
+
+## Not built
+
+Merging same-shape stages of one burst, and binding a stage to a replica only when a slot frees.
