@@ -37,7 +37,17 @@ the query was "slower than planned", and it moved to the back of the other copy'
 keeps its position: a running one shares only with the other slots, and a queued one has the backlog
 less the time that it has waited.
 
-REAL
+| | Switches per query | p99 of accepted queries at 2x and 10x | Goodput at 2x and 10x | Seconds with the share within 10 points |
+|---|---|---|---|---|
+| Before | 0.77 | 20.8 s, 24.1 s | 89%, 86% | 9 of 24 |
+| After | 0.10 | 17.6 s, 16.9 s | 77%, 83% | 10 of 24 |
+
+One run each; the first count of switches includes part of the overload run, the second does not.
+The guess that the switches caused the swinging shares was wrong. Other work kept the machine at a
+load average of 130 to 280 and ran on the servers' two cores, so their capacity really changed from
+second to second, and goodput is relative to a capacity measured a minute earlier. That may explain
+all of it. The other suspect is that one noisy probe rescales a 5 s backlog by a quarter, which
+sends a second's queries to one side. A run on a quiet machine would tell them apart.
 
 ## What to refuse on
 

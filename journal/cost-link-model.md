@@ -49,6 +49,10 @@ before it. In the simulator (one hour of shifting conditions, 2,927 queries):
 | By traffic and hints | 1.38, 2.17 |
 | None after start-up | 1.49, 3.37 |
 
+On the real cluster an idle link went from 0.11% to 0.007% of 100 Mbit/s. A tenfold drop under light
+traffic took about 1 s to show before and takes 2.4 s to over 10 s now; under large results it takes
+0.7 to 1.7 s.
+
 ## Wrong guesses
 
 - Messages below 13 kB were first ignored, then used only as lower bounds. A property test found that

@@ -28,6 +28,7 @@ final class ServerMonitor {
   private static final double PROBE_BYTE_COUNT = 400;
 
   private static final double LINK_BUDGET_FRACTION = 0.006;
+  private static final double MIN_WAN_ROUND_TRIP_SECONDS = 0.01;
   private static final int MIN_CLOCK_READ_COUNT = 2000;
   private static final int MAX_CLOCK_READ_COUNT = 500_000;
 
@@ -104,8 +105,12 @@ final class ServerMonitor {
       path.setUp(activity.isReachable());
       site.checkStages(nowSeconds);
       if (!isProbing && activity.isReachable()) {
+        LinkState pathState = path.getState(nowSeconds);
+        // On a local path a low estimate means a busy gateway, which must not stop the probes.
         double budgetBytesPerSecond =
-            LINK_BUDGET_FRACTION * path.getState(nowSeconds).bytesPerSecond();
+            pathState.roundTripSeconds() < MIN_WAN_ROUND_TRIP_SECONDS
+                ? Double.POSITIVE_INFINITY
+                : LINK_BUDGET_FRACTION * pathState.bytesPerSecond();
         LoadProber.ProbeKind kind =
             site.getProber()
                 .chooseProbe(
