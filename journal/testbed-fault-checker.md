@@ -59,3 +59,14 @@ No run of an unmodified server returned a wrong row or lost an ID. It found:
 - A recovery conflict cancelled its own `pg_wal_replay_resume()`.
 - The full-disk fault first covered the private PostgreSQL too. Root without `CAP_SYS_RESOURCE` may
   not change another user's limits, so it covers the JVM only.
+
+## Runs on starved cores
+
+The short run for CI failed once, with 25 stalled queries and a node that stayed unhealthy, on two
+cores that it shared with three other runs. It passed on two less contended cores with the optimizing
+compiler off. Both conditions changed, so which one mattered is unknown. The seed, load and limits are
+the same; CI now turns that compiler off. A cluster that has too little CPU for its load can still
+leave acknowledged queries unfinished for more than 90 s.
+
+One replica read was 5.4 s old with a limit of 2 s, five seconds after a one-way partition had healed.
+Its cause was not found in that run.
