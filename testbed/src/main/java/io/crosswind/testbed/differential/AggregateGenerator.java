@@ -35,8 +35,12 @@ final class AggregateGenerator {
     if (kind == ValueKind.NUMERIC && choices.drawChance(85)) {
       boolean sumsIntegers = choices.drawChance(50);
       Fragment term = sumsIntegers ? expressions.generateValue(scope, ValueKind.INT) : value;
+      String function =
+          choices.drawChance(85)
+              ? choices.pickText("sum", "sum", "avg")
+              : choices.pickText("stddev", "stddev_pop", "variance", "var_pop");
       return sumsIntegers || distinct.isEmpty()
-          ? fill("{}({}{}){}", choices.pickText("sum", "sum", "avg"), distinct, term, suffix)
+          ? fill("{}({}{}){}", function, distinct, term, suffix)
           : kind.normalizeValue(fill("sum(DISTINCT {}){}", term, suffix));
     }
     if (kind == ValueKind.FLOAT && choices.drawChance(60)) {

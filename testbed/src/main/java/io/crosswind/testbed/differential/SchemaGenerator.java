@@ -34,7 +34,7 @@ final class SchemaGenerator {
     int partitionCount = choices.drawChance(singleSourcePercent) ? 1 : choices.drawInt(2, 4);
     List<String> sources =
         choices.shuffleItems(
-            choices.drawChance(25) ? TestCluster.ALL_SOURCES : TestCluster.PLAIN_SOURCES);
+            choices.drawChance(55) ? TestCluster.ALL_SOURCES : TestCluster.PLAIN_SOURCES);
     boolean isDeclared = partitionCount > 1 && choices.drawChance(declaredPercent);
     return new Placement(
         sources.subList(0, partitionCount), isDeclared ? choices.drawInt(2, 3) : -1);
