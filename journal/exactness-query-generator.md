@@ -1,0 +1,71 @@
+# Finding wrong answers with generated queries
+
+## Problem
+A random query usually has several correct answers: ties under LIMIT, float sums, and which of
+`1.0` and `1.00` stands for a group. A tolerant comparison would also hide the faults that matter
+most, such as a lost digit in `avg`.
+
+## Options
+- Compare loosely, by value. Rejected: it cannot see a changed scale or type.
+- Normalize every output. Rejected for the same reason.
+- Make the query determinate, and compare text exactly. Chosen. A value is normalized only where SQL
+  picks among equals (a group key, `min`, DISTINCT, a set operation, LIMIT), and outside that
+  operation, so that the planner still sees the raw key.
+
+The generator is checked without Crosswind: the same queries run on two servers with different row
+orders and plans. In 10,000 queries this found two differences, both from PostgreSQL 15's handling
+of constants and subqueries in grouping sets. Those sets now hold only plain columns. That run took
+500 s with JIT compilation on; with it off, 1,500 queries take 9 s.
+
+SQL is built as fragments that list their own reductions, so shrinking needs no parser. An invalid
+reduction is simply rejected by the reference.
+
+## What it found
+
+| Fault | Effect | Found by |
+|---|---|---|
+| ORDER BY and LIMIT after a set operation went to its last branch | Wrong rows | Fixed queries |
+| A subquery in GROUP BY or DISTINCT ON differed from its copy in the select list, in three ways: aliases, isolated subqueries, copied WITH queries | Error | Generator |
+| Pruning left DISTINCT ON without a select list | Error | Generator |
+| An untyped literal made a derived table's type unknown, and it was still shipped | Error | Generator |
+| `COLLATION FOR`, `now()` in FROM, SEARCH and CYCLE columns | Error | Fixed queries |
+| One query with false statistics made admission refuse all others | Refusals | Generator |
+| A node was healthy before its sources were imported | Error | Generator |
+
+The expectation was that most faults would be wrong rows from pushdown. Only one was wrong rows, and
+it was in the parser. 20,000 token mutations of canonical SQL crashed the parser nowhere.
+
+## Is it sensitive?
+Faults were planted in the planner one at a time. Seed 20, two plans for each query:
+
+| Planted fault | Queries until the first difference |
+|---|---|
+| Numeric, float and interval keys compared as bytes | 62 |
+| The key filter under NOT IN drops NULLs | 173 |
+| A partial count below an outer join loses the NULL-extended rows | 293 |
+| Top-N pushdown ignores OFFSET | 1,356 |
+| Every source is assumed to have the logical locale | None reported before the run was interrupted |
+
+That schema had no table on the source with the C locale, and neither did three of seven others
+that were checked. Such placements are now about twice as likely; the fault was not planted again.
+
+## Results
+The first 33,953 queries were run while the faults above were being fixed. The runs after the last
+fix showed no difference in 122,382 queries. The planner kept changing, so they span several commits.
+About 55% of the queries returned rows.
+
+| Commit | Layout | Schemas | Queries | Plans for each |
+|---|---|---|---|---|
+| a6147b3 | one node | 1 | 5,997 | 2 |
+| 870a521 | five nodes | 1 | 1,498 | 5 |
+| bd60e48 | one node | 8 | 63,929 | 1 |
+| 1f2ee4e | one node | 3 | 23,980 | 1 |
+| 6989cfc | one node | 4 | 15,990 | 1 |
+| c696a6c | one node | 4 | 9,988 | 1 |
+| c696a6c | five nodes | 1 | 1,000 | 5 |
+
+For the same CPU time, one plan each for many queries covers more query shapes than five plans each
+for few, so the long runs drew one variant per query.
+
+Not covered: tables have at most about 50 rows, so the generator reaches neither spills nor inputs
+that are copied into tables; and it uses no bound parameters.
