@@ -27,6 +27,21 @@ connection, and Trino opens the connections of a plan one after another.
 queries). The benchmark uses this setting. Without the statement log, Crosswind would have been
 credited with that factor.
 
+**A second bias, found by changing the rate.** On a quiet machine under shifting conditions, Trino's
+median was 1.10 s at 3,000 queries an hour and 1.58 s at 8,400, with its 8 cores 19% busy. Trino
+discards a connection after each scan, and we suspected that one PgBouncer could not replace them
+fast enough over long links. Eight PgBouncer processes on one port, on the same trace of 676 queries:
+
+| Pool | p50 s | p99 s | p99 slowdown |
+|---|---|---|---|
+| One process, BBR | 1.58 | 6.9 | 27.6 |
+| One process, CUBIC | 1.54 | 8.7 | 34.7 |
+| Eight processes, BBR | 0.96 | 4.2 | 15.3 |
+
+With the first pool, Crosswind would have appeared 11x better instead of 6x. The same change lowered
+`query.max-concurrent-queries` from 1,000 to 32: at 1,000, 532 of 552 queries of the herd scenario
+failed; at 32, a burst of 200 ends without a failure, with a p99 of 11.9 s.
+
 ## postgres_fdw 15
 
 It uses list-partitioned foreign tables, remote estimates, asynchronous appends, parallel commit, a
