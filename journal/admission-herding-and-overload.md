@@ -45,9 +45,17 @@ less the time that it has waited.
 One run each; the first count of switches includes part of the overload run, the second does not.
 The guess that the switches caused the swinging shares was wrong. Other work kept the machine at a
 load average of 130 to 280 and ran on the servers' two cores, so their capacity really changed from
-second to second, and goodput is relative to a capacity measured a minute earlier. That may explain
-all of it. The other suspect is that one noisy probe rescales a 5 s backlog by a quarter, which
-sends a second's queries to one side. A run on a quiet machine would tell them apart.
+second to second, and goodput is relative to a capacity measured a minute earlier. A last run at a load average of
+about 50 showed that this is only half of it. Before the slowdown the share was stable (11 of 12
+seconds), but after it the share still swung between 0 and 80%:
+
+```
+79 53 3 67 50 52 51 58 60 53 53 61 53 57 63 | 33 69 77 70 25 8 2 63 70 80 13 27 52 0 75
+```
+
+That is an open defect. The suspect, not verified, is the slowdown estimate of the loaded server: it
+multiplies a backlog of several seconds, so one noisy probe or stage residual sends a second's
+queries to one side. Predicting a deep queue from its observed completion rate would avoid that.
 
 ## What to refuse on
 
