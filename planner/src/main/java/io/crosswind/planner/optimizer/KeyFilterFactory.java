@@ -11,6 +11,7 @@ import io.crosswind.planner.sql.Expression.Sublink;
 import io.crosswind.planner.sql.Expression.SublinkKind;
 import io.crosswind.planner.sql.Expression.Template;
 import io.crosswind.planner.sql.Expressions;
+import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.Select;
 import io.crosswind.planner.sql.Trees;
 import java.util.ArrayList;
@@ -133,7 +134,8 @@ final class KeyFilterFactory {
       Expression operand, String symbol, Expression other, List<Expression> filters) {
     if (other instanceof Sublink(var kind, var _, var _, Select inner)
         && kind == SublinkKind.SCALAR
-        && isPlainBlock(inner)) {
+        && isPlainBlock(inner)
+        && Expressions.findFreeColumns(inner).isEmpty()) {
       addFilterFromBlock(operand, symbol, inner.targets().getFirst(), inner, filters);
     }
   }
@@ -202,8 +204,20 @@ final class KeyFilterFactory {
                 : link.withQuery(context.wrapQuery(link.query())));
   }
 
+  private static boolean returnsAtMostOneRow(Query query) {
+    return query instanceof Select select
+        && select.grouping() != null
+        && select.grouping().keys().isEmpty()
+        && select.targets().getFirst() instanceof Expression.Call call
+        && Set.of("min", "max", "avg", "sum", "count").contains(call.name())
+        && call.window() == null;
+  }
+
+  /**
+   * An enclosed subquery raises its error for a second row even if its keys would match nothing.
+   */
   private Expression encloseInSubquery(Expression side) {
-    return side instanceof Sublink
+    return (side instanceof Sublink link && returnsAtMostOneRow(link.query()))
             || !Expressions.hasSublink(side)
             || !Expressions.findFreeColumns(side).isEmpty()
             || Blocks.hasExplicitCollation(side)

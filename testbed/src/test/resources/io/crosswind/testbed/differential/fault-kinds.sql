@@ -190,3 +190,8 @@ SELECT a.id FROM one a WHERE (a.id, a.v_int4) NOT IN (SELECT v_int2, v_int4 FROM
 
 -- An aggregate's argument overflows only on rows that the join removes.
 SELECT sum(p.id * 2000000000) FROM parts p JOIN one o ON p.id < o.id AND o.id < 3;
+-- A division whose guard is a subquery on another source.
+SELECT id FROM parts WHERE 1 / (id - id) > 0 AND (SELECT count(*) FROM one) < 0;
+-- A scalar subquery with several rows, none of which matches.
+/* fails */ SELECT id FROM parts WHERE id = (SELECT id + 1000000 FROM one);
+/* fails */ SELECT id FROM one WHERE id = (SELECT -1 FROM parts);

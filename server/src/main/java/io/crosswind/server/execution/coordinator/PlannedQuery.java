@@ -10,7 +10,6 @@ import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.optimizer.PlannerOptions;
 import io.crosswind.planner.optimizer.PlanningRequest;
 import io.crosswind.planner.optimizer.QueryPlanner;
-import io.crosswind.planner.optimizer.Rewrite;
 import io.crosswind.planner.optimizer.UnreachableSource;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
@@ -21,9 +20,7 @@ import io.crosswind.server.query.ResultColumn;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -108,28 +105,6 @@ record PlannedQuery(
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
       }
     }
-  }
-
-  /** An aggregate below a join can overflow on a row that the join would have removed. */
-  boolean mayAggregateEarly() {
-    return !request
-        .options()
-        .disabledRewrites()
-        .contains(Rewrite.PARTIAL_AGGREGATION.getOptionName());
-  }
-
-  static QueryRequest disableEarlyAggregation(QueryRequest request) {
-    PlannerOptions options = request.options();
-    Set<String> disabledRewrites = new HashSet<>(options.disabledRewrites());
-    disabledRewrites.add(Rewrite.PARTIAL_AGGREGATION.getOptionName());
-    return new QueryRequest(
-        request.user(),
-        request.query(),
-        request.parameterValues(),
-        request.settings(),
-        new PlannerOptions(disabledRewrites, options.randomPlanSeed(), options.forceSwitches()),
-        request.timeoutMillis(),
-        request.receivedNanos());
   }
 
   /** Returns whether the coordinator may leave the first plan when nothing has failed. */

@@ -15,6 +15,7 @@ import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultColumn;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,6 @@ final class QueryAttempt {
       QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
   static final QueryError CANCELLED =
       QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to user request");
-
-  private static final String NUMERIC_VALUE_OUT_OF_RANGE = "22003";
 
   private final QueryReport savedReport;
   private final Reservation reservation;
@@ -139,29 +138,11 @@ final class QueryAttempt {
   void restartExecution(QueryException failure) {
     execution.fail(failure.getError());
     cancellation.throwIfCancelled();
-    QueryError cause = failure.getError();
-    boolean mayBeEarlyOverflow =
-        cause.sqlState().equals(NUMERIC_VALUE_OUT_OF_RANGE) && query.mayAggregateEarly();
-    if ((cause.kind() == QueryError.Kind.PERMANENT && !mayBeEarlyOverflow)
-        || retryBudget.isExhausted()) {
-      throw failure;
-    }
+    PlannedQuery newQuery = planRestart(failure.getError()).orElseThrow(() -> failure);
     LOGGER
         .atInfo()
         .addKeyValue("query_id", savedReport.id())
-        .log("restarting: {}", cause.message());
-    PlannedQuery newQuery =
-        retryBudget.retryPlanning(() -> {
-          cancellation.throwIfCancelled();
-          QueryRequest request =
-              cause.kind() == QueryError.Kind.SCHEMA_CHANGED
-                  ? reanalyzeQuery(query.request())
-                  : query.request();
-          return PlannedQuery.planQuery(
-              mayBeEarlyOverflow ? PlannedQuery.disableEarlyAggregation(request) : request,
-              Instant.ofEpochMilli(savedReport.submittedEpochMs()),
-              services);
-        });
+        .log("restarting after SQLSTATE {}", failure.getError().sqlState());
     synchronized (this) {
       cancellation.throwIfCancelled();
       query = newQuery;
@@ -214,6 +195,25 @@ final class QueryAttempt {
         summary.snapshots(),
         summary.stages(),
         summary.switches());
+  }
+
+  private Optional<PlannedQuery> planRestart(QueryError cause) {
+    if (DataErrorRetry.isApplicable(cause, query.request())) {
+      return DataErrorRetry.planConservatively(query.request(), this::planQuery);
+    }
+    if (cause.kind() == QueryError.Kind.PERMANENT || retryBudget.isExhausted()) {
+      return Optional.empty();
+    }
+    boolean hasSchemaChanged = cause.kind() == QueryError.Kind.SCHEMA_CHANGED;
+    return Optional.of(
+        retryBudget.retryPlanning(
+            () -> planQuery(hasSchemaChanged ? reanalyzeQuery(query.request()) : query.request())));
+  }
+
+  private PlannedQuery planQuery(QueryRequest request) {
+    cancellation.throwIfCancelled();
+    return PlannedQuery.planQuery(
+        request, Instant.ofEpochMilli(savedReport.submittedEpochMs()), services);
   }
 
   private QueryRequest reanalyzeQuery(QueryRequest request) {

@@ -1,0 +1,64 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.optimizer.PlannerOptions;
+import io.crosswind.planner.optimizer.Rewrite;
+import io.crosswind.server.query.QueryRequest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Plans a query again after a data error, such as an overflow or a division by zero. A rewrite may
+ * have evaluated the expression on a row that PostgreSQL would have removed first.
+ */
+final class DataErrorRetry {
+  /** Cardinality violations and data exceptions. */
+  private static final List<String> ERROR_CLASSES = List.of("21", "22");
+
+  private static final String ALL_REWRITES = "all";
+
+  /**
+   * The fallback plan reads whole tables, which a query that is probably wrong must not do for
+   * long.
+   */
+  private static final double MAX_FALLBACK_SECONDS = 5;
+
+  private DataErrorRetry() {}
+
+  /** Returns whether {@code error} is a data error of a plan that had rewrites. */
+  static boolean isApplicable(QueryError error, QueryRequest request) {
+    return ERROR_CLASSES.stream().anyMatch(error.sqlState()::startsWith)
+        && !request.options().disabledRewrites().contains(ALL_REWRITES);
+  }
+
+  /** Returns the fallback plan if it is quick, or else, once, a plan without early aggregation. */
+  static Optional<PlannedQuery> planConservatively(
+      QueryRequest request, Function<QueryRequest, PlannedQuery> planner) {
+    PlannedQuery fallback = planner.apply(disableRewrite(request, ALL_REWRITES));
+    if (fallback.prediction().seconds() <= MAX_FALLBACK_SECONDS) {
+      return Optional.of(fallback);
+    }
+    String earlyAggregation = Rewrite.PARTIAL_AGGREGATION.getOptionName();
+    if (request.options().disabledRewrites().contains(earlyAggregation)) {
+      return Optional.empty();
+    }
+    return Optional.of(planner.apply(disableRewrite(request, earlyAggregation)));
+  }
+
+  private static QueryRequest disableRewrite(QueryRequest request, String rewrite) {
+    PlannerOptions options = request.options();
+    Set<String> disabledRewrites = new HashSet<>(options.disabledRewrites());
+    disabledRewrites.add(rewrite);
+    return new QueryRequest(
+        request.user(),
+        request.query(),
+        request.parameterValues(),
+        request.settings(),
+        new PlannerOptions(disabledRewrites, options.randomPlanSeed(), options.forceSwitches()),
+        request.timeoutMillis(),
+        request.receivedNanos());
+  }
+}
