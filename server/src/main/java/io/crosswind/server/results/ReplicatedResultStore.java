@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** The {@link ResultStore} of one node. A cursor is the index of a page. */
 public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
+  private static final long FULL_DISK_RETRY_MILLIS = 5_000;
   private static final Logger LOG = LoggerFactory.getLogger(ReplicatedResultStore.class);
   private static final Pattern CURSOR_PATTERN = Pattern.compile("[0-9]{1,9}");
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
@@ -68,6 +69,20 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   public void updateConfig(ClusterConfig config) {
     // A result is committed shortly before its query finishes, from which the retention counts.
     retention = MAINTENANCE_INTERVAL.plusSeconds(config.limits().resultRetentionSeconds());
+  }
+
+  @Override
+  public void checkFreeSpace() {
+    try {
+      directory.checkFreeSpace();
+    } catch (IOException failure) {
+      throw new QueryException(
+          QueryError.ofRefusal(
+              SqlState.CANNOT_CONNECT_NOW,
+              "this node cannot store results: " + failure.getMessage(),
+              FULL_DISK_RETRY_MILLIS),
+          failure);
+    }
   }
 
   @Override

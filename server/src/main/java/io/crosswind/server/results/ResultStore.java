@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores results until the retention time ends. Methods block and throw QueryException. */
 public interface ResultStore {
+  /** Refuses with 57P03 if this node has no room for a result, so that the client tries another. */
+  void checkFreeSpace();
+
   ResultWriter createResult(String queryId, int attempt, List<ResultColumn> columns);
 
   /**

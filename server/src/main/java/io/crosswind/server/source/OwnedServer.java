@@ -46,6 +46,9 @@ final class OwnedServer implements AutoCloseable {
   private volatile boolean isOutageLasting;
   private volatile double lagSeconds;
 
+  /** When the position that {@code lagSeconds} refers to was read. */
+  private volatile long lagReferenceNanos = System.nanoTime();
+
   OwnedServer(
       ServerConfig config,
       long epoch,
@@ -76,8 +79,10 @@ final class OwnedServer implements AutoCloseable {
     return scheduler;
   }
 
+  /** A measurement that is overdue counts as lag, because replay may have stopped since. */
   double getLagSeconds() {
-    return lagSeconds;
+    long overdueNanos = System.nanoTime() - lagReferenceNanos - 2 * LAG_INTERVAL.toNanos();
+    return config.isReplica() ? lagSeconds + (double) Math.max(0, overdueNanos) / 1e9 : 0;
   }
 
   /** Waits for a connection attempt only if the previous one succeeded. */
@@ -133,7 +138,7 @@ final class OwnedServer implements AutoCloseable {
         scheduler.getSlotLimit(),
         scheduler.getRunningCount(),
         scheduler.getQueuedCount(),
-        lagSeconds,
+        getLagSeconds(),
         findSession().map(ServerSession::getSaturatedTransfer).orElse(SaturatedTransfer.NONE));
   }
 
@@ -217,6 +222,7 @@ final class OwnedServer implements AutoCloseable {
   private void trackLag() {
     ServerSession.PrimaryState primary = new ServerSession.PrimaryState(null, false);
     Long caughtUpNanos = null;
+    long primaryReadNanos = 0;
     while (!shutdown.isCancelled()) {
       try {
         double ageSeconds = awaitSession(shutdown).measureLagSeconds(primary);
@@ -230,9 +236,11 @@ final class OwnedServer implements AutoCloseable {
                 caughtUpNanos == null
                     ? ageSeconds
                     : Math.min(ageSeconds, (nowNanos - caughtUpNanos) / 1e9));
+        lagReferenceNanos = primary.logPosition() == null ? nowNanos : primaryReadNanos;
       } catch (QueryException failure) {
         logger.debug("cannot measure the lag of replica {}", config.name(), failure);
       }
+      primaryReadNanos = System.nanoTime();
       primary = primaryStateReader.get();
       Uninterruptibles.sleepUninterruptibly(LAG_INTERVAL);
     }

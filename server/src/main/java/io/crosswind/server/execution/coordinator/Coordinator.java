@@ -85,6 +85,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   @Override
   public QueryReport submitQuery(QueryRequest request, @Nullable String idempotencyKey) {
+    services.resultStore().checkFreeSpace();
     Submission submission = submit(request, true, idempotencyKey);
     Thread.startVirtualThread(() ->
         StoredQuery.storeResult(submission.attempt(), submission.save(), services.resultStore()));
