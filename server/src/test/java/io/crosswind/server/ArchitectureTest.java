@@ -1,0 +1,32 @@
+package io.crosswind.server;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.crosswind");
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("io.crosswind.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void plannerPerformsNoInputOrOutput() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.crosswind.planner..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "java.sql..")
+        .check(CLASSES);
+  }
+}
