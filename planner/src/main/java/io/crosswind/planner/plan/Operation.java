@@ -36,9 +36,6 @@ public sealed interface Operation {
     }
   }
 
-  /** The rows of input 0 whose {@code keyColumns} equal a row of input 1. */
-  record KeyFilter(List<Integer> keyColumns) implements Operation {}
-
   /**
    * An equijoin that streams input 0 against a hash table of input 1.
    *

@@ -50,17 +50,6 @@ public final class Operators {
           output.accept(batch);
         };
     switch (operation) {
-      case Operation.KeyFilter filter ->
-          runOperator(
-              new Operation.HashJoin(
-                  Operation.JoinType.SEMI,
-                  filter.keyColumns(),
-                  Projection.ofAllColumns(filter.keyColumns().size()).columns(),
-                  Projection.ofAllColumns(definitions.getFirst().types().size()).columns()),
-              inputs,
-              definitions,
-              output,
-              cancellation);
       case Operation.HashJoin join -> {
         var builder = new BatchBuilder(join.outputColumns().size(), cancellableOutput);
         new HashJoinOperator(context, join, definitions, builder)

@@ -16,10 +16,6 @@ public record ConnectionOptions(
     @Nullable String password,
     Map<String, String> parameters) {
 
-  public ConnectionOptions withParameters(Map<String, String> newParameters) {
-    return new ConnectionOptions(endpoint, database, user, password, newParameters);
-  }
-
   /** Omits the password. */
   @Override
   public String toString() {

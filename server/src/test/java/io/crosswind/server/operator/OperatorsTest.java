@@ -91,7 +91,6 @@ class OperatorsTest {
         var columns = sql.contains("*") ? List.of(0, 1, 2) : List.of(5, 0, 2);
         assertSameRows(new Operation.HashJoin(type, keys, keys, columns), sql, probe, build);
       });
-      assertSameRows(new Operation.KeyFilter(keys), queries.get(JoinType.SEMI), probe, build);
     }
     assertThat(spoolFactory.getDiskBudget().getUsedByteCount()).isZero();
   }

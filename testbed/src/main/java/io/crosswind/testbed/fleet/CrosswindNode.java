@@ -94,11 +94,6 @@ public final class CrosswindNode {
     return context.getLogFile(getId());
   }
 
-  /** Returns the SQL port on the host's 127.0.0.1. Connections come from the home region. */
-  public int getSqlPort() {
-    return hostSqlPort;
-  }
-
   /** Returns the URL for psql on the host. */
   public String getSqlUrl() {
     return "postgresql://analyst@127.0.0.1:" + hostSqlPort + "/crosswind";
