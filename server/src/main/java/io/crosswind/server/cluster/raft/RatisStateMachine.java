@@ -11,6 +11,8 @@ import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -24,9 +26,9 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link ReplicatedState} to Ratis, and stores its snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
@@ -90,27 +92,31 @@ final class RatisStateMachine extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     TermIndex applied = getLastAppliedTermIndex();
     Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
-    // Closing the file publishes it, so a failure must abort it instead.
-    AtomicFileOutputStream file =
-        new AtomicFileOutputStream(path.toFile(), path.resolveSibling("pending.tmp").toFile());
-    try {
-      var output =
-          new DataOutputStream(
-              new BufferedOutputStream(
-                  new ZstdOutputStream(new BufferedOutputStream(file), 1).setChecksum(true)));
+    // AtomicFileOutputStream publishes on close, which a stream above it calls even if a write
+    // fails.
+    Path pendingPath = path.resolveSibling("pending.tmp");
+    try (var output =
+        new DataOutputStream(
+            new BufferedOutputStream(
+                new ZstdOutputStream(
+                        new BufferedOutputStream(Files.newOutputStream(pendingPath)), 1)
+                    .setChecksum(true)))) {
       state.writeSnapshot(output);
-      output.close();
-    } catch (IOException failure) {
-      file.abort();
-      throw failure;
     }
+    syncPath(pendingPath);
+    MD5FileUtil.saveMD5File(path.toFile(), MD5FileUtil.computeMd5ForFile(pendingPath.toFile()));
+    Files.move(pendingPath, path, StandardCopyOption.ATOMIC_MOVE);
     // The rename must be durable before Ratis deletes the log that the snapshot replaces.
-    try (FileChannel directory = FileChannel.open(path.getParent())) {
-      directory.force(true);
-    }
-    FileInfo info = new FileInfo(path, MD5FileUtil.computeAndSaveMd5ForFile(path.toFile()));
+    syncPath(path.getParent());
+    FileInfo info = new FileInfo(path, MD5FileUtil.readStoredMd5ForFile(path.toFile()));
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, applied));
     return applied.getIndex();
+  }
+
+  private static void syncPath(@Nullable Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(Objects.requireNonNull(path))) {
+      channel.force(true);
+    }
   }
 
   @Override
