@@ -3,12 +3,13 @@ package io.crosswind.planner.error;
 /** The SQLSTATE codes that Crosswind raises itself. Codes from PostgreSQL pass through as text. */
 public final class SqlState {
   public static final String SUCCESSFUL_COMPLETION = "00000";
+  public static final String UNABLE_TO_CONNECT = "08001";
   public static final String CONNECTION_FAILURE = "08006";
   public static final String PROTOCOL_VIOLATION = "08P01";
   public static final String FEATURE_NOT_SUPPORTED = "0A000";
   public static final String CHARACTER_NOT_IN_REPERTOIRE = "22021";
   public static final String INVALID_PARAMETER_VALUE = "22023";
-  public static final String INVALID_BINARY_REPRESENTATION = "22P03";
+  public static final String CHECK_VIOLATION = "23514";
   public static final String ACTIVE_SQL_TRANSACTION = "25001";
   public static final String READ_ONLY_SQL_TRANSACTION = "25006";
   public static final String NO_ACTIVE_SQL_TRANSACTION = "25P01";
@@ -24,6 +25,8 @@ public final class SqlState {
   public static final String SYNTAX_ERROR = "42601";
   public static final String UNDEFINED_COLUMN = "42703";
   public static final String UNDEFINED_OBJECT = "42704";
+  public static final String DATATYPE_MISMATCH = "42804";
+  public static final String UNDEFINED_TABLE = "42P01";
   public static final String UNDEFINED_PARAMETER = "42P02";
   public static final String DUPLICATE_CURSOR = "42P03";
   public static final String DUPLICATE_PREPARED_STATEMENT = "42P05";
@@ -34,6 +37,7 @@ public final class SqlState {
   public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
   public static final String STATEMENT_TOO_COMPLEX = "54001";
   public static final String OBJECT_NOT_IN_PREREQUISITE_STATE = "55000";
+  public static final String LOCK_NOT_AVAILABLE = "55P03";
   public static final String QUERY_CANCELED = "57014";
   public static final String ADMIN_SHUTDOWN = "57P01";
   public static final String CANNOT_CONNECT_NOW = "57P03";

@@ -36,11 +36,6 @@ final class Blocks {
     return aliases;
   }
 
-  /** Returns whether an outer join never replaces the rows of {@code entry} with NULLs. */
-  static boolean isPreserved(Select select, FromEntry entry) {
-    return entry.isInner() && !select.hasFullJoin();
-  }
-
   /** Returns the alias of the one entry that {@code expression} refers to, if there is just one. */
   static @Nullable String findOnlyAlias(Expression expression) {
     Set<String> aliases = Expressions.findFreeAliases(expression);

@@ -11,7 +11,6 @@ public sealed interface Expression {
   /** A literal; {@code text} is unquoted, and null for NULL. */
   record Constant(@Nullable String text, String type) implements Expression {
     public static final Constant TRUE = new Constant("true", "boolean");
-    public static final Constant FALSE = new Constant("false", "boolean");
 
     public static Constant ofInteger(int value) {
       return new Constant(Integer.toString(value), "integer");

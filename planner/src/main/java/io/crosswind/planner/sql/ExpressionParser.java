@@ -14,35 +14,6 @@ import org.jspecify.annotations.Nullable;
  * expression is a sequence of operands and words, which {@link ExpressionSequence} classifies.
  */
 final class ExpressionParser {
-  /** The keywords that end an expression at the level of a clause or an argument list. */
-  private static final Set<String> CLAUSE_TERMINATORS =
-      Set.of(
-          ",",
-          "AS",
-          "FROM",
-          "WHERE",
-          "GROUP",
-          "HAVING",
-          "WINDOW",
-          "ORDER",
-          "LIMIT",
-          "OFFSET",
-          "FETCH",
-          "FOR",
-          "UNION",
-          "INTERSECT",
-          "EXCEPT",
-          "DESC",
-          "NULLS",
-          "USING",
-          "ROWS",
-          "ROW",
-          "RANGE",
-          "GROUPS");
-
-  private static final Set<String> ARGUMENT_TERMINATORS = Set.of(",", "ORDER");
-  private static final Set<String> QUERY_KEYWORDS = Set.of("SELECT", "WITH", "VALUES");
-  private static final Set<String> SET_OPERATORS = Set.of("UNION", "INTERSECT", "EXCEPT");
   private static final Set<String> WORDS_BEFORE_LABEL = Set.of("NAME", "AS", "COLLATE", ".");
   private static final Set<String> TYPE_NAME_WORDS =
       Set.of(
@@ -71,7 +42,7 @@ final class ExpressionParser {
   }
 
   Expression parseExpression() {
-    return parseUntil(CLAUSE_TERMINATORS);
+    return parseUntil(Keywords.CLAUSE_TERMINATORS);
   }
 
   List<Expression> parseExpressionList() {
@@ -136,8 +107,9 @@ final class ExpressionParser {
     if (!tokens.isAt("(")) {
       return false;
     }
-    return QUERY_KEYWORDS.contains(tokens.peek(1).text())
-        || (tokens.peek(1).matches("(") && SET_OPERATORS.contains(tokens.peekAfterGroup(1).text()));
+    return Keywords.QUERY_STARTS.contains(tokens.peek(1).text())
+        || (tokens.peek(1).matches("(")
+            && Keywords.SET_OPERATORS.contains(tokens.peekAfterGroup(1).text()));
   }
 
   Query parseSubquery() {
@@ -305,7 +277,7 @@ final class ExpressionParser {
     List<Expression> arguments = new ArrayList<>();
     if (!tokens.isAt(")")) {
       do {
-        arguments.add(parseUntil(ARGUMENT_TERMINATORS));
+        arguments.add(parseUntil(Keywords.ARGUMENT_TERMINATORS));
       } while (tokens.accept(","));
     }
     boolean isWithinGroup = tokens.accept(")", "WITHIN", "GROUP", "(");

@@ -21,23 +21,6 @@ import org.jspecify.annotations.Nullable;
  * only for GROUP BY or HAVING, because the text does not say which functions are aggregates.
  */
 public final class SqlParser {
-  private static final Set<String> SET_OPERATORS = Set.of("UNION", "INTERSECT", "EXCEPT");
-  private static final Set<String> CLAUSES =
-      Set.of(
-          "FROM",
-          "WHERE",
-          "GROUP",
-          "HAVING",
-          "WINDOW",
-          "ORDER",
-          "LIMIT",
-          "OFFSET",
-          "FETCH",
-          "FOR",
-          "UNION",
-          "INTERSECT",
-          "EXCEPT");
-
   private final TokenStream tokens;
   private final Catalog catalog;
   private final AliasGenerator aliases;
@@ -126,7 +109,7 @@ public final class SqlParser {
   private Query parseQueryBody(@Nullable Scope parent) {
     Query query = parseBranch(parent, true);
     List<String> names = outputNames;
-    while (SET_OPERATORS.contains(tokens.peek().text())) {
+    while (Keywords.SET_OPERATORS.contains(tokens.peek().text())) {
       String operator = tokens.next().text() + (tokens.accept("ALL") ? " ALL" : "");
       Query branch = parseBranch(parent, false);
       query =
@@ -134,7 +117,7 @@ public final class SqlParser {
               ? new SetOperation(operator, Expressions.concat(branches, List.of(branch)))
               : new SetOperation(operator, List.of(query, branch));
     }
-    if (CLAUSES.contains(tokens.peek().text())) {
+    if (Keywords.CLAUSES.contains(tokens.peek().text())) {
       query = parseOuterOrder(query, parent);
     }
     outputNames = names;
@@ -230,11 +213,11 @@ public final class SqlParser {
   }
 
   private void skipTargets() {
-    tokens.skipTo(CLAUSES);
+    tokens.skipTo(Keywords.CLAUSES);
     while ((tokens.isAt("GROUP") && tokens.peek(-1).matches("WITHIN"))
         || (tokens.isAt("FOR") && tokens.peek(-1).matches("COLLATION"))) {
       tokens.next();
-      tokens.skipTo(CLAUSES);
+      tokens.skipTo(Keywords.CLAUSES);
     }
   }
 
@@ -248,7 +231,7 @@ public final class SqlParser {
     }
     List<Expression> targets = new ArrayList<>();
     List<String> names = new ArrayList<>();
-    if (!tokens.isAtEndOfLevel() && !CLAUSES.contains(tokens.peek().text())) {
+    if (!tokens.isAtEndOfLevel() && !Keywords.CLAUSES.contains(tokens.peek().text())) {
       do {
         targets.add(parser.parseExpression());
         names.add(tokens.accept("AS") ? tokens.readName() : tokens.peek(-1).value());

@@ -29,6 +29,20 @@ public final class BatchBuilder {
     Arrays.setAll(nulls, _ -> new BitSet());
   }
 
+  /** Returns the batches that hold {@code rows}. */
+  public static List<Batch> createBatches(int columnCount, List<List<String>> rows) {
+    List<Batch> batches = new ArrayList<>();
+    var builder = new BatchBuilder(columnCount, batches::add);
+    for (List<String> row : rows) {
+      for (int column = 0; column < columnCount; column++) {
+        builder.setString(column, row.get(column));
+      }
+      builder.finishRow();
+    }
+    builder.flush();
+    return batches;
+  }
+
   /** Sets a value of the current row. Each column must be set once before {@link #finishRow}. */
   public void setValue(int column, byte[] source, int offset, int length) {
     int start = offsets[column][rowCount];

@@ -32,8 +32,6 @@ import java.util.function.UnaryOperator;
 /** Builds the logical catalog from the configuration and the sources' states. It does no I/O. */
 final class CatalogMerger {
   private static final String PUBLIC_SCHEMA = "public";
-  private static final String UNDEFINED_TABLE = "42P01";
-  private static final String UNDEFINED_COLUMN = "42703";
 
   private final Map<String, SourceState> states;
   private final Map<String, SourceSchema> schemas = new LinkedHashMap<>();
@@ -186,14 +184,14 @@ final class CatalogMerger {
     LogicalTable table = tables.get(new TableName(source, config.name()));
     if (table == null) {
       throw new QueryException(
-          UNDEFINED_TABLE,
+          SqlState.UNDEFINED_TABLE,
           "source \"%s\" has no table \"%s\" that its role may read"
               .formatted(source, config.name()));
     }
     String column = config.partitionColumn();
     if (column != null && table.columns().stream().map(Column::name).noneMatch(column::equals)) {
       throw new QueryException(
-          UNDEFINED_COLUMN,
+          SqlState.UNDEFINED_COLUMN,
           "table \"%s\" of source \"%s\" has no partition column \"%s\""
               .formatted(config.name(), source, column));
     }

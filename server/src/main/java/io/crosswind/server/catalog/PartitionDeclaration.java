@@ -2,6 +2,7 @@ package io.crosswind.server.catalog;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.config.ClusterConfig;
@@ -14,7 +15,6 @@ import java.util.Optional;
 /** The configuration's claim that every row of a source's table has one of {@code values}. */
 public record PartitionDeclaration(
     String source, String table, String column, List<String> values) {
-  private static final String CHECK_VIOLATION = "23514";
 
   static Optional<PartitionDeclaration> findDeclaration(
       TableConfig table, TableConfig.Partition partition) {
@@ -63,7 +63,7 @@ public record PartitionDeclaration(
         problem
             .map(text ->
                 QueryError.of(
-                    CHECK_VIOLATION,
+                    SqlState.CHECK_VIOLATION,
                     "source \"%s\": table \"%s\" %s".formatted(source, table, text)))
             .orElse(null));
   }

@@ -1,6 +1,7 @@
 package io.crosswind.server.catalog;
 
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.ValueType;
@@ -12,7 +13,6 @@ import java.util.stream.Collectors;
 
 /** Derives a logical table's columns from those of its partitions. */
 final class PartitionMerger {
-  private static final String DATATYPE_MISMATCH = "42804";
 
   /** Modifiers that limit what is stored, and change neither a value's text nor its comparisons. */
   private static final Pattern LIMIT_MODIFIER_PATTERN =
@@ -42,7 +42,7 @@ final class PartitionMerger {
                   known.type().equals(column.type()) ? known.type() : removeLimit(known.type());
               if (!type.equals(column.type()) && !type.equals(removeLimit(column.type()))) {
                 throw new QueryException(
-                    DATATYPE_MISMATCH,
+                    SqlState.DATATYPE_MISMATCH,
                     "column \"%s\" of table \"%s\" is %s at source \"%s\" but %s at source \"%s\""
                         .formatted(
                             name,

@@ -2,8 +2,6 @@ package io.crosswind.server.cli;
 
 import io.crosswind.server.config.CertificateAuthority;
 import io.crosswind.server.config.ClusterConfig;
-import io.crosswind.server.config.ConfigException;
-import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.NodeConfig;
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -18,12 +17,7 @@ import picocli.CommandLine.Option;
     description =
         "Creates the cluster's certificate authority and each node's certificate in security.certificate_dir. Existing files are kept.")
 final class CreateCertificatesCommand implements Callable<Integer> {
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The configuration file.")
-  private Path configFile = Path.of("");
+  @Mixin private ConfigOption configOption = new ConfigOption();
 
   @Option(
       names = "--name",
@@ -34,10 +28,10 @@ final class CreateCertificatesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterConfig config = ConfigLoader.loadConfig(configFile);
+    ClusterConfig config = configOption.loadConfig();
     Path directory = config.security().certificateDirectory();
     if (directory == null) {
-      throw new ConfigException(configFile + ": security.certificate_dir: missing key");
+      throw configOption.createMissingKeyError("security.certificate_dir");
     }
     CertificateAuthority authority = CertificateAuthority.openDirectory(directory);
     for (NodeConfig node : config.nodes()) {

@@ -10,21 +10,18 @@ import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "server",
-    description = "Runs one node in the foreground. SIGTERM drains and stops it.")
+    description =
+        "Runs one node in the foreground, and applies changes of the configuration file. SIGTERM drains and stops it.")
 final class ServerCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The configuration file. Changes apply while the node runs.")
-  private Path configFile = Path.of("");
+  @Mixin private ConfigOption configOption = new ConfigOption();
 
   @Option(
       names = "--node",
@@ -42,7 +39,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ConfigReloader reloader = new ConfigReloader(configFile, nodeId);
+    ConfigReloader reloader = new ConfigReloader(configOption.file, nodeId);
     try (var _ = DataDirectoryLock.acquireLock(dataDirectory, nodeId)) {
       Node node = Node.start(reloader.getConfig(), nodeId, dataDirectory.toAbsolutePath());
       PeriodicTask reloading =

@@ -2,9 +2,8 @@ package io.crosswind.server.cli;
 
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
-import io.crosswind.server.config.ConfigLoader;
 import java.nio.file.Path;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The arguments that name a user of a cluster. */
@@ -12,21 +11,16 @@ final class UserOptions {
   @Parameters(paramLabel = "NAME", description = "The user's name.")
   String name = "";
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The configuration file.")
-  private Path configFile = Path.of("");
+  @Mixin private ConfigOption configOption = new ConfigOption();
 
   ClusterConfig loadConfig() {
-    return ConfigLoader.loadConfig(configFile);
+    return configOption.loadConfig();
   }
 
   Path getUsersFile() {
     Path usersFile = loadConfig().security().usersFile();
     if (usersFile == null) {
-      throw new ConfigException(configFile + ": security.users_file: missing key");
+      throw configOption.createMissingKeyError("security.users_file");
     }
     return usersFile;
   }

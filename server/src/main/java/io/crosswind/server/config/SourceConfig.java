@@ -7,8 +7,4 @@ import java.util.List;
  *
  * @param servers the primary, which has the source's name, followed by the replicas
  */
-public record SourceConfig(String name, List<ServerConfig> servers) {
-  public ServerConfig getPrimary() {
-    return servers.getFirst();
-  }
-}
+public record SourceConfig(String name, List<ServerConfig> servers) {}

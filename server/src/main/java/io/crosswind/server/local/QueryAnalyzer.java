@@ -22,7 +22,6 @@ final class QueryAnalyzer {
   private static final int MAX_CANONICAL_LENGTH = 8 << 20;
   private static final int MAX_NESTING_DEPTH = 400;
   private static final long SELECT_COMMAND_TYPE = 1;
-  private static final String UNDEFINED_TABLE = "42P01";
   private static final String READ_ONLY_MESSAGE = "Crosswind is read-only: only SELECT can run";
 
   private final LocalServer server;
@@ -111,7 +110,7 @@ final class QueryAnalyzer {
           .getLast();
     } catch (QueryException failure) {
       QueryError error = failure.getError();
-      if (error.sqlState().equals(UNDEFINED_TABLE)) {
+      if (error.sqlState().equals(SqlState.UNDEFINED_TABLE)) {
         throw new QueryException(schema.explainMissingRelation(error));
       }
       throw failure;

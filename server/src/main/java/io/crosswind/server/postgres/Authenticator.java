@@ -20,7 +20,6 @@ record Authenticator(ConnectionOptions options, MessageReader reader, MessageWri
   private static final int SASL_CONTINUE = 11;
   private static final int SASL_FINAL = 12;
   private static final String SCRAM_MECHANISM = "SCRAM-SHA-256";
-  private static final String INVALID_PASSWORD = "28P01";
 
   /** Returns once the server has sent AuthenticationOk. */
   void authenticateUser() throws IOException {
@@ -74,7 +73,7 @@ record Authenticator(ConnectionOptions options, MessageReader reader, MessageWri
     String password = options.password();
     if (password == null || password.isEmpty()) {
       throw new QueryException(
-          INVALID_PASSWORD,
+          SqlState.INVALID_PASSWORD,
           "the server requires a password for user \"%s\", and none is configured"
               .formatted(options.user()));
     }

@@ -34,7 +34,6 @@ public final class PostgresConnection implements AutoCloseable {
   private final Transport transport;
   private final MessageReader reader;
   private final MessageWriter writer;
-  private final Map<String, String> serverParameters = new ConcurrentHashMap<>();
   private final Map<String, CachedStatement> cachedStatements = new ConcurrentHashMap<>();
   private int processId;
   private int secretKey;
@@ -149,11 +148,6 @@ public final class PostgresConnection implements AutoCloseable {
     } catch (IOException failure) {
       throw closeAfterFailure(failure);
     }
-  }
-
-  /** Returns a value that the server reported, such as {@code server_version}. */
-  public @Nullable String getServerParameter(String name) {
-    return serverParameters.get(name);
   }
 
   public long getReceivedByteCount() {
@@ -358,12 +352,10 @@ public final class PostgresConnection implements AutoCloseable {
     return fields;
   }
 
-  /** Reads the next message, and records ParameterStatus and BackendKeyData. */
+  /** Reads the next message, and records BackendKeyData. */
   private char readMessage() throws IOException {
     char type = reader.readMessage();
-    if (type == 'S') {
-      serverParameters.put(reader.readString(), reader.readString());
-    } else if (type == 'K') {
+    if (type == 'K') {
       processId = reader.readInt();
       secretKey = reader.readInt();
     }

@@ -27,15 +27,7 @@ final class RowStream implements AutoCloseable {
   }
 
   static RowStream ofRows(int columnCount, List<List<String>> rows) {
-    Queue<Batch> batches = new ArrayDeque<>();
-    var builder = new BatchBuilder(columnCount, batches::add);
-    for (List<String> row : rows) {
-      for (int column = 0; column < columnCount; column++) {
-        builder.setString(column, row.get(column));
-      }
-      builder.finishRow();
-    }
-    builder.flush();
+    Queue<Batch> batches = new ArrayDeque<>(BatchBuilder.createBatches(columnCount, rows));
     return new RowStream(batches::poll, new CancellationToken(), () -> {});
   }
 

@@ -1,11 +1,11 @@
 package io.crosswind.server.source;
 
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ServerConfig;
 
 /** Builds errors that name their source. */
 public final class SourceErrors {
-  private static final String UNABLE_TO_CONNECT = "08001";
 
   private SourceErrors() {}
 
@@ -35,7 +35,7 @@ public final class SourceErrors {
 
   /** A source's own code, such as 28P01, would tell the client that its own session had failed. */
   static QueryError createUnreachableError(String cause) {
-    return createTransientError(UNABLE_TO_CONNECT, cause);
+    return createTransientError(SqlState.UNABLE_TO_CONNECT, cause);
   }
 
   private static String describeServer(ServerConfig server) {

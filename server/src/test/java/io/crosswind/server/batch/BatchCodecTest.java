@@ -33,7 +33,7 @@ class BatchCodecTest {
       }
       rows.add(row);
     }
-    Batch batch = TestBatches.createBatches(kinds.size(), rows).getFirst();
+    Batch batch = BatchBuilder.createBatches(kinds.size(), rows).getFirst();
     Batch decoded = BatchCodec.decodeBatch(BatchCodec.encodeBatch(batch, level));
     assertThat(TestBatches.listRows(List.of(decoded))).isEqualTo(rows);
   }
@@ -49,7 +49,7 @@ class BatchCodecTest {
                     createValue(3, index, random),
                     createValue(5, index, random)))
             .toList();
-    assertThat(BatchCodec.encodeBatch(TestBatches.createBatches(3, rows).getFirst(), 1))
+    assertThat(BatchCodec.encodeBatch(BatchBuilder.createBatches(3, rows).getFirst(), 1))
         .hasSizeLessThan(5000);
   }
 

@@ -20,7 +20,7 @@ class SpoolTest {
   @TempDir Path directory;
 
   private static Batch createBatch(int value) {
-    return TestBatches.createBatches(2, List.of(Arrays.asList("v" + value, null))).getFirst();
+    return BatchBuilder.createBatches(2, List.of(Arrays.asList("v" + value, null))).getFirst();
   }
 
   @Test

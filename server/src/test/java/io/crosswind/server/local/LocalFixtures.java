@@ -14,6 +14,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.TestBatches;
@@ -98,7 +99,7 @@ final class LocalFixtures {
 
   static Spool createSpool(Path directory, int columnCount, List<List<String>> rows) {
     Spool spool = new SpoolFactory(directory, 1L << 32, 0).createSpool();
-    TestBatches.createBatches(columnCount, rows).forEach(spool::append);
+    BatchBuilder.createBatches(columnCount, rows).forEach(spool::append);
     spool.finish();
     return spool;
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.google.common.base.Splitter;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TestBatches;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,7 +190,7 @@ class PostgresConnectionTest {
           rows.add(Collections.singletonList(random.nextInt(8) == 0 ? null : value));
         }
         byte[] literal =
-            ArrayLiterals.encodeColumns(TestBatches.createBatches(1, rows), 1).getFirst();
+            ArrayLiterals.encodeColumns(BatchBuilder.createBatches(1, rows), 1).getFirst();
         CommandResult result =
             connection
                 .executePipeline(

@@ -16,7 +16,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
-import io.crosswind.server.batch.TestBatches;
+import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -162,7 +162,7 @@ class SourceGatewayTest {
     try (SnapshotLease lease = gateway.openSnapshot()) {
       var input =
           new SourceStatement.Input(
-              TestBatches.createBatches(2, List.of(List.of("2026-07-01 12:00Z", "a,b"))), 2);
+              BatchBuilder.createBatches(2, List.of(List.of("2026-07-01 12:00Z", "a,b"))), 2);
       SessionSettings settings = SessionSettings.createDefault("Europe/Berlin");
       var statement =
           new SourceStatement(
@@ -310,7 +310,7 @@ class SourceGatewayTest {
                   Collections.singletonList(index == 0 ? null : Integer.toString(index % 150)))
               .toList();
       List<SourceStatement.Input> inputs =
-          List.of(new SourceStatement.Input(TestBatches.createBatches(1, keys), 1));
+          List.of(new SourceStatement.Input(BatchBuilder.createBatches(1, keys), 1));
       Function<String, List<List<String>>> query =
           targets -> {
             try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {

@@ -2,6 +2,7 @@ package io.crosswind.server.source.postgresql;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -24,7 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class StatementMonitor {
   private static final long MIN_AGE_NANOS = Duration.ofMillis(100).toNanos();
-  private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String SAMPLE_SQL =
       """
       SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientWrite',
@@ -106,7 +106,7 @@ final class StatementMonitor {
       abortCounter.increment();
       lease.abortStatement(
           SourceErrors.createTransientError(
-              LOCK_NOT_AVAILABLE,
+              SqlState.LOCK_NOT_AVAILABLE,
               "the statement was stopped because its lock blocked another session"));
     }
   }
