@@ -31,6 +31,7 @@ class ReplannerTest {
   private final Plan otherPlan = createPlan("other");
   private final Map<Plan, Double> remainingSeconds = new HashMap<>();
   private int searchCount;
+  private long modelChangeCount;
   private final Replanner replanner =
       new Replanner(
           (_, _, _) -> {
@@ -43,12 +44,33 @@ class ReplannerTest {
   @BeforeEach
   void expectTenSeconds() {
     replanner.expectRemainder(createPrediction(10), 0);
+    replanner.isReviewDue(modelChangeCount, 0);
   }
 
   @Test
   void doesNotSearchWhilePlanIsInsideItsRanges() {
     assertThat(reviewPlan(0.5, 9.5, 1, 31_000)).isEmpty();
     assertThat(searchCount).isZero();
+  }
+
+  @Test
+  void reviewsOnlyAfterModelChangeWhileStagesAreOnTime() {
+    assertThat(replanner.isReviewDue(0, 0.9)).isFalse();
+    assertThat(replanner.isReviewDue(1, 0.9)).isTrue();
+  }
+
+  @Test
+  void reviewsWhileStageIsPastItsDeadline() {
+    Stage stage = currentPlan.stages().getFirst();
+    replanner.expectRemainder(
+        new Prediction(
+            10, 10, 0, 10, Map.of(stage.id(), new Prediction.StagePrediction(0.1, 0.1, 0.3, 0))),
+        0);
+    assertThat(replanner.isReviewDue(0, 0.64)).isFalse();
+    assertThat(replanner.isReviewDue(0, 0.66)).isTrue();
+    replanner.observeStage(
+        stage, new StageProgress(StageProgress.State.FINISHED, 10_000, 0, 0, 0, 0.6, 0));
+    assertThat(replanner.isReviewDue(0, 0.7)).isFalse();
   }
 
   @Test
@@ -66,14 +88,18 @@ class ReplannerTest {
 
   @Test
   void switchesWhenFinishTimeSlips() {
-    assertThat(reviewPlan(0.2, 12.7, 5, 0)).isEmpty();
-    PlanSwitch planSwitch = reviewPlan(0.4, 12.7, 5, 0).orElseThrow();
+    modelChangeCount++;
+    assertThat(reviewPlan(0.1, 12.8, 5, 0)).isEmpty();
+    modelChangeCount++;
+    PlanSwitch planSwitch = reviewPlan(0.2, 12.9, 5, 0).orElseThrow();
+    assertThat(planSwitch.reason()).startsWith("slower than planned");
     assertThat(planSwitch.plan()).isEqualTo(otherPlan);
-    assertThat(planSwitch.gainSeconds()).isEqualTo(12.7 - 5);
+    assertThat(planSwitch.gainSeconds()).isEqualTo(12.9 - 5);
   }
 
   @Test
   void staysWhenGainIsBelowMargin() {
+    modelChangeCount++;
     assertThat(reviewPlan(0.5, 20, 17.1, 0)).isEmpty();
     assertThat(searchCount).isEqualTo(1);
   }
@@ -102,10 +128,14 @@ class ReplannerTest {
             stage,
             new StageProgress(StageProgress.State.RUNNING, rowCount, 0, 0, 0, elapsedSeconds, 0),
             List.of());
+    replanner.observeStage(stage, dispatched.progress());
+    if (!replanner.isReviewDue(modelChangeCount, elapsedSeconds)) {
+      return Optional.empty();
+    }
     return replanner.reviewPlan(
         currentPlan,
         new ExecutionProgress(Map.of(stage.id(), dispatched), Map.of(), Set.of(), Set.of()),
-        this::createCostModel,
+        createCostModel(),
         elapsedSeconds);
   }
 

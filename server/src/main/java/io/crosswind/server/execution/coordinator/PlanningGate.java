@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.LimitsConfig;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
@@ -40,17 +41,18 @@ final class PlanningGate {
   }
 
   /** Reviews a running plan, unless that would delay a search; its next safe point tries again. */
-  static void tryRunReview(Runnable review) {
+  static <T> Optional<T> tryRunReview(Supplier<Optional<T>> review) {
     if (SEARCHES.hasQueuedThreads() || !REVIEWS.tryAcquire()) {
-      return;
+      return Optional.empty();
     }
     try {
-      if (SEARCHES.tryAcquire()) {
-        try {
-          review.run();
-        } finally {
-          SEARCHES.release();
-        }
+      if (!SEARCHES.tryAcquire()) {
+        return Optional.empty();
+      }
+      try {
+        return review.get();
+      } finally {
+        SEARCHES.release();
       }
     } finally {
       REVIEWS.release();

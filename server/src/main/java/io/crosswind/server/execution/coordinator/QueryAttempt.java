@@ -127,7 +127,7 @@ final class QueryAttempt {
   }
 
   /** See {@link Execution#finish}. */
-  CompletableFuture<Boolean> finishExecution() {
+  CompletableFuture<?> finishExecution() {
     return execution.finish();
   }
 

@@ -34,7 +34,7 @@ final class ResultReader implements BatchSource {
   }
 
   /** Returns the rows after the withheld ones, or null if the plan was switched meanwhile. */
-  private @Nullable BatchSource tryFinalizePlan(Execution.ResultView view) {
+  private @Nullable BatchSource tryFinalizePlan(ResultView view) {
     withheldBatches.clear();
     try {
       view.cancellation().throwIfCancelled();

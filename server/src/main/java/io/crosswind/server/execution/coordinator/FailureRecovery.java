@@ -1,0 +1,142 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.adaptive.PlanSwitch;
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.server.execution.worker.WorkerReport;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Discards what an execution's failed sites and nodes held, and plans the retry. A failure that the
+ * execution cannot survive is thrown as a {@link QueryException}. Not thread-safe.
+ */
+final class FailureRecovery {
+  private final PlannedQuery query;
+  private final StageGraph graph;
+  private final Dispatcher dispatcher;
+  private final RetryBudget retryBudget;
+  private final CoordinatorServices services;
+  private boolean hasLostNode;
+  private @Nullable QueryError unrecoveredError;
+  private @Nullable String changedSource;
+
+  FailureRecovery(
+      PlannedQuery query,
+      StageGraph graph,
+      Dispatcher dispatcher,
+      RetryBudget retryBudget,
+      CoordinatorServices services) {
+    this.query = query;
+    this.graph = graph;
+    this.dispatcher = dispatcher;
+    this.retryBudget = retryBudget;
+    this.services = services;
+  }
+
+  /** Returns whether the stage graph still lists rows or stages that a failure has taken. */
+  boolean hasPendingFailure() {
+    return hasLostNode || unrecoveredError != null;
+  }
+
+  Optional<String> findChangedSource() {
+    return Optional.ofNullable(changedSource);
+  }
+
+  /** Handles the failures that {@code report}, which has been applied to the graph, contains. */
+  void inspectReport(String node, WorkerReport report) {
+    if (report.version() == WorkerReport.LOST_VERSION) {
+      handleNodeLoss(node, "lost its part of the query");
+    }
+    for (WorkerReport.StageStatus status : report.stages()) {
+      StageEntry entry = graph.getStage(status.number());
+      if (status.error() != null && graph.isLive(entry)) {
+        handleStageError(entry, status.error());
+      }
+    }
+    for (String target : report.unreachableNodes()) {
+      boolean isTargetLocal = target.equals(services.membership().getLocalNode());
+      handleNodeLoss(
+          isTargetLocal ? node : target,
+          "cannot exchange rows with node \"%s\"".formatted(isTargetLocal ? target : node));
+    }
+  }
+
+  void checkWorkers() {
+    dispatcher.checkWorkers().forEach(node -> handleNodeLoss(node, "failed or is unreachable"));
+  }
+
+  /**
+   * Plans again with the surviving stages. Returns empty if the current plan can finish, or if no
+   * plan is possible yet.
+   */
+  Optional<PlanSwitch> planRetry(boolean isPlanFinal) {
+    QueryError error = unrecoveredError;
+    if (error == null) {
+      return Optional.empty();
+    }
+    if (isPlanFinal || retryBudget.isExhausted()) {
+      throw new QueryException(error);
+    }
+    if (!retryBudget.tryStartRetry()) {
+      return Optional.empty();
+    }
+    dispatcher.listLostNodes().forEach(graph::discardNode);
+    hasLostNode = false;
+    CostModel costModel = services.telemetry().getCostModel();
+    ExecutionProgress progress = graph.getProgress(System.nanoTime());
+    Plan newPlan;
+    try {
+      newPlan =
+          PlanningGate.runSearch(
+              services.config().get().limits(),
+              () -> query.planSpace().choosePlan(costModel, progress, query.random()));
+    } catch (QueryException noPlan) {
+      unrecoveredError = noPlan.getError().withKind(QueryError.Kind.TRANSIENT);
+      return Optional.empty();
+    }
+    unrecoveredError = null;
+    return Optional.of(
+        new PlanSwitch(
+            newPlan,
+            costModel.predictPlan(newPlan, progress),
+            "retry after: " + error.message(),
+            0));
+  }
+
+  private void handleStageError(StageEntry entry, QueryError error) {
+    if (error.kind() != QueryError.Kind.TRANSIENT && graph.listPlanStages().contains(entry)) {
+      if (error.kind() == QueryError.Kind.SCHEMA_CHANGED
+          && entry.stage.site() instanceof Site.Server server) {
+        changedSource = server.source();
+      }
+      throw new QueryException(error);
+    }
+    if (entry.stage.site() instanceof Site.Server server
+        && !error.sqlState().equals(WorkerReport.SNAPSHOT_RELEASED)) {
+      graph.excludeServer(server.server());
+    }
+    graph.discardSite(entry.stage.site());
+    if (!graph.isPlanIntact()) {
+      unrecoveredError = error;
+    }
+  }
+
+  /** A plan that already holds everything that it needs from the node goes on without it. */
+  private void handleNodeLoss(String node, String cause) {
+    if (!dispatcher.markLost(node)) {
+      return;
+    }
+    hasLostNode = true;
+    if (graph.isNodeNeeded(node)) {
+      unrecoveredError =
+          QueryError.of(SqlState.CONNECTION_FAILURE, "node \"%s\" %s".formatted(node, cause))
+              .withKind(QueryError.Kind.TRANSIENT);
+    }
+  }
+}
