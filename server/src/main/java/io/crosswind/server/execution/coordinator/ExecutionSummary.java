@@ -41,7 +41,8 @@ record ExecutionSummary(
     }
     List<SnapshotReport> snapshots =
         graph.listPlanStages().stream()
-            .map(entry -> snapshotsBySite.get(entry.stage.site()))
+            .map(entry ->
+                snapshotsBySite.getOrDefault(entry.stage.site(), entry.getAdoptedSnapshot()))
             .filter(Objects::nonNull)
             .distinct()
             .toList();

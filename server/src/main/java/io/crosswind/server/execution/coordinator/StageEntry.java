@@ -10,6 +10,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.WorkerReport;
+import io.crosswind.server.query.SnapshotReport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class StageEntry {
   final List<List<StreamEntry>> inputs;
   final List<StreamEntry> outputs = new ArrayList<>();
   final Prediction.@Nullable StagePrediction prediction;
+  private AdoptableStages.@Nullable Run adoptedRun;
   private StageProgress progress = StageProgress.DISPATCHED;
   private long reportedNanos = System.nanoTime();
   private long readyNanos = reportedNanos;
@@ -44,6 +46,20 @@ final class StageEntry {
       reportedNanos = System.nanoTime();
       readyNanos = status.readyNanos() - clockOffsetNanos;
     }
+  }
+
+  void adoptRun(AdoptableStages.Run run) {
+    adoptedRun = run;
+    progress = run.progress();
+  }
+
+  boolean isAdopted() {
+    return adoptedRun != null;
+  }
+
+  /** Returns the snapshot that an adopted stage has read, which no stream may have to carry. */
+  @Nullable SnapshotReport getAdoptedSnapshot() {
+    return adoptedRun == null ? null : adoptedRun.snapshot();
   }
 
   boolean isFinished() {
@@ -76,16 +92,20 @@ final class StageEntry {
     return inputs.stream().flatMap(List::stream).map(stream -> stream.producer).toList();
   }
 
+  static List<TableVersion> listTableVersions(Stage stage, Catalog catalog) {
+    return stage.site() instanceof Site.Server server
+            && stage.operation() instanceof Operation.SourceSql sql
+        ? catalog.listTableVersions(server.source(), sql.tables())
+        : List.of();
+  }
+
   Assignment.StageTask toTask(Catalog catalog) {
-    List<TableVersion> tableVersions =
-        stage.site() instanceof Site.Server server
-                && stage.operation() instanceof Operation.SourceSql sql
-            ? catalog.listTableVersions(server.source(), sql.tables())
-            : List.of();
     return new Assignment.StageTask(
         number,
         stage,
         inputs.stream().map(input -> input.stream().map(stream -> stream.id).toList()).toList(),
-        tableVersions);
+        listTableVersions(stage, catalog),
+        listProducers().stream().map(producer -> producer.number).toList(),
+        adoptedRun == null ? null : adoptedRun.id());
   }
 }

@@ -76,6 +76,21 @@ final class StageGraph {
         });
   }
 
+  /**
+   * Marks the stages of the first plan that continue a run of an earlier attempt. That plan must
+   * have been chosen from {@link AdoptableStages#toProgress}.
+   */
+  void adoptRuns(AdoptableStages adoptable) {
+    generations.putAll(adoptable.toProgress().generations());
+    closedSites.addAll(adoptable.closedSites());
+    for (StageEntry entry : planEntries) {
+      AdoptableStages.Run run = adoptable.runs().get(entry.stage.id());
+      if (run != null) {
+        entry.adoptRun(run);
+      }
+    }
+  }
+
   /** Discards everything derived from a site, so that it runs again under a new generation. */
   void discardSite(Site site) {
     generations.merge(site.withGeneration(0), site.generation() + 1, Math::max);

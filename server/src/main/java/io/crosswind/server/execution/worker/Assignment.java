@@ -5,6 +5,7 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that one node should be doing for one execution. An unfinished stage that is not
@@ -22,9 +23,25 @@ public record Assignment(
     QueryContext context,
     List<StageTask> stages,
     List<TransferTask> transfers) {
-  /** What all stages of a query share. */
+  /**
+   * What all stages of a query share.
+   *
+   * @param storedAttempt the attempt number of a stored query, whose stages a later attempt may
+   *     adopt; 0 if the query ends with its coordinator
+   */
   public record QueryContext(
-      String queryId, String user, SessionSettings settings, long timeoutMillis) {}
+      String queryId,
+      String user,
+      SessionSettings settings,
+      long timeoutMillis,
+      int storedAttempt) {
+    public QueryContext(String queryId, String user, SessionSettings settings, long timeoutMillis) {
+      this(queryId, user, settings, timeoutMillis, 0);
+    }
+  }
+
+  /** Identifies one run of a stage in the cluster. */
+  public record RunId(long executionId, int number) {}
 
   /**
    * A stage to run.
@@ -33,12 +50,16 @@ public record Assignment(
    *     one
    * @param inputStreamIds for each input, the stream from each producer
    * @param tableVersions the source tables as the plan assumes them; empty for a node stage
+   * @param producerNumbers the stages behind {@code inputStreamIds}
+   * @param adoptedRun the run from a {@link StageOffer} that takes the role of a new run
    */
   public record StageTask(
       int number,
       Stage stage,
       List<List<Integer>> inputStreamIds,
-      List<TableVersion> tableVersions) {}
+      List<TableVersion> tableVersions,
+      List<Integer> producerNumbers,
+      @Nullable RunId adoptedRun) {}
 
   /** A stream of a stage's projected output to {@code targetNode}, which may be this node. */
   public record TransferTask(

@@ -2,15 +2,20 @@ package io.crosswind.server.execution.worker;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceGateway;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The snapshot of one server site, open while any of the site's stages is unfinished. */
 final class SiteSnapshot {
   private final Site.Server site;
-  private final SnapshotLedger ledger;
+
   private final SnapshotLease lease;
   private final boolean isSingleStatement;
+  private SnapshotLedger ledger;
+  private @Nullable SnapshotReport report;
   private int activeStageCount;
   private boolean acceptsStages = true;
 
@@ -42,8 +47,23 @@ final class SiteSnapshot {
   }
 
   /** Must be called after a statement, before its output finishes. */
-  void recordReport() {
-    lease.findReport().ifPresent(report -> ledger.addSnapshot(site, report));
+  synchronized void recordReport() {
+    lease
+        .findReport()
+        .ifPresent(newReport -> {
+          report = newReport;
+          ledger.addSnapshot(site, newReport);
+        });
+  }
+
+  synchronized Optional<SnapshotReport> findReport() {
+    return Optional.ofNullable(report);
+  }
+
+  /** Reports to the execution that has adopted this snapshot. */
+  synchronized void replaceLedger(SnapshotLedger newLedger) {
+    ledger = newLedger;
+    findReport().ifPresent(known -> newLedger.addSnapshot(site, known));
   }
 
   SnapshotLease getLease() {

@@ -5,6 +5,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
@@ -14,6 +15,7 @@ import io.crosswind.server.source.SourceStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,16 +26,17 @@ final class StageRun {
   private static final QueryError NOT_NEEDED =
       QueryError.of(SqlState.QUERY_CANCELED, "the stage is no longer needed");
 
-  private final int number;
   private final Stage stage;
   private final List<TableVersion> tableVersions;
   private final Assignment.QueryContext context;
   private final WorkerServices services;
-  private final Runnable onEnd;
+
   private final Spool output;
   private final StageClock clock;
   private final CancellationToken cancellation = new CancellationToken();
   private final @Nullable SiteSnapshot snapshot;
+  private volatile int number;
+  private volatile Runnable onEnd;
   private volatile @Nullable QueryError error;
 
   StageRun(
@@ -61,6 +64,25 @@ final class StageRun {
   /** {@code inputs} holds, for each input, the spool of each producer's stream. */
   void start(List<List<Spool>> inputs) {
     Thread.startVirtualThread(() -> runStage(inputs));
+  }
+
+  /** Continues under another execution's number and listener. */
+  void reassign(int newNumber, Runnable newOnEnd) {
+    number = newNumber;
+    onEnd = newOnEnd;
+  }
+
+  /** Returns the progress if the stage reads no stream any more, and has its rows or will have. */
+  Optional<StageProgress> findAdoptableProgress() {
+    StageProgress progress = clock.getProgress();
+    boolean isAtSource =
+        stage.operation() instanceof Operation.SourceSql
+            && (progress.state() == StageProgress.State.RUNNING
+                || (progress.state() == StageProgress.State.QUEUED && stage.inputs().isEmpty()));
+    return progress.state() == StageProgress.State.FINISHED
+            || (isAtSource && !cancellation.isCancelled())
+        ? Optional.of(progress)
+        : Optional.empty();
   }
 
   Spool getOutput() {

@@ -13,9 +13,11 @@ import io.crosswind.server.execution.stream.StreamChunk;
 import io.crosswind.server.execution.stream.StreamSender;
 import io.crosswind.server.query.SnapshotReport;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of every execution that has work on this node. */
@@ -29,6 +31,7 @@ public final class Worker implements AutoCloseable {
   private final StreamSender streamSender;
   private final PeriodicTask maintenance;
   private final Map<Long, WorkerExecution> executions = new ConcurrentHashMap<>();
+  private final OfferedExecutions offers = new OfferedExecutions();
   private final Cache<Long, Boolean> releasedIds =
       Caffeine.newBuilder()
           .maximumSize(MAX_RELEASED_ID_COUNT)
@@ -49,6 +52,10 @@ public final class Worker implements AutoCloseable {
     exchange.registerHandler(
         StreamChunk.class,
         (sender, chunk) -> Thread.startVirtualThread(() -> receiveChunk(sender, chunk)));
+    exchange.registerCallHandler(StageOffer.Request.class, (_, request) -> offerStages(request));
+    exchange.registerHandler(
+        StageOffer.Rejection.class,
+        (_, rejection) -> Thread.startVirtualThread(() -> offers.rejectOffer(rejection)));
     maintenance =
         new PeriodicTask(
             "worker-maintenance",
@@ -56,6 +63,7 @@ public final class Worker implements AutoCloseable {
             () -> {
               streamSender.resendOverdueChunks();
               releaseOrphans();
+              offers.releaseOlderThan(OfferedExecutions.TIMEOUT_NANOS);
             });
   }
 
@@ -72,7 +80,7 @@ public final class Worker implements AutoCloseable {
               ? executions.get(executionId)
               : findOrCreateExecution(executionId);
     }
-    if (execution == null || !execution.applyAssignment(coordinator, assignment)) {
+    if (execution == null || !execution.applyAssignment(coordinator, assignment, offers)) {
       services
           .exchange()
           .send(coordinator, WorkerReport.createLost(executionId), Exchange.Priority.CONTROL);
@@ -97,8 +105,7 @@ public final class Worker implements AutoCloseable {
   }
 
   public void releaseExecution(long executionId) {
-    releasedIds.put(executionId, true);
-    WorkerExecution execution = executions.remove(executionId);
+    WorkerExecution execution = removeExecution(executionId);
     if (execution != null) {
       execution.release();
     }
@@ -112,6 +119,31 @@ public final class Worker implements AutoCloseable {
   public void close() {
     maintenance.close();
     executions.keySet().forEach(this::releaseExecution);
+    offers.releaseOlderThan(0);
+  }
+
+  /**
+   * Offers the execution of the latest earlier attempt, and releases any other. Their coordinators
+   * find them lost from now on, and can neither change nor release the offered one.
+   */
+  private StageOffer offerStages(StageOffer.Request request) {
+    ToIntFunction<Map.Entry<Long, WorkerExecution>> attemptOf =
+        entry -> entry.getValue().getStoredAttempt(request.queryId());
+    List<Long> earlierIds =
+        executions.entrySet().stream()
+            .filter(entry ->
+                attemptOf.applyAsInt(entry) > 0 && attemptOf.applyAsInt(entry) < request.attempt())
+            .sorted(Comparator.comparingInt(attemptOf).reversed())
+            .map(Map.Entry::getKey)
+            .toList();
+    earlierIds.stream().skip(1).forEach(this::releaseExecution);
+    return offers.offerExecution(
+        request, earlierIds.isEmpty() ? null : removeExecution(earlierIds.getFirst()));
+  }
+
+  private @Nullable WorkerExecution removeExecution(long executionId) {
+    releasedIds.put(executionId, true);
+    return executions.remove(executionId);
   }
 
   private void receiveChunk(String sender, StreamChunk chunk) {

@@ -13,6 +13,7 @@ import io.crosswind.server.execution.stream.OutboundStream;
 import io.crosswind.server.execution.stream.StreamChunk;
 import io.crosswind.server.execution.stream.StreamSender;
 import io.crosswind.server.query.SnapshotReport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +41,16 @@ final class WorkerExecution {
   private final Map<Integer, OutboundStream> outboundStreams = new HashMap<>();
   private final Set<Integer> startedTransferIds = new HashSet<>();
   private final SnapshotLedger ledger = new SnapshotLedger();
+
+  /** The sites whose snapshots stay open for a later attempt's stages. */
+  private final Map<Site, SiteSnapshot> pinnedSnapshots = new HashMap<>();
+
+  /** The outputs that belong to the execution that has adopted their stages. */
+  private final Set<Spool> adoptedOutputs = new HashSet<>();
+
   private volatile @Nullable Reporter reporter;
+  private volatile @Nullable Assignment lastAssignment;
+  private volatile long coordinatorSeenNanos = createdNanos;
   private int version;
 
   WorkerExecution(long executionId, WorkerServices services, StreamSender streamSender) {
@@ -49,8 +59,12 @@ final class WorkerExecution {
     this.streamSender = streamSender;
   }
 
-  /** Returns false if the execution has been released. */
-  synchronized boolean applyAssignment(String coordinator, Assignment assignment) {
+  /**
+   * Returns false if the execution has been released, or if a run that it is to adopt is gone. The
+   * first assignment takes over whatever {@code offers} holds for its attempt.
+   */
+  synchronized boolean applyAssignment(
+      String coordinator, Assignment assignment, OfferedExecutions offers) {
     if (cancellation.isCancelled() || (assignment.expectsState() && reporter == null)) {
       return false;
     }
@@ -70,9 +84,30 @@ final class WorkerExecution {
       activeReporter.requestFullReport();
       return true;
     }
-    version = assignment.version();
+    Assignment.QueryContext context = assignment.context();
+    WorkerExecution predecessor =
+        version == 0 ? offers.takeExecution(context.queryId(), context.storedAttempt()) : null;
+    if (predecessor == null) {
+      return startTasks(assignment, activeReporter);
+    }
+    try {
+      predecessor.moveWorkTo(this, assignment.stages(), activeReporter);
+      return startTasks(assignment, activeReporter);
+    } finally {
+      predecessor.release();
+    }
+  }
+
+  private boolean startTasks(Assignment assignment, Reporter activeReporter) {
     List<Assignment.StageTask> newTasks =
         assignment.stages().stream().filter(task -> !runs.containsKey(task.number())).toList();
+    if (newTasks.stream().anyMatch(task -> task.adoptedRun() != null)) {
+      release();
+      return false;
+    }
+    version = assignment.version();
+    lastAssignment = assignment;
+
     openSnapshots(newTasks);
     for (Assignment.StageTask task : newTasks) {
       runs.put(
@@ -124,18 +159,85 @@ final class WorkerExecution {
     return reporter != null;
   }
 
+  /** Returns this execution's attempt at the stored query {@code queryId}, or 0. */
+  int getStoredAttempt(String queryId) {
+    Assignment assignment = lastAssignment;
+    return assignment != null && assignment.context().queryId().equals(queryId)
+        ? assignment.context().storedAttempt()
+        : 0;
+  }
+
+  /** A stored query's execution outlives its coordinator for a while, so that it can be adopted. */
   boolean isOrphaned(long unassignedTimeoutNanos) {
+    long nowNanos = System.nanoTime();
     Reporter activeReporter = reporter;
-    return activeReporter == null
-        ? System.nanoTime() - createdNanos > unassignedTimeoutNanos
-        : !activeReporter.isCoordinatorAlive();
+    Assignment assignment = lastAssignment;
+    if (activeReporter == null || assignment == null) {
+      return nowNanos - createdNanos > unassignedTimeoutNanos;
+    }
+    if (activeReporter.isCoordinatorAlive()) {
+      coordinatorSeenNanos = nowNanos;
+      return false;
+    }
+    return assignment.context().storedAttempt() == 0
+        || nowNanos - coordinatorSeenNanos > OfferedExecutions.TIMEOUT_NANOS;
+  }
+
+  /** Stops reporting, and keeps the open snapshots open until {@link #release}. */
+  synchronized StageOffer createOffer() {
+    if (cancellation.isCancelled()) {
+      return StageOffer.EMPTY;
+    }
+    Objects.requireNonNull(reporter).stop();
+    List<StageOffer.OfferedStage> stages = new ArrayList<>();
+    for (Assignment.StageTask task : Objects.requireNonNull(lastAssignment).stages()) {
+      getRun(task.number())
+          .findAdoptableProgress()
+          .ifPresent(progress -> stages.add(new StageOffer.OfferedStage(task, progress)));
+    }
+    Set<Site> closedSites = new HashSet<>();
+    Map<Site, SnapshotReport> reports = new HashMap<>();
+    snapshots.forEach((site, snapshot) -> {
+      if (pinnedSnapshots.containsKey(site) || snapshot.addStage()) {
+        pinnedSnapshots.put(site, snapshot);
+      } else {
+        closedSites.add(site);
+      }
+      snapshot.findReport().ifPresent(report -> reports.put(site, report));
+    });
+    return new StageOffer(executionId, stages, closedSites, reports);
+  }
+
+  /**
+   * Moves every snapshot, and the runs that {@code tasks} name. A site thus keeps its snapshot, so
+   * no stage at it reads another one than an adopted stage has read.
+   */
+  private synchronized void moveWorkTo(
+      WorkerExecution successor, List<Assignment.StageTask> tasks, Reporter successorReporter) {
+    snapshots.values().forEach(snapshot -> snapshot.replaceLedger(successor.ledger));
+    successor.snapshots.putAll(snapshots);
+    for (Assignment.StageTask task : tasks) {
+      Assignment.RunId runId = task.adoptedRun();
+      StageRun run =
+          runId == null || runId.executionId() != executionId ? null : runs.remove(runId.number());
+      if (run != null) {
+        run.reassign(task.number(), successorReporter::requestReport);
+        successor.runs.put(task.number(), run);
+        adoptedOutputs.add(run.getOutput());
+      }
+    }
+    successorReporter.requestReport();
   }
 
   synchronized void release() {
     cancellation.cancel(RELEASED);
     runs.values().forEach(StageRun::cancel);
-    inboundStreams.values().forEach(InboundStream::close);
+    inboundStreams.values().stream()
+        .filter(stream -> !adoptedOutputs.contains(stream.getSpool()))
+        .forEach(InboundStream::close);
     runs.values().forEach(StageRun::close);
+    pinnedSnapshots.values().forEach(SiteSnapshot::removeStage);
+    pinnedSnapshots.clear();
     if (reporter != null) {
       reporter.stop();
     }
