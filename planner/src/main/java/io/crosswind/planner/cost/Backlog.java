@@ -62,6 +62,13 @@ public record Backlog(List<Group> groups) {
     return new Backlog(remainingGroups);
   }
 
+  public Backlog scaleStageCounts(double factor) {
+    return new Backlog(
+        groups.stream()
+            .map(group -> new Group(group.stageCount() * factor, group.idleSeconds()))
+            .toList());
+  }
+
   public double countStages() {
     return groups.stream().mapToDouble(Group::stageCount).sum();
   }

@@ -1,11 +1,14 @@
 package io.crosswind.server.admission;
 
 import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.server.config.HerdRemedy;
 import io.crosswind.server.config.LimitsConfig;
+import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
@@ -20,6 +23,7 @@ public final class AdmissionController {
   private final Supplier<LimitsConfig> limits;
   private final UserLedger ledger = new UserLedger();
   private final RefusalCache refusals;
+  private final StaleCostModel staleModel;
   private final CoordinatorLoad coordinatorLoad;
 
   public AdmissionController(Telemetry telemetry, Supplier<LimitsConfig> limits) {
@@ -29,8 +33,16 @@ public final class AdmissionController {
   AdmissionController(Telemetry telemetry, Supplier<LimitsConfig> limits, LongSupplier nanoClock) {
     this.telemetry = telemetry;
     this.limits = limits;
+    staleModel = new StaleCostModel(telemetry);
     refusals = new RefusalCache(nanoClock);
     coordinatorLoad = new CoordinatorLoad(nanoClock, telemetry::isCpuSaturated);
+  }
+
+  /** Returns the model by which plans are chosen and reviewed. */
+  public CostModel getPlanningModel(PlannerConfig config) {
+    return config.herdRemedies().contains(HerdRemedy.LIVE_BACKLOG)
+        ? telemetry.getCostModel()
+        : staleModel.getModel();
   }
 
   /** Analyzes or plans {@code sql}, unless it can be refused without that work. */

@@ -1,5 +1,6 @@
 package io.crosswind.server.config;
 
+import com.google.common.base.Enums;
 import com.google.common.net.InetAddresses;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -7,9 +8,11 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and validates the configuration file. */
@@ -159,10 +162,28 @@ public final class ConfigLoader {
   }
 
   private static PlannerConfig parsePlanner(YamlValue root) {
-    YamlValue planner = root.getSection("planner", "live_costs", "reoptimization");
+    YamlValue planner = root.getSection("planner", "live_costs", "reoptimization", "herd_remedies");
     return new PlannerConfig(
         planner.findValue("live_costs").map(YamlValue::asBoolean).orElse(true),
-        planner.findValue("reoptimization").map(YamlValue::asBoolean).orElse(true));
+        planner.findValue("reoptimization").map(YamlValue::asBoolean).orElse(true),
+        planner
+            .findValue("herd_remedies")
+            .map(list ->
+                list.asList().stream()
+                    .map(ConfigLoader::parseHerdRemedy)
+                    .collect(Collectors.toUnmodifiableSet()))
+            .orElse(Set.of(HerdRemedy.values())));
+  }
+
+  private static HerdRemedy parseHerdRemedy(YamlValue value) {
+    return Enums.getIfPresent(HerdRemedy.class, value.asString().toUpperCase(Locale.ROOT))
+        .toJavaUtil()
+        .orElseThrow(() ->
+            value.createError(
+                "expected one of %s, got \"%s\""
+                    .formatted(
+                        List.of(HerdRemedy.values()).toString().toLowerCase(Locale.ROOT),
+                        value.asString())));
   }
 
   private static LimitsConfig parseLimits(YamlValue root) {

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.server.admission.AdmissionController;
+import io.crosswind.server.balancing.ReplicaBalancer;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.catalog.CatalogService;
 import io.crosswind.server.cluster.Cluster;
@@ -97,6 +98,8 @@ public final class Node implements AutoCloseable {
     closer.register(telemetry::close);
 
     var spoolFactory = new SpoolFactory(dataDirectory.resolve("spill"), spoolBytes, scratchBytes);
+    var balancer = new ReplicaBalancer(() -> config, exchange, gateway, telemetry);
+    closer.register(balancer::close);
     worker =
         new Worker(
             new WorkerServices(
@@ -106,7 +109,8 @@ public final class Node implements AutoCloseable {
                 localDatabase,
                 new Operators(spoolFactory),
                 spoolFactory,
-                telemetry));
+                telemetry,
+                balancer));
     closer.register(worker::close);
     var admission = new AdmissionController(telemetry, () -> config.limits());
     coordinator =

@@ -138,6 +138,7 @@ final class OwnedServer implements AutoCloseable {
         scheduler.getSlotLimit(),
         scheduler.getRunningCount(),
         scheduler.getQueuedCount(),
+        scheduler.getDrainSlowdown(),
         getLagSeconds(),
         findSession().map(ServerSession::getSaturatedTransfer).orElse(SaturatedTransfer.NONE));
   }

@@ -4,6 +4,7 @@ package io.crosswind.server.source;
  * The state of a server at its gateway.
  *
  * @param slotCount the current concurrency limit
+ * @param drainSlowdown the measured seconds per idle second of queued work, or 0 if unknown
  * @param replicaLagSeconds 0 for a primary
  */
 public record ServerActivity(
@@ -13,5 +14,6 @@ public record ServerActivity(
     int slotCount,
     int runningCount,
     int queuedCount,
+    double drainSlowdown,
     double replicaLagSeconds,
     SaturatedTransfer saturatedTransfer) {}

@@ -37,6 +37,9 @@ final class SlotScheduler {
   private final LongSupplier clock;
   private final Map<String, UserQueue> users = new HashMap<>();
   private final Set<Slot> runningSlots = new HashSet<>();
+  private final DrainRateMeter drainRate = new DrainRateMeter();
+  private final TransferBudget shortTransfers = new TransferBudget();
+  private final TransferBudget longTransfers = new TransferBudget();
   private int slotLimit = DEFAULT_SLOT_LIMIT;
   private int connectionLimit = 1;
   private double roundTripSeconds;
@@ -53,14 +56,19 @@ final class SlotScheduler {
     private final long deadlineNanos;
     private final long sequence = nextSequence++;
     private long startNanos;
+    private DrainRateMeter.@Nullable Reading startReading;
+    private boolean isFinished;
 
     private Slot(String user, double idleSeconds, double connectionShare, long queryStartNanos) {
       this.connectionShare = connectionShare;
       this.user = user;
       this.idleSeconds = idleSeconds > MIN_IDLE_SECONDS ? idleSeconds : MIN_IDLE_SECONDS;
-      deadlineNanos =
-          queryStartNanos
-              + (long) (Math.min(DEADLINE_FACTOR * this.idleSeconds, MAX_DEADLINE_SECONDS) * 1e9);
+      deadlineNanos = queryStartNanos + (long) (computeDeadlineSeconds(this.idleSeconds) * 1e9);
+    }
+
+    /** Notes, before {@link #close}, that the statement has run to its end. */
+    void markFinished() {
+      isFinished = true;
     }
 
     private boolean isExpectedLong() {
@@ -91,6 +99,11 @@ final class SlotScheduler {
     this.clock = clock;
   }
 
+  /** Returns how long after its query's arrival a statement has its deadline. */
+  static double computeDeadlineSeconds(double idleSeconds) {
+    return Math.min(DEADLINE_FACTOR * idleSeconds, MAX_DEADLINE_SECONDS);
+  }
+
   /** Queues a request, which {@link Slot#granted} reports as running. */
   synchronized Slot requestSlot(
       String user, double idleSeconds, double connectionShare, long queryStartNanos) {
@@ -99,6 +112,7 @@ final class SlotScheduler {
           SqlState.INSUFFICIENT_RESOURCES,
           "%d statements are already queued".formatted(queuedCount));
     }
+    advanceClock();
     Slot slot = new Slot(user, idleSeconds, connectionShare, queryStartNanos);
     users.computeIfAbsent(user, _ -> new UserQueue()).getQueue(slot.isExpectedLong()).add(slot);
     queuedCount++;
@@ -106,13 +120,44 @@ final class SlotScheduler {
     return slot;
   }
 
+  /**
+   * Returns whether {@code work}, which waits at another copy of the source, should move here: it
+   * would be the next of its class to start, and slots of that class are free or turning over.
+   */
+  synchronized boolean acceptTransfer(QueuedWork work) {
+    long nowNanos = clock.getAsLong();
+    long deadlineNanos = nowNanos - (long) (work.getOverdueSeconds() * 1e9);
+    boolean isLong = work.idleSeconds() > MAX_SHORT_IDLE_SECONDS;
+    UserQueue owner = users.get(work.user());
+    int runningCount = owner == null ? 0 : owner.runningCount;
+    for (UserQueue user : users.values()) {
+      NavigableSet<Slot> queue = user.getQueue(isLong);
+      if (!queue.isEmpty()
+          && (user.runningCount < runningCount
+              || (user.runningCount == runningCount
+                  && queue.first().deadlineNanos - deadlineNanos <= 0))) {
+        return false;
+      }
+    }
+    int freeSlotCount =
+        (isLong ? getLongSlotLimit() : getSlotLimit()) - runningSlots.size() - queuedCount;
+    return getTransferBudget(isLong).tryAcceptTransfer(nowNanos, Math.max(0, freeSlotCount));
+  }
+
+  /** See {@link DrainRateMeter#getDrainSlowdown}. */
+  synchronized double getDrainSlowdown() {
+    return drainRate.getDrainSlowdown();
+  }
+
   synchronized void setSlotLimit(int slotCount) {
+    advanceClock();
     slotLimit = Math.max(1, slotCount);
     grantSlots();
   }
 
   /** Call this periodically: it also notices short statements that have turned out long. */
   synchronized void updateConnections(int newConnectionLimit, double newRoundTripSeconds) {
+    advanceClock();
     connectionLimit = newConnectionLimit;
     roundTripSeconds = newRoundTripSeconds;
     grantSlots();
@@ -139,7 +184,12 @@ final class SlotScheduler {
     if (user == null) {
       return;
     }
+    advanceClock();
     if (runningSlots.remove(slot)) {
+      if (slot.isFinished) {
+        drainRate.recordCompletion(requireNonNull(slot.startReading), slot.idleSeconds);
+        getTransferBudget(slot.isExpectedLong()).recordCompletion(clock.getAsLong());
+      }
       user.runningCount--;
       usedConnectionCount -= slot.connectionShare;
     } else if (user.getQueue(slot.isExpectedLong()).remove(slot)) {
@@ -149,6 +199,22 @@ final class SlotScheduler {
       users.remove(slot.user);
     }
     grantSlots();
+  }
+
+  private void advanceClock() {
+    drainRate.advanceClock(clock.getAsLong(), runningSlots.size(), queuedCount);
+  }
+
+  private TransferBudget getTransferBudget(boolean isLong) {
+    return isLong ? longTransfers : shortTransfers;
+  }
+
+  private int getReservedSlotCount() {
+    return Math.max(1, getSlotLimit() / 4);
+  }
+
+  private int getLongSlotLimit() {
+    return Math.max(1, getSlotLimit() - getReservedSlotCount());
   }
 
   private void grantSlots() {
@@ -163,6 +229,7 @@ final class SlotScheduler {
       usedConnectionCount += slot.connectionShare;
       queuedCount--;
       slot.startNanos = clock.getAsLong();
+      slot.startReading = drainRate.getReading();
       runningSlots.add(slot);
       slot.granted.complete(true);
     }
@@ -180,10 +247,9 @@ final class SlotScheduler {
       }
     }
     int limit = getSlotLimit();
-    int reservedCount = Math.max(1, limit / 4);
     boolean hasFreeSlot = longCount + shortWeight < limit;
-    boolean admitsLong = hasFreeSlot && longCount < Math.max(1, limit - reservedCount);
-    boolean admitsShort = hasFreeSlot || shortWeight < reservedCount;
+    boolean admitsLong = hasFreeSlot && longCount < getLongSlotLimit();
+    boolean admitsShort = hasFreeSlot || shortWeight < getReservedSlotCount();
     Slot best = null;
     int bestRunningCount = Integer.MAX_VALUE;
     for (UserQueue user : users.values()) {

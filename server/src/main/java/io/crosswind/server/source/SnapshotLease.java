@@ -7,13 +7,16 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.SnapshotReport;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +33,15 @@ public final class SnapshotLease implements AutoCloseable {
   private boolean isSingleStatement;
   private ServerSession.@Nullable Snapshot snapshot;
   private boolean isClosed;
+  private volatile long queryStartNanos = openNanos;
+  private @Nullable QueuedWork queuedWork;
+  private long firstQueuedNanos;
+
+  /** Whether a statement has got a slot, so that the lease can no longer be suspended. */
+  private boolean isBound;
+
+  /** Incomplete while the lease is suspended. */
+  private CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
 
   SnapshotLease(
       Supplier<OwnedServer> serverFinder, boolean isSingleStatement, double maxLagSeconds) {
@@ -48,6 +60,7 @@ public final class SnapshotLease implements AutoCloseable {
       Consumer<Batch> output,
       CancellationToken cancellation) {
     OwnedServer server = serverFinder.get();
+    addQueuedWork(statement);
     double roundTripSeconds =
         server.findSession().map(ServerSession::getRoundTripSeconds).orElse(0.0);
     List<SourceStatement> parts =
@@ -56,6 +69,36 @@ public final class SnapshotLease implements AutoCloseable {
     return parts.size() == 1
         ? executePart(server, statement, onStart, output, cancellation)
         : executeParts(server, parts, onStart, output, cancellation);
+  }
+
+  /** Queues later statements as those of a query that arrived {@code ageNanos} before the lease. */
+  public void setQueryAge(long ageNanos) {
+    queryStartNanos = openNanos - ageNanos;
+  }
+
+  /** Returns whether the lease is open and none of its statements has got a slot. */
+  public synchronized boolean isUnbound() {
+    return !isBound && !isClosed;
+  }
+
+  /** Returns the work of an unbound lease that has waited {@code minWaitSeconds} for a slot. */
+  public synchronized Optional<QueuedWork> findQueuedWork(double minWaitSeconds) {
+    long nowNanos = System.nanoTime();
+    return Optional.ofNullable(queuedWork)
+        .filter(_ -> isUnbound() && (nowNanos - firstQueuedNanos) / 1e9 >= minWaitSeconds)
+        .map(work -> work.withAgeSeconds((nowNanos - queryStartNanos) / 1e9));
+  }
+
+  /**
+   * Starts no statement for {@code timeout} and returns true, unless one has already got a slot.
+   */
+  public synchronized boolean suspendIfUnbound(Duration timeout) {
+    if (isUnbound()) {
+      resumption =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+    return isUnbound();
   }
 
   /** Returns the report, which is present once a statement has produced a row or finished. */
@@ -131,19 +174,12 @@ public final class SnapshotLease implements AutoCloseable {
           output.accept(batch);
           isInOutput.set(false);
         };
-    try (var slot =
-        server
-            .getScheduler()
-            .requestSlot(
-                statement.user(),
-                statement.expectedIdleSeconds(),
-                server.awaitSessionForQuery(cancellation).getConnectionShare(statement),
-                openNanos)) {
-      cancellation.await(slot.granted);
+    try (var slot = awaitSlot(server, statement, cancellation)) {
       ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
       onStart.run();
       double queueSeconds = (System.nanoTime() - startNanos) / 1e9;
       SourceTiming timing = current.executeStatement(statement, trackedOutput, cancellation);
+      slot.markFinished();
       return new SourceTiming(
           queueSeconds + timing.queueSeconds(), timing.executionSeconds(), timing.networkSeconds());
     } catch (QueryException failure) {
@@ -154,6 +190,49 @@ public final class SnapshotLease implements AutoCloseable {
       throw new QueryException(
           SourceErrors.nameSource(server.getConfig(), failure.getError()), failure);
     }
+  }
+
+  /** A suspended lease returns the slot, and asks again with the same priority when it resumes. */
+  private SlotScheduler.Slot awaitSlot(
+      OwnedServer server, SourceStatement statement, CancellationToken cancellation) {
+    while (true) {
+      SlotScheduler.Slot slot =
+          server
+              .getScheduler()
+              .requestSlot(
+                  statement.user(),
+                  statement.expectedIdleSeconds(),
+                  server.awaitSessionForQuery(cancellation).getConnectionShare(statement),
+                  queryStartNanos);
+      CompletableFuture<Boolean> pendingResumption;
+      try {
+        cancellation.await(slot.granted);
+      } catch (RuntimeException failure) {
+        slot.close();
+        throw failure;
+      }
+      synchronized (this) {
+        if (resumption.isDone()) {
+          isBound = true;
+          return slot;
+        }
+        pendingResumption = resumption;
+      }
+      slot.close();
+      cancellation.await(pendingResumption);
+    }
+  }
+
+  private synchronized void addQueuedWork(SourceStatement statement) {
+    double idleSeconds = statement.expectedIdleSeconds();
+    double byteCount = statement.expectedByteCount();
+    if (queuedWork == null) {
+      firstQueuedNanos = System.nanoTime();
+    } else {
+      idleSeconds = Math.min(idleSeconds, queuedWork.idleSeconds());
+      byteCount += queuedWork.byteCount();
+    }
+    queuedWork = new QueuedWork(statement.user(), idleSeconds, byteCount, 0);
   }
 
   private synchronized ServerSession.Snapshot getSnapshot(

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Keeps a session with each server whose gateway is this node, and runs all work for them. */
 public final class SourceGateway implements AutoCloseable {
@@ -78,6 +79,19 @@ public final class SourceGateway implements AutoCloseable {
             return server.awaitSession(cancellation).readSchema(action, cancellation);
           }
         });
+  }
+
+  /** Returns the indexes of the {@code candidates} that should move to the server. */
+  public List<Integer> acceptTransfers(String serverName, List<QueuedWork> candidates) {
+    OwnedServer server = getServer(serverName);
+    if (!server.getActivity().isReachable()
+        || server.getLagSeconds() > config.limits().maxReplicaLagMs() / 1e3) {
+      return List.of();
+    }
+    return IntStream.range(0, candidates.size())
+        .filter(index -> server.getScheduler().acceptTransfer(candidates.get(index)))
+        .boxed()
+        .toList();
   }
 
   public boolean isOwner(String server) {

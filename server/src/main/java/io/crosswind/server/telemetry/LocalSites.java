@@ -6,6 +6,7 @@ import io.crosswind.planner.estimation.SiteMonitor;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.HerdRemedy;
 import io.crosswind.server.source.ServerActivity;
 import io.crosswind.server.source.SourceGateway;
 import java.util.ArrayList;
@@ -84,9 +85,14 @@ final class LocalSites {
     List<Report> reports = new ArrayList<>();
     reports.add(node.createReport());
     for (ServerActivity activity : gateway.listOwnedServers()) {
+      var report =
+          (Report.ServerReport)
+              getServer(activity.server())
+                  .createReport(activity, maxLagSeconds, currentConfig.planner().liveCosts());
       reports.add(
-          getServer(activity.server())
-              .createReport(activity, maxLagSeconds, currentConfig.planner().liveCosts()));
+          currentConfig.planner().herdRemedies().contains(HerdRemedy.DRAIN_RATE)
+              ? DrainCalibration.calibrateReport(report, activity.drainSlowdown())
+              : report);
     }
     return reports;
   }

@@ -32,6 +32,7 @@ final class Dispatcher {
   private final Assignment.QueryContext context;
   private final CoordinatorServices services;
   private final String localNode;
+  private final long startNanos = System.nanoTime();
   private final Map<String, WorkerState> workers = new LinkedHashMap<>();
 
   private static final class WorkerState {
@@ -183,7 +184,8 @@ final class Dispatcher {
             worker.reportedVersion > 0,
             context,
             worker.stages,
-            worker.transfers);
+            worker.transfers,
+            worker.sentNanos - startNanos);
     if (node.equals(localNode)) {
       services.worker().applyAssignment(localNode, assignment);
     } else {

@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.server.admission.Reservation;
+import io.crosswind.server.balancing.RebindOffer;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.SnapshotReport;
@@ -41,6 +42,7 @@ final class Execution {
   private final RunningPlan runningPlan;
   private final PlanReviewer reviewer;
   private final FailureRecovery recovery;
+  private final LateBinder lateBinder;
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private boolean isStopped;
   private long stopNanos;
@@ -61,12 +63,14 @@ final class Execution {
     graph = new StageGraph(services.membership().getLocalNode());
     dispatcher = new Dispatcher(id, context, services);
     runningPlan = new RunningPlan(query, graph, dispatcher, reservation);
+    lateBinder = new LateBinder(graph, services.telemetry());
     reviewer = new PlanReviewer(query, graph, services);
     recovery = new FailureRecovery(query, graph, dispatcher, retryBudget, services);
   }
 
   synchronized void start() {
-    BlockingQueue<ReportRouter.ReceivedReport> mailbox = reportRouter.openMailbox(id);
+    BlockingQueue<ReportRouter.ReceivedReport> mailbox =
+        reportRouter.openMailbox(id, this::applyOffer);
     Thread.startVirtualThread(() -> processReports(mailbox));
     reviewer.expectRemainder(query.prediction());
     runningPlan.adoptPlan(query.plan(), query.prediction());
@@ -154,6 +158,17 @@ final class Execution {
       }
     } catch (QueryException failure) {
       fail(failure.getError());
+    }
+  }
+
+  private synchronized void applyOffer(RebindOffer offer) {
+    if (isStopped || runningPlan.isFinal() || recovery.hasPendingFailure()) {
+      return;
+    }
+    try {
+      lateBinder.findSwitch(runningPlan.getPlan(), offer).ifPresent(this::switchPlan);
+    } catch (RuntimeException failure) {
+      fail(QueryError.fromThrowable(failure));
     }
   }
 

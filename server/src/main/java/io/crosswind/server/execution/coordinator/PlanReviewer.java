@@ -59,7 +59,7 @@ final class PlanReviewer {
       return replanner.reviewPlan(
           plan,
           graph.getProgress(nowNanos),
-          services.telemetry().getCostModel(),
+          services.admission().getPlanningModel(services.config().get().planner()),
           getElapsedSeconds());
     } catch (QueryException noPlan) {
       // No new plan exists while a source is unreachable, but the running one may not need it

@@ -13,6 +13,7 @@ import io.crosswind.planner.optimizer.QueryPlanner;
 import io.crosswind.planner.optimizer.UnreachableSource;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.server.config.HerdRemedy;
 import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryRequest;
@@ -58,14 +59,12 @@ record PlannedQuery(
                 options,
                 query.catalog(),
                 services.localDatabase().getResolver()));
-    RandomGenerator random =
-        options.randomPlanSeed() == 0
-            ? new SplittableRandom()
-            : new SplittableRandom(options.randomPlanSeed());
+    PlannerConfig config = services.config().get().planner();
+    RandomGenerator random = createRandom(options, config);
     return PlanningGate.runSearch(
         services.config().get().limits(),
         () -> {
-          CostModel costModel = services.telemetry().getCostModel();
+          CostModel costModel = services.admission().getPlanningModel(config);
           Plan plan;
           try {
             plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
@@ -105,6 +104,16 @@ record PlannedQuery(
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
       }
     }
+  }
+
+  /** A generator that always returns 0 gives every server the same tie-breaker. */
+  private static RandomGenerator createRandom(PlannerOptions options, PlannerConfig config) {
+    if (options.randomPlanSeed() != 0) {
+      return new SplittableRandom(options.randomPlanSeed());
+    }
+    return config.herdRemedies().contains(HerdRemedy.RANDOM_TIES)
+        ? new SplittableRandom()
+        : () -> 0;
   }
 
   /** Returns whether the coordinator may leave the first plan when nothing has failed. */

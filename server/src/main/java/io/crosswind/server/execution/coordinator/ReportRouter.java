@@ -1,13 +1,16 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.server.balancing.RebindOffer;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.worker.Release;
 import io.crosswind.server.execution.worker.WorkerReport;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 
 /** Passes each worker report to its execution, and releases executions that no longer exist. */
 final class ReportRouter {
@@ -15,6 +18,7 @@ final class ReportRouter {
   record ReceivedReport(String node, WorkerReport report, long receivedNanos) {}
 
   private final Map<Long, Queue<ReceivedReport>> mailboxes = new ConcurrentHashMap<>();
+  private final Map<Long, Consumer<RebindOffer>> offerHandlers = new ConcurrentHashMap<>();
 
   ReportRouter(Exchange exchange) {
     exchange.registerHandler(
@@ -28,9 +32,15 @@ final class ReportRouter {
             exchange.send(node, new Release(report.executionId()), Exchange.Priority.CONTROL);
           }
         });
+    exchange.registerHandler(
+        RebindOffer.class,
+        (_, offer) ->
+            Optional.ofNullable(offerHandlers.get(offer.executionId()))
+                .ifPresent(handler -> Thread.startVirtualThread(() -> handler.accept(offer))));
   }
 
-  BlockingQueue<ReceivedReport> openMailbox(long executionId) {
+  BlockingQueue<ReceivedReport> openMailbox(long executionId, Consumer<RebindOffer> offerHandler) {
+    offerHandlers.put(executionId, offerHandler);
     BlockingQueue<ReceivedReport> mailbox = new LinkedBlockingQueue<>(10_000);
     mailboxes.put(executionId, mailbox);
     return mailbox;
@@ -38,5 +48,6 @@ final class ReportRouter {
 
   void closeMailbox(long executionId) {
     mailboxes.remove(executionId);
+    offerHandlers.remove(executionId);
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expectsState whether the worker has reported before, and so must still hold its state
  * @param stages each stage after its producers
+ * @param ageNanos the time since the execution started, by which gateways order their queues
  */
 public record Assignment(
     long executionId,
@@ -22,7 +23,8 @@ public record Assignment(
     boolean expectsState,
     QueryContext context,
     List<StageTask> stages,
-    List<TransferTask> transfers) {
+    List<TransferTask> transfers,
+    long ageNanos) {
   /**
    * What all stages of a query share.
    *

@@ -62,6 +62,10 @@ final class Reporter {
     Thread.startVirtualThread(this::reportUntilStopped);
   }
 
+  String getCoordinator() {
+    return coordinator;
+  }
+
   void requestReport() {
     reportRequests.release();
   }

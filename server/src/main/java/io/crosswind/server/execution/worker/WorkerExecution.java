@@ -108,7 +108,7 @@ final class WorkerExecution {
     version = assignment.version();
     lastAssignment = assignment;
 
-    openSnapshots(newTasks);
+    openSnapshots(newTasks, activeReporter.getCoordinator(), assignment.ageNanos());
     for (Assignment.StageTask task : newTasks) {
       runs.put(
           task.number(),
@@ -243,15 +243,18 @@ final class WorkerExecution {
     }
   }
 
-  private void openSnapshots(List<Assignment.StageTask> newTasks) {
+  private void openSnapshots(
+      List<Assignment.StageTask> newTasks, String coordinator, long ageNanos) {
     Map<Site, Long> stageCounts =
         newTasks.stream()
             .map(Assignment.StageTask::stage)
             .collect(Collectors.groupingBy(Stage::site, Collectors.counting()));
     stageCounts.forEach((site, stageCount) -> {
-      if (site instanceof Site.Server server) {
-        snapshots.computeIfAbsent(
-            site, _ -> new SiteSnapshot(services.gateway(), server, stageCount, ledger));
+      if (site instanceof Site.Server server && !snapshots.containsKey(site)) {
+        var snapshot = new SiteSnapshot(services.gateway(), server, stageCount, ledger);
+        snapshots.put(site, snapshot);
+        snapshot.getLease().setQueryAge(ageNanos);
+        services.balancer().watchLease(snapshot.getLease(), server, coordinator, executionId);
       }
     });
   }

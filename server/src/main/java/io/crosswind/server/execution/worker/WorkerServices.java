@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.worker;
 
+import io.crosswind.server.balancing.ReplicaBalancer;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.exchange.Exchange;
@@ -16,4 +17,5 @@ public record WorkerServices(
     LocalDatabase localDatabase,
     Operators operators,
     SpoolFactory spoolFactory,
-    Telemetry telemetry) {}
+    Telemetry telemetry,
+    ReplicaBalancer balancer) {}

@@ -1,0 +1,19 @@
+package io.crosswind.server.config;
+
+/**
+ * A mechanism that spreads queries over the copies of a source. All are on by default; turning one
+ * off serves only to measure it. See journal/admission-herding-and-overload.md.
+ */
+public enum HerdRemedy {
+  /** Plans see each change of a backlog and this node's reservations, not a view up to 2 s old. */
+  LIVE_BACKLOG,
+
+  /** Servers within 10% of the best are all likely to be chosen. */
+  RANDOM_TIES,
+
+  /** The wait behind a queue follows from the rate at which its statements finish. */
+  DRAIN_RATE,
+
+  /** A query that is still queued moves to a copy that would start it sooner. */
+  LATE_BINDING
+}
