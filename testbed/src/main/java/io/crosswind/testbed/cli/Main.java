@@ -5,10 +5,12 @@ import io.crosswind.testbed.benchmark.ExportCommand;
 import io.crosswind.testbed.differential.DifferentialCommand;
 import io.crosswind.testbed.experiment.ExperimentCommand;
 import io.crosswind.testbed.faults.FaultsCommand;
+import io.crosswind.testbed.multihost.ArchiveCommand;
 import io.crosswind.testbed.multihost.DurabilityCommand;
 import io.crosswind.testbed.multihost.ServeSourcesCommand;
 import io.crosswind.testbed.multihost.WriteConfigCommand;
 import io.crosswind.testbed.process.TestbedException;
+import io.crosswind.testbed.soak.SoakCommand;
 import io.crosswind.testbed.switching.SwitchCommand;
 import io.crosswind.testbed.verification.VerifyCommand;
 import picocli.CommandLine;
@@ -34,8 +36,10 @@ import picocli.CommandLine.ScopeType;
       ServeSourcesCommand.class,
       WriteConfigCommand.class,
       DurabilityCommand.class,
+      ArchiveCommand.class,
       ExperimentCommand.class,
       SwitchCommand.class,
+      SoakCommand.class,
     })
 public final class Main {
   private Main() {}

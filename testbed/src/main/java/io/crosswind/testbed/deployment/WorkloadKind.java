@@ -1,6 +1,7 @@
 package io.crosswind.testbed.deployment;
 
 import io.crosswind.testbed.wan.Topology;
+import io.crosswind.testbed.workload.ArchiveWorkload;
 import io.crosswind.testbed.workload.FreightWorkload;
 import io.crosswind.testbed.workload.MeteringWorkload;
 import io.crosswind.testbed.workload.SqlLogicTestWorkload;
@@ -13,6 +14,7 @@ import java.util.List;
 public enum WorkloadKind {
   FREIGHT,
   METERING,
+  ARCHIVE,
   TPCH,
   TPCDS,
   SQLLOGICTEST;
@@ -24,6 +26,7 @@ public enum WorkloadKind {
     List<String> regions = Topology.createFiveRegions().regions();
     return switch (this) {
       case FREIGHT -> FreightWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);
+      case ARCHIVE -> new ArchiveWorkload(scale).createWorkload(regions);
       case TPCDS -> TpcdsWorkload.createWorkload(regions, sourceCount, scale);
       case SQLLOGICTEST -> SqlLogicTestWorkload.createWorkload(regions, sourceCount, scale);
       case METERING -> MeteringWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);

@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyOutputStream;
 
 /** Creates a workload's tables in its sources and in the reference database, with parallel COPY. */
 public final class DatasetLoader {
@@ -59,6 +60,15 @@ public final class DatasetLoader {
               "GRANT SELECT ON %s TO PUBLIC".formatted(table.getName()));
       var indexStatements = new ArrayList<>(table.definition().formatCreateIndexes());
       indexStatements.add("VACUUM (FREEZE, ANALYZE) " + table.getName());
+      List<String> targetNames = loader.listTargetNames(table);
+      if (targetNames.isEmpty()) {
+        continue;
+      }
+      if (targetNames.size() == 1 && !targetNames.contains(REFERENCE)) {
+        copyTasks.add(() -> loader.copyFrozen(table, targetNames.getFirst(), createStatements));
+        indexTasks.add(() -> loader.executeStatements(targetNames.getFirst(), indexStatements));
+        continue;
+      }
       createTasks.add(() -> loader.executeStatements(REFERENCE, createStatements));
       // The reference holds the largest copy, so its indexes start first.
       indexTasks.addFirst(() -> loader.executeStatements(REFERENCE, indexStatements));
@@ -81,6 +91,45 @@ public final class DatasetLoader {
     } catch (ExecutionException e) {
       throw new SQLException("cannot load the data set: " + e.getCause(), e.getCause());
     }
+  }
+
+  private List<String> listTargetNames(Table table) {
+    return Stream.concat(
+            Stream.of(REFERENCE), table.partitions().stream().map(Table.Partition::sourceName))
+        .filter(databaseNames::contains)
+        .toList();
+  }
+
+  /**
+   * Creates and fills one source's partition in one transaction, which writes each page once: it
+   * needs no WAL, and VACUUM finds nothing to freeze.
+   */
+  private boolean copyFrozen(Table table, String sourceName, List<String> createStatements)
+      throws SQLException, IOException {
+    try (Connection connection = connectionFactory.openConnection(sourceName);
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute(String.join(";", createStatements));
+      try (var stream =
+          new PGCopyOutputStream(
+              connection.unwrap(PGConnection.class),
+              "COPY %s FROM STDIN (FORMAT csv, FREEZE)".formatted(table.getName()))) {
+        var text = new StringBuilder();
+        Table.RowSink sink =
+            (partitionIndex, values) -> {
+              if (table.partitions().get(partitionIndex).sourceName().equals(sourceName)) {
+                appendCsvRow(text, values);
+              }
+            };
+        for (int index = 0; index < table.rows().chunkCount(); index++) {
+          table.rows().generator().generateChunk(index, sink);
+          stream.write(text.toString().getBytes(UTF_8));
+          text.setLength(0);
+        }
+      }
+      connection.commit();
+    }
+    return true;
   }
 
   private boolean executeStatements(String databaseName, List<String> statements)
