@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
-import io.crosswind.testbed.deployment.WorkloadKind;
+import io.crosswind.testbed.deployment.WorkloadOptions;
 import io.crosswind.testbed.engine.Engine;
 import io.crosswind.testbed.engine.EngineSpec;
 import io.crosswind.testbed.engine.ExternalEngine;
@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +33,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
   private static final long EXPLAIN_SEED = 0;
 
   @Mixin private DeploymentOptions deploymentOptions = new DeploymentOptions();
+  @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions(/* defaultScale= */ 1);
 
   @Option(names = "--engine", split = ",", description = EngineSpec.SYNTAX)
   private List<String> engineTexts = List.of("regional");
@@ -43,18 +43,6 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   @Option(names = "--seed", split = ",", description = "One trace is run for each seed.")
   private List<Long> seeds = List.of(1L);
-
-  @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}")
-  private WorkloadKind workloadKind = WorkloadKind.FREIGHT;
-
-  @Option(names = "--template", description = "Regular expression for the template names.")
-  private Pattern templatePattern = Pattern.compile(".*");
-
-  @Option(names = "--sources", description = "Number of sources.")
-  private int sourceCount = 20;
-
-  @Option(names = "--scale", description = "Size of the data set.")
-  private double scale = 1;
 
   @Option(names = "--rate", description = "Queries per hour.")
   private double queriesPerHour = 3_000;
@@ -107,10 +95,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
             || !(scenarios.contains(Scenario.SHIFTING) || scenarios.contains(Scenario.CLIFF)),
         "--node needs a --scenario that changes no link or source: serial, steady, herd or overload");
     List<EngineSpec> engineSpecs = engineTexts.stream().map(EngineSpec::parseText).toList();
-    Workload workload =
-        workloadKind.createWorkload(sourceCount, scale).selectTemplates(templatePattern);
-    checkArgument(
-        !workload.listWeightedTemplates().isEmpty(), "no template matches %s", templatePattern);
+    Workload workload = workloadOptions.createWorkload();
     var parameters =
         new TraceGenerator.Parameters(
             durationSeconds,
@@ -120,7 +105,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
             overloadQueriesPerHour,
             serialQueryCount);
     System.out.printf(
-        "Loading %s at scale %s into %d sources%n", workload.name(), scale, sourceCount);
+        "Loading %s at scale %s into %d sources%n",
+        workload.name(), workloadOptions.getScale(), workload.sources().size());
     try (Deployment deployment = startDeployment(workload);
         var checker = new ReferenceChecker(deployment)) {
       for (EngineSpec spec : engineSpecs) {
@@ -134,7 +120,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
           int warmupCount = benchmark.warmUp(Duration.ofSeconds(warmupSeconds));
           System.out.printf("Warmed up with %d queries%n", warmupCount);
           for (Scenario scenario : scenarios) {
-            runScenario(benchmark, scenario);
+            runScenario(benchmark, scenario, new TailPrinter(System.out, deployment.fleet()));
           }
           if (savesPlans) {
             savePlans(benchmark, workload, outputDirectory.resolve(spec.getLabel() + "-plans"));
@@ -163,7 +149,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 .build());
   }
 
-  private void runScenario(EngineBenchmark benchmark, Scenario scenario) throws IOException {
+  private void runScenario(EngineBenchmark benchmark, Scenario scenario, TailPrinter tailPrinter)
+      throws IOException, InterruptedException {
     var results = new ArrayList<RunResult>();
     for (long seed : seeds) {
       RunResult result = benchmark.runScenario(scenario, seed);
@@ -175,7 +162,10 @@ public final class BenchmarkCommand implements Callable<Integer> {
       results.add(result);
     }
     RunResult pooledResult = benchmark.poolResults(results);
+    ChartWriter.writeCharts(pooledResult, outputDirectory);
     printer.printTemplates(pooledResult);
+    printer.printRooflines(pooledResult);
+    tailPrinter.printTail(pooledResult.queries());
     printer.printSummary(pooledResult);
     pooledResults.add(pooledResult);
   }

@@ -1,6 +1,12 @@
 package io.crosswind.testbed.benchmark;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.crosswind.testbed.client.QueryOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +25,7 @@ record QueryRecord(
     double latencySeconds,
     double referenceSeconds,
     double idealSeconds,
+    Roofline roofline,
     QueryOutcome.@Nullable Timing timing,
     @Nullable String problem,
     String sql) {
@@ -30,6 +37,10 @@ record QueryRecord(
     WRONG,
     REFUSED,
     FAILED
+  }
+
+  static Map<String, List<QueryRecord>> groupByTemplate(List<QueryRecord> queries) {
+    return queries.stream().collect(groupingBy(QueryRecord::template, TreeMap::new, toList()));
   }
 
   /** Returns the latency, or the timeout for a query without a correct answer. */

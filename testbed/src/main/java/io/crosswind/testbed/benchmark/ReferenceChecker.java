@@ -22,16 +22,17 @@ final class ReferenceChecker implements AutoCloseable {
       Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
-  private record Expected(QueryOutcome outcome, double seconds) {}
+  private record Expected(QueryOutcome.Succeeded outcome, double seconds) {}
 
   private final Deployment deployment;
-  private final IdealLatency idealLatency;
+  private final RooflineModel rooflineModel;
   private final JdbcClient client;
   private final Map<String, Expected> expectedBySql = new ConcurrentHashMap<>();
 
   ReferenceChecker(Deployment deployment) {
     this.deployment = deployment;
-    idealLatency = new IdealLatency(deployment.workload(), deployment.fleet().getSpec().topology());
+    rooflineModel =
+        new RooflineModel(deployment.workload(), deployment.fleet().getSpec().topology());
     client = new JdbcClient(this::openConnection, CONNECTION_COUNT, TIMEOUT);
   }
 
@@ -52,9 +53,13 @@ final class ReferenceChecker implements AutoCloseable {
     Status status = Status.REFUSED;
     String problem = null;
     double referenceSeconds = 0;
+    Roofline roofline = Roofline.ZERO;
     if (!(outcome instanceof QueryOutcome.Failed failed && failed.isRefusal())) {
       Expected expected = getExpected(sql);
       referenceSeconds = expected.seconds();
+      roofline =
+          rooflineModel.computeRoofline(
+              arrival.query(), expected.outcome().answer(), referenceSeconds);
       problem = comparator.findDifference(sql, expected.outcome(), outcome).orElse(null);
       if (outcome instanceof QueryOutcome.Failed) {
         status = Status.FAILED;
@@ -69,7 +74,8 @@ final class ReferenceChecker implements AutoCloseable {
         status,
         execution.latencySeconds(),
         referenceSeconds,
-        referenceSeconds + idealLatency.computeRoundTripSeconds(sql),
+        referenceSeconds + roofline.roundTripSeconds(),
+        roofline,
         outcome instanceof QueryOutcome.Succeeded succeeded ? succeeded.timing() : null,
         problem,
         sql);
@@ -90,10 +96,10 @@ final class ReferenceChecker implements AutoCloseable {
   private Expected executeOnReference(String sql) {
     long startNanos = System.nanoTime();
     QueryOutcome outcome = client.executeQuery(sql);
-    if (outcome instanceof QueryOutcome.Failed failed) {
-      throw new TestbedException("the reference failed with %s on %s".formatted(failed, sql));
+    if (!(outcome instanceof QueryOutcome.Succeeded succeeded)) {
+      throw new TestbedException("the reference failed with %s on %s".formatted(outcome, sql));
     }
-    return new Expected(outcome, (System.nanoTime() - startNanos) / 1e9);
+    return new Expected(succeeded, (System.nanoTime() - startNanos) / 1e9);
   }
 
   private Connection openConnection() throws SQLException {

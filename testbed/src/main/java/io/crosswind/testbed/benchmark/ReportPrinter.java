@@ -1,15 +1,11 @@
 package io.crosswind.testbed.benchmark;
 
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
 import io.crosswind.testbed.benchmark.QueryRecord.Status;
 import io.crosswind.testbed.benchmark.Trace.Phase;
 import java.io.PrintStream;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Prints benchmark results as text. */
@@ -30,26 +26,47 @@ record ReportPrinter(PrintStream output) {
         "wan_kB",
         "source_ms",
         "engine_ms");
-    Map<String, List<QueryRecord>> queriesByTemplate =
-        result.queries().stream()
-            .collect(groupingBy(QueryRecord::template, TreeMap::new, toList()));
-    queriesByTemplate.forEach((template, queries) -> {
-      double median = computePercentile(50, queries, QueryRecord::computeScoredSeconds);
-      double ideal = computePercentile(50, queries, QueryRecord::idealSeconds);
-      output.printf(
-          "%-30s %5d %8.0f %8.0f %8.0f %6.1f %7.0f%%%s%n",
-          template,
-          queries.size(),
-          median * 1e3,
-          computePercentile(100, queries, QueryRecord::computeScoredSeconds) * 1e3,
-          ideal * 1e3,
-          median / ideal,
-          EstimateAccuracy.evaluateEstimates(queries).medianError() * 100,
-          formatUsage(result, template));
-    });
+    QueryRecord.groupByTemplate(result.queries())
+        .forEach((template, queries) -> {
+          double median = computePercentile(50, queries, QueryRecord::computeScoredSeconds);
+          double ideal = computePercentile(50, queries, QueryRecord::idealSeconds);
+          output.printf(
+              "%-30s %5d %8.0f %8.0f %8.0f %6.1f %7.0f%%%s%n",
+              template,
+              queries.size(),
+              median * 1e3,
+              computePercentile(100, queries, QueryRecord::computeScoredSeconds) * 1e3,
+              ideal * 1e3,
+              median / ideal,
+              EstimateAccuracy.evaluateEstimates(queries).medianError() * 100,
+              formatUsage(result, template));
+        });
     if (!result.usageByTemplate().isEmpty()) {
       output.printf("%-79s%s%n", TraceRunner.IDLE_NAME, formatUsage(result, TraceRunner.IDLE_NAME));
     }
+  }
+
+  /** Prints each template's median bounds, and the median of latency divided by the roofline. */
+  void printRooflines(RunResult result) {
+    output.printf(
+        "%n%-30s %10s %8s %8s %8s %8s %6s%n",
+        "roofline, ms", "round_trip", "link", "source", "node", "total", "ratio");
+    QueryRecord.groupByTemplate(selectByStatus(result.queries(), Status.CORRECT))
+        .forEach((template, queries) -> {
+          List<Roofline> rooflines = queries.stream().map(QueryRecord::roofline).toList();
+          output.printf(
+              "%-30s %10.0f %8.1f %8.1f %8.1f %8.0f %6.1f%n",
+              template,
+              1e3 * computePercentile(50, rooflines, Roofline::roundTripSeconds),
+              1e3 * computePercentile(50, rooflines, Roofline::linkSeconds),
+              1e3 * computePercentile(50, rooflines, Roofline::sourceSeconds),
+              1e3 * computePercentile(50, rooflines, Roofline::nodeSeconds),
+              1e3 * computePercentile(50, rooflines, Roofline::computeSeconds),
+              computePercentile(
+                  50,
+                  queries,
+                  query -> query.latencySeconds() / query.roofline().computeSeconds()));
+        });
   }
 
   private static String formatUsage(RunResult result, String template) {

@@ -101,11 +101,16 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
         .asText();
   }
 
+  /** Returns the query's report, after waiting up to a second for its final state. */
+  public JsonNode readReport(String queryId) throws IOException, InterruptedException {
+    return sendRequest(createRequest("/" + queryId + "?wait_ms=1000"));
+  }
+
   private JsonNode waitUntilFinished(String queryId, Duration queryTimeout)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + queryTimeout.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
-      JsonNode report = sendRequest(createRequest("/" + queryId + "?wait_ms=1000"));
+      JsonNode report = readReport(queryId);
       if (!UNFINISHED_STATES.contains(report.path("state").asText())) {
         return report;
       }

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
-import io.crosswind.testbed.deployment.WorkloadKind;
+import io.crosswind.testbed.deployment.WorkloadOptions;
 import io.crosswind.testbed.fleet.Layout;
 import io.crosswind.testbed.workload.Workload;
 import java.io.IOException;
@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +38,7 @@ public final class ExperimentCommand implements Callable<Integer> {
   private static final int TRACKING_STEP_COUNT = 4;
 
   @Mixin private DeploymentOptions deploymentOptions = new DeploymentOptions();
+  @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions(/* defaultScale= */ 0.2);
 
   @Parameters(
       arity = "1..*",
@@ -48,18 +48,6 @@ public final class ExperimentCommand implements Callable<Integer> {
 
   @Option(names = "--layout", description = "${COMPLETION-CANDIDATES}")
   private Layout layout = Layout.REGIONAL;
-
-  @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}")
-  private WorkloadKind workloadKind = WorkloadKind.FREIGHT;
-
-  @Option(names = "--template", description = "Regular expression for the template names.")
-  private Pattern templatePattern = Pattern.compile(".*");
-
-  @Option(names = "--sources", description = "Number of sources.")
-  private int sourceCount = 20;
-
-  @Option(names = "--scale", description = "Size of the data set.")
-  private double scale = 0.2;
 
   @Option(names = "--rate", description = "Queries per hour in STEADY, SHIFTING and TRACKING.")
   private double queriesPerHour = 30_000;
@@ -81,10 +69,7 @@ public final class ExperimentCommand implements Callable<Integer> {
     checkArgument(
         queriesPerHour > 0 && durationSeconds >= 10,
         "--rate must be positive and --duration-s at least 10");
-    Workload workload =
-        workloadKind.createWorkload(sourceCount, scale).selectTemplates(templatePattern);
-    checkArgument(
-        !workload.listWeightedTemplates().isEmpty(), "no template matches %s", templatePattern);
+    Workload workload = workloadOptions.createWorkload();
     try (Deployment deployment =
         deploymentOptions.startDeployment(
             workload, /* simulatesWan= */ true, outputDirectory.resolve("logs"))) {

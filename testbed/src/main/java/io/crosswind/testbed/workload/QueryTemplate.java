@@ -43,7 +43,7 @@ public record QueryTemplate(
         PLACEHOLDER
             .matcher(sqlPattern)
             .replaceAll(match -> Matcher.quoteReplacement(getValue(parameters, match.group(1))));
-    return new Query(name, sql);
+    return new Query(name, sql, parameters);
   }
 
   private String getValue(Map<String, Object> parameters, String parameterName) {

@@ -43,15 +43,6 @@ class TraceGeneratorTest {
     assertThat(slowSeconds / 3_600 / 20).isCloseTo(0.2, withinPercentage(10));
   }
 
-  @Test
-  void computesTheRoundTripToTheFarthestRequiredPartition() {
-    var idealLatency = new IdealLatency(WORKLOAD, TOPOLOGY);
-    assertThat(idealLatency.computeRoundTripSeconds("SELECT * FROM orders o")).isEqualTo(0.18);
-    assertThat(
-            idealLatency.computeRoundTripSeconds("SELECT * FROM orders o WHERE o.branch = 'eu-1'"))
-        .isEqualTo(0.085);
-  }
-
   private static Object getTarget(Disturbance disturbance) {
     return switch (disturbance.effect()) {
       case Disturbance.SourceSlowdown slowdown -> slowdown.serverName();
