@@ -242,8 +242,9 @@ final class PlanSimulator {
 
   private void executeStage(SimulatedStage simulated, Stage stage, Runnable onFinish) {
     startOutputs(simulated, stage);
-    double idleSeconds = simulated.work.idleSeconds();
     LoadState load = resources.getSite(stage.site()).load();
+    double idleSeconds =
+        simulated.work.idleSeconds() * model.computeStorageFactor(load, stage.work().shape());
     double executionStartSeconds = events.getNowSeconds();
     resources.runStage(
         stage.site(),

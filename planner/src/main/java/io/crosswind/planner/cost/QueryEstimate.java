@@ -7,6 +7,7 @@ package io.crosswind.planner.cost;
  * @param elapsedSeconds the part that had already passed: analysis and planning
  * @param modelSeconds the remainder that the models predicted, before calibration
  * @param logSpread the logarithm of the models' p90 divided by their median
+ * @param concurrencyLevel 0 if few other queries had just started, and higher within a burst
  */
 public record QueryEstimate(
     double seconds,
@@ -14,4 +15,5 @@ public record QueryEstimate(
     long planShape,
     double elapsedSeconds,
     double modelSeconds,
-    double logSpread) {}
+    double logSpread,
+    int concurrencyLevel) {}

@@ -143,6 +143,11 @@ final class SimulatedResources {
     LoadState load = model.getLoad(site);
     Backlog backlog = findBacklogAhead(site, load);
     var processor = new SharedResource(events, load::computeSlowdown);
+    if (Double.isFinite(load.forecast().persistenceSeconds())) {
+      events.scheduleAfter(
+          load.forecast().persistenceSeconds() - events.getNowSeconds(),
+          () -> processor.setSecondsPerUnit(load::computeLaterSlowdown));
+    }
     for (Backlog.Group group : backlog.groups()) {
       processor.addTask(group.idleSeconds(), group.stageCount(), () -> {});
     }

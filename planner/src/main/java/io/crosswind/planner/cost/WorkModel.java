@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.plan.WorkEstimate;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Learns, for each stage shape, how rows, row width and idle-server seconds differ from what
@@ -21,13 +22,47 @@ public final class WorkModel {
 
   private static final double SECONDS_OFFSET = 1e-4;
 
+  private static final double MAX_WAIT_WEIGHT = 40;
+
   /**
    * What is known about one shape.
    *
    * @param sampleCount the number of samples ever taken; of two copies, the higher count is newer
+   * @param waitFraction the mean fraction of samples that found the stage in I/O wait
+   * @param waitWeight the effective number of those samples
    */
   public record ShapeEstimate(
-      long shape, int sampleCount, LogRegression rows, LogRegression width, LogRegression time) {}
+      long shape,
+      int sampleCount,
+      LogRegression rows,
+      LogRegression width,
+      LogRegression time,
+      float waitFraction,
+      float waitWeight) {
+    private static ShapeEstimate createEmpty(long shape) {
+      return new ShapeEstimate(
+          shape, 0, LogRegression.EMPTY, LogRegression.EMPTY, LogRegression.EMPTY, 0, 0);
+    }
+  }
+
+  /** The fraction of {@code weight} samples that found a stage in I/O wait. */
+  public record WaitSample(double fraction, double weight) {
+    public static final WaitSample NONE = new WaitSample(0, 0);
+
+    /** Returns the pooled sample, in which this one counts for at most {@code maxWeight}. */
+    public WaitSample addSample(WaitSample other, double maxWeight) {
+      double totalWeight = Math.min(weight, maxWeight) + other.weight;
+      return other.weight == 0
+          ? this
+          : new WaitSample(
+              fraction + other.weight / totalWeight * (other.fraction - fraction), totalWeight);
+    }
+
+    /** Returns the fraction of time at the device. A few samples count as evidence of less. */
+    public double estimateDeviceFraction() {
+      return StorageState.toDeviceFraction(fraction * weight / (weight + 1));
+    }
+  }
 
   private final Cache<Long, ShapeEstimate> estimates =
       Caffeine.newBuilder().maximumSize(MAX_SHAPE_COUNT).executor(Runnable::run).build();
@@ -57,6 +92,12 @@ public final class WorkModel {
     return (estimate == null ? LogRegression.EMPTY : estimate.time()).computeDeviation();
   }
 
+  /** Returns the I/O wait seen in stages of {@code shape}, unless none has finished. */
+  public Optional<WaitSample> findWait(long shape) {
+    return Optional.ofNullable(estimates.getIfPresent(shape))
+        .map(estimate -> new WaitSample(estimate.waitFraction(), estimate.waitWeight()));
+  }
+
   /**
    * Learns from a finished stage and returns the shape's new estimate.
    *
@@ -64,7 +105,11 @@ public final class WorkModel {
    *     if the load was high or uncertain
    */
   public ShapeEstimate recordWork(
-      long shape, WorkEstimate.Work prior, WorkEstimate.Work actual, double timeWeight) {
+      long shape,
+      WorkEstimate.Work prior,
+      WorkEstimate.Work actual,
+      double timeWeight,
+      WaitSample wait) {
     double logRows = Math.log(prior.rowCount() + ROW_OFFSET);
     double logSeconds = Math.log(prior.idleSeconds() + SECONDS_OFFSET);
     return requireNonNull(
@@ -73,15 +118,10 @@ public final class WorkModel {
             .compute(
                 shape,
                 (_, stored) -> {
-                  ShapeEstimate old =
-                      stored != null
-                          ? stored
-                          : new ShapeEstimate(
-                              shape,
-                              0,
-                              LogRegression.EMPTY,
-                              LogRegression.EMPTY,
-                              LogRegression.EMPTY);
+                  ShapeEstimate old = stored != null ? stored : ShapeEstimate.createEmpty(shape);
+                  WaitSample pooledWait =
+                      new WaitSample(old.waitFraction(), old.waitWeight())
+                          .addSample(wait, MAX_WAIT_WEIGHT);
                   return new ShapeEstimate(
                       shape,
                       old.sampleCount() + 1,
@@ -97,8 +137,16 @@ public final class WorkModel {
                           .addSample(
                               logSeconds,
                               Math.log(actual.idleSeconds() + SECONDS_OFFSET) - logSeconds,
-                              timeWeight));
+                              timeWeight),
+                      (float) pooledWait.fraction(),
+                      (float) pooledWait.weight());
                 }));
+  }
+
+  /** Learns from a finished stage whose I/O wait was not sampled. */
+  public ShapeEstimate recordWork(
+      long shape, WorkEstimate.Work prior, WorkEstimate.Work actual, double timeWeight) {
+    return recordWork(shape, prior, actual, timeWeight, WaitSample.NONE);
   }
 
   /** Adopts an estimate from another node or from disk, unless the local one has more samples. */

@@ -144,15 +144,11 @@ public final class ClusterView {
   }
 
   private static LoadState ageLoad(LoadState load, double ageSeconds) {
-    return new LoadState(
-        load.coreCount(),
-        load.backgroundProcessCount(),
-        load.workFactor(),
-        load.slotCount(),
-        ageSeconds > MAX_BACKLOG_AGE_SECONDS ? Backlog.EMPTY : load.backlog(),
-        Math.min(
-            1,
-            Math.sqrt(
-                load.logDeviation() * load.logDeviation() + VARIANCE_PER_SECOND * ageSeconds)));
+    return load.withBacklog(ageSeconds > MAX_BACKLOG_AGE_SECONDS ? Backlog.EMPTY : load.backlog())
+        .withLogDeviation(
+            Math.min(
+                1,
+                Math.sqrt(
+                    load.logDeviation() * load.logDeviation() + VARIANCE_PER_SECOND * ageSeconds)));
   }
 }

@@ -21,7 +21,7 @@ public final class LoadEstimator {
    */
   private static final double RESIDUAL_HALF_LIFE_SECONDS = 15;
 
-  /** Smaller residuals are more likely errors of the work model than I/O contention. */
+  /** Smaller residuals are more likely errors of the work model than contention. */
   private static final double MIN_LOG_RESIDUAL = Math.log(1.6);
 
   /**
@@ -33,6 +33,7 @@ public final class LoadEstimator {
   private static final double MAX_LOG_SPEEDUP = Math.log(1.5);
   private static final double MAX_LOG_SPEED_FACTOR = Math.log(3);
   private static final double MAX_SLOWDOWN = 200;
+  private static final double MAX_UNLOADED_SLOWDOWN = 1.5;
   private static final double SPEED_LEARNING_RATE = 0.01;
 
   private final StepFilter logSlowdown = new StepFilter(0, VARIANCE_PER_SECOND);
@@ -43,6 +44,7 @@ public final class LoadEstimator {
   private double residualSeconds;
   private double probeSeconds = Double.NEGATIVE_INFINITY;
   private long changeCount;
+  private boolean isCoreCountConfirmed;
 
   /** {@code minCoreCount} is the core count if it is known, and otherwise 1. */
   public LoadEstimator(double minCoreCount) {
@@ -54,21 +56,28 @@ public final class LoadEstimator {
    * Records a probe and returns whether it confirms a step.
    *
    * @param slowdown the probe's elapsed time divided by its CPU time
-   * @param ownStageCount the mean number of our stages that ran during the probe
+   * @param ownStageCount the mean number of our processes that were runnable during the probe
    */
   public boolean recordProbe(double nowSeconds, double slowdown, double ownStageCount) {
     probeSeconds = nowSeconds;
-    if (ownStageCount >= getCoreCount() - 0.5) {
-      coreCountBounds.addSample((ownStageCount + 1) / slowdown);
+    double priorSlowdown = Math.exp(logSlowdown.getMean());
+    double coreCountBound = (ownStageCount + 1) / slowdown;
+    // Beside background load the bound is far below the core count, and would displace better ones.
+    if (ownStageCount >= getCoreCount() - 0.5
+        && (priorSlowdown < MAX_UNLOADED_SLOWDOWN || coreCountBound > getCoreCount())) {
+      isCoreCountConfirmed = coreCountBound < getCoreCount() + 0.7;
+      coreCountBounds.addSample(coreCountBound);
     }
-    double backgroundSlowdown =
-        Math.clamp(slowdown - ownStageCount / getCoreCount(), 1, MAX_SLOWDOWN);
+    double ownSlowdown = ownStageCount / getCoreCount();
+    double backgroundSlowdown = Math.clamp(slowdown - ownSlowdown, 1, MAX_SLOWDOWN);
+    // A deviation relative to the sample alone would give the high samples more weight.
+    double deviation =
+        PROBE_LOG_DEVIATION
+            * (1
+                + (slowdown < MAX_UNLOADED_SLOWDOWN ? 0 : ownSlowdown)
+                    / Math.sqrt(priorSlowdown * backgroundSlowdown));
     boolean isStep =
-        logSlowdown.addSample(
-            nowSeconds,
-            Math.log(backgroundSlowdown),
-            PROBE_LOG_DEVIATION * Math.max(1, slowdown / backgroundSlowdown),
-            true);
+        logSlowdown.addSample(nowSeconds, Math.log(backgroundSlowdown), deviation, true);
     if (isStep) {
       // The stages that were slow before the probe are now explained by CPU contention.
       logResidual.reset(nowSeconds, 0, 0.01);
@@ -126,7 +135,17 @@ public final class LoadEstimator {
    * more than estimated, but fewer while the server's own traffic needs them.
    */
   public int chooseSlotLimit(double nowSeconds) {
-    return (int) (getSlowdown(nowSeconds) > 1.5 ? getCoreCount() + 2 : 2 * getCoreCount() + 2);
+    return (int)
+        (getSlowdown(nowSeconds) > MAX_UNLOADED_SLOWDOWN
+            ? getCoreCount() + 2
+            : 2 * getCoreCount() + 2);
+  }
+
+  /** Returns whether a probe beside {@code ownStageCount} stages could raise the core count. */
+  boolean mayHaveMoreCores(double ownStageCount) {
+    return !isCoreCountConfirmed
+        && ownStageCount > getCoreCount() + 0.5
+        && Math.exp(logSlowdown.getMean()) < MAX_UNLOADED_SLOWDOWN;
   }
 
   public double getProbeAgeSeconds(double nowSeconds) {

@@ -63,7 +63,7 @@ public final class LoadProber {
   }
 
   /** Records the number of other sessions that a probe of either kind found busy. */
-  public void recordBusyCount(ProbeKind kind, int busyCount) {
+  void recordBusyCount(ProbeKind kind, int busyCount) {
     if (kind == ProbeKind.GAP) {
       explainedBusyCount = busyCount;
     } else {
@@ -76,6 +76,10 @@ public final class LoadProber {
                   && Math.min(Math.abs(change), Math.abs(previousChange)) > Math.log(1.3));
     }
     previousBusyCount = busyCount;
+  }
+
+  boolean isGapProbeRequested() {
+    return isGapProbeRequested;
   }
 
   void recordUse(double nowSeconds) {

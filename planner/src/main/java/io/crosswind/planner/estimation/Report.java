@@ -77,7 +77,16 @@ public sealed interface Report {
   private static boolean isLoadChanged(LoadState first, LoadState second) {
     return isTimeChanged(first.computeSlowdown(1), second.computeSlowdown(1), 0, 0.12)
         || first.coreCount() != second.coreCount()
+        || isTimeChanged(first.computeSlowdown(1, 0), second.computeSlowdown(1, 0), 0, 0.12)
+        || Math.abs(first.storage().typicalFraction() - second.storage().typicalFraction()) > 0.15
+        || isTimeChanged(computeExcessSeconds(first), computeExcessSeconds(second), 3, 0.5)
         || isTimeChanged(first.predictDrainSeconds(), second.predictDrainSeconds(), 0.04, 0.05);
+  }
+
+  /** Returns how much longer a long stage takes than at the site's long-run average load. */
+  private static double computeExcessSeconds(LoadState load) {
+    return Math.min(60, load.forecast().persistenceSeconds())
+        * Math.max(0, 1 - load.forecast().laterSlowdown() / load.computeSlowdown(1));
   }
 
   private static boolean isTimeChanged(

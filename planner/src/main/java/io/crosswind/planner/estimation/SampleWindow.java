@@ -27,13 +27,29 @@ final class SampleWindow {
     if (addedCount == 0) {
       return defaultValue;
     }
+    double[] sorted = sortSamples();
+    double position = fraction * (sorted.length - 1);
+    double lower = sorted[(int) position];
+    return lower + (position - Math.floor(position)) * (sorted[(int) Math.ceil(position)] - lower);
+  }
+
+  /**
+   * Returns the median of the samples above {@code threshold}, or {@code defaultValue} if none is.
+   */
+  double computeMedianAbove(double threshold, double defaultValue) {
+    double[] sorted = sortSamples();
+    int firstIndex = 0;
+    while (firstIndex < sorted.length && sorted[firstIndex] <= threshold) {
+      firstIndex++;
+    }
+    return firstIndex == sorted.length ? defaultValue : sorted[(firstIndex + sorted.length) / 2];
+  }
+
+  private double[] sortSamples() {
     if (sortedSamples == null) {
       sortedSamples = Arrays.copyOf(samples, getSampleCount());
       Arrays.sort(sortedSamples);
     }
-    double position = fraction * (sortedSamples.length - 1);
-    double lower = sortedSamples[(int) position];
-    return lower
-        + (position - Math.floor(position)) * (sortedSamples[(int) Math.ceil(position)] - lower);
+    return sortedSamples;
   }
 }

@@ -3,6 +3,7 @@ package io.crosswind.planner.estimation;
 import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.RemainingWork;
+import io.crosswind.planner.cost.StorageState;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
@@ -34,16 +35,20 @@ public final class SiteMonitor {
   private static final double SURPRISE_DEVIATION_COUNT = 2.5;
   private static final double MAX_DEFERRAL_SECONDS = 2.5;
 
+  /** The interval at which a gateway samples the wait event of a statement. */
+  private static final double WAIT_SAMPLE_SECONDS = 0.2;
+
   /** A stage from its dispatch to its final state. */
   public static final class TrackedStage {
     private final WorkEstimate work;
     private boolean isRunning;
     private boolean hasRun;
     private double weight;
-    private double resumeService;
-    private double resumeSeconds;
-    private double attainedService;
-    private double runningSeconds;
+    private double storageFraction;
+
+    /** While the stage runs, its exposure minus the site's. */
+    private Exposure exposure = Exposure.ZERO;
+
     private boolean isReportedOverdue;
 
     private TrackedStage(WorkEstimate work) {
@@ -51,12 +56,22 @@ public final class SiteMonitor {
     }
   }
 
-  /** {@code slowdown} is what the load model assumed while the stage ran. */
+  /** {@code exposure} is what the load model assumed while the stage ran. */
   private record Sample(
-      WorkEstimate work, StageProgress progress, double slowdown, double finishSeconds) {}
+      WorkEstimate work,
+      StageProgress progress,
+      Exposure exposure,
+      double storageFraction,
+      double finishSeconds) {
+    double computeSlowdown() {
+      return exposure.computeSlowdown(storageFraction);
+    }
+  }
 
   private final LoadEstimator load;
   private final LoadProber prober;
+  private final StorageEstimator storage = new StorageEstimator();
+  private final LoadForecaster forecaster = new LoadForecaster();
   private final WorkModel workModel;
   private final Consumer<WorkModel.ShapeEstimate> onWorkLearned;
   private final Set<TrackedStage> stages = new LinkedHashSet<>();
@@ -69,8 +84,8 @@ public final class SiteMonitor {
 
   private double updateSeconds;
 
-  /** The idle seconds of work that a stage running since the start would have received. */
-  private double service;
+  /** The exposure of a stage that has been running since the start. */
+  private Exposure exposure = Exposure.ZERO;
 
   private double runningStageSeconds;
 
@@ -114,13 +129,16 @@ public final class SiteMonitor {
       runningCount++;
       runningWeight += stage.weight;
       stage.hasRun = true;
-      stage.resumeService = service;
-      stage.resumeSeconds = nowSeconds;
+      stage.exposure = stage.exposure.addScaled(exposure, -1);
+      stage.storageFraction =
+          estimateStorageFraction(nowSeconds, stage.work.shape(), WorkModel.WaitSample.NONE);
+      if (load.mayHaveMoreCores(runningWeight)) {
+        prober.requestGapProbe();
+      }
     } else if (!isRunning && stage.isRunning) {
       runningCount--;
       runningWeight = runningCount == 0 ? 0 : runningWeight - stage.weight;
-      stage.attainedService += service - stage.resumeService;
-      stage.runningSeconds += nowSeconds - stage.resumeSeconds;
+      stage.exposure = stage.exposure.addScaled(exposure, 1);
     }
     stage.isRunning = isRunning;
     switch (progress.state()) {
@@ -129,9 +147,16 @@ public final class SiteMonitor {
       case FINISHED -> {
         stages.remove(stage);
         if (stage.hasRun) {
-          double slowdown =
-              stage.attainedService > 0 ? stage.runningSeconds / stage.attainedService : 1;
-          addSample(nowSeconds, new Sample(stage.work, progress, slowdown, nowSeconds));
+          WorkModel.WaitSample wait = toWaitSample(progress);
+          storage.recordWait(wait);
+          addSample(
+              nowSeconds,
+              new Sample(
+                  stage.work,
+                  progress,
+                  stage.exposure,
+                  estimateStorageFraction(nowSeconds, stage.work.shape(), wait),
+                  nowSeconds));
         }
       }
     }
@@ -141,6 +166,29 @@ public final class SiteMonitor {
   public double getRunningStageSeconds(double nowSeconds) {
     advanceClock(nowSeconds);
     return runningStageSeconds;
+  }
+
+  /** Records the number of other sessions that a probe of either kind found busy. */
+  public void recordBusyCount(double nowSeconds, LoadProber.ProbeKind kind, int busyCount) {
+    advanceClock(nowSeconds);
+    prober.recordBusyCount(kind, busyCount);
+    // Until the requested gap probe has run, it is unknown whether new sessions use the CPU.
+    if (!prober.isGapProbeRequested() || busyCount < storage.getSessionCount()) {
+      storage.recordSessionCount(
+          nowSeconds,
+          Math.max(0, busyCount - getCurrentLoad(nowSeconds, 1).backgroundProcessCount()));
+    }
+  }
+
+  /** Returns the slowdown of a single typical stage that the server's own traffic causes. */
+  public double getSlowdown(double nowSeconds) {
+    StorageState state = storage.getState(nowSeconds);
+    return (1 - state.typicalFraction()) * load.getSlowdown(nowSeconds)
+        + state.typicalFraction() * state.slowdown();
+  }
+
+  public long getChangeCount() {
+    return load.getChangeCount() + storage.getChangeCount();
   }
 
   /** Records a gap probe; see {@link LoadEstimator#recordProbe}. */
@@ -157,6 +205,7 @@ public final class SiteMonitor {
   /** Treats overdue running stages as evidence of load; to be called several times a second. */
   public void checkStages(double nowSeconds) {
     advanceClock(nowSeconds);
+    forecaster.recordSlowdown(nowSeconds, getCurrentLoad(nowSeconds, 1).computeSlowdown(1));
     for (TrackedStage stage : stages) {
       if (stage.isRunning
           && !stage.isReportedOverdue
@@ -185,21 +234,51 @@ public final class SiteMonitor {
                       MAX_UNPROVEN_SECONDS + 2 * getAttainedService(stage)),
                   getAttainedService(stage))));
     }
-    return load.getState(nowSeconds, slotCount, Backlog.mergeGroups(groups));
+    return getCurrentLoad(nowSeconds, slotCount).withBacklog(Backlog.mergeGroups(groups));
+  }
+
+  private LoadState getCurrentLoad(double nowSeconds, int slotCount) {
+    return load.getState(nowSeconds, slotCount, Backlog.EMPTY)
+        .withStorageAndForecast(storage.getState(nowSeconds), forecaster.getForecast());
+  }
+
+  private double estimateStorageFraction(double nowSeconds, long shape, WorkModel.WaitSample wait) {
+    return storage.getState(nowSeconds).typicalFraction() == 0
+        ? 0
+        : workModel
+            .findWait(shape)
+            .orElse(WorkModel.WaitSample.NONE)
+            .addSample(wait, Double.POSITIVE_INFINITY)
+            .estimateDeviceFraction();
+  }
+
+  private static WorkModel.WaitSample toWaitSample(StageProgress progress) {
+    double serverSeconds = progress.executionSeconds() - progress.networkSeconds();
+    return serverSeconds < WAIT_SAMPLE_SECONDS / 2
+        ? WorkModel.WaitSample.NONE
+        : new WorkModel.WaitSample(
+            Math.min(1, progress.storageSeconds() / serverSeconds),
+            serverSeconds / WAIT_SAMPLE_SECONDS - 0.5);
   }
 
   private double getAttainedService(TrackedStage stage) {
-    return stage.attainedService + (stage.isRunning ? service - stage.resumeService : 0);
+    Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
+    return attained.seconds() / attained.computeSlowdown(stage.storageFraction);
   }
 
   private void advanceClock(double nowSeconds) {
     if (runningCount > 0) {
       double seconds = nowSeconds - updateSeconds;
       runningStageSeconds += runningWeight * seconds;
-      service +=
-          seconds
-              / load.getState(nowSeconds, runningCount, Backlog.EMPTY)
-                  .computeSlowdown(runningWeight);
+      LoadState state = getCurrentLoad(nowSeconds, runningCount);
+      var rates =
+          new Exposure(
+              1,
+              1 / state.computeSlowdown(runningWeight, 0),
+              1 / state.computeSlowdown(runningWeight, 1),
+              Math.max(0, runningWeight - 1) * state.storage().typicalFraction(),
+              storage.getSessionCount());
+      exposure = exposure.addScaled(rates, seconds);
     }
     updateSeconds = nowSeconds;
   }
@@ -219,21 +298,45 @@ public final class SiteMonitor {
     if (isTimeReliable
         && sample.work().expected().idleSeconds() > 3 * TIMING_NOISE_SECONDS
         && computeDeviation(sample) < MAX_LOAD_SAMPLE_DEVIATION) {
-      load.recordResidual(nowSeconds, computeLogRatio(sample), computeDeviation(sample));
+      recordResidual(nowSeconds, sample);
     }
     var actual =
         new WorkEstimate.Work(
             (double) sample.progress().rowCount(),
             (double) sample.progress().byteCount(),
             isTimeReliable ? computeIdleSeconds(sample) : sample.work().expected().idleSeconds());
-    double timeWeight = isTimeReliable ? 1 / Math.max(1, sample.slowdown()) : 0.01;
+    double timeWeight = isTimeReliable ? 1 / Math.max(1, sample.computeSlowdown()) : 0.01;
     onWorkLearned.accept(
-        workModel.recordWork(sample.work().shape(), sample.work().prior(), actual, timeWeight));
+        workModel.recordWork(
+            sample.work().shape(),
+            sample.work().prior(),
+            actual,
+            timeWeight,
+            toWaitSample(sample.progress())));
+  }
+
+  /** Attributes a stage's unexplained time to the resource at which it spent most of its time. */
+  private void recordResidual(double nowSeconds, Sample sample) {
+    Exposure stage = sample.exposure();
+    double logRatio = computeLogRatio(sample);
+    double storageShare =
+        sample.storageFraction() * stage.computeSlowdown(1) / sample.computeSlowdown();
+    if (storageShare > 0.5 && stage.seconds() > 0) {
+      storage.recordSlowdown(
+          nowSeconds,
+          stage.computeSlowdown(1) * (1 + Math.expm1(logRatio) / storageShare),
+          stage.storageStageSeconds() / stage.seconds(),
+          stage.sessionSeconds() / stage.seconds(),
+          computeDeviation(sample) / storageShare);
+    } else {
+      load.recordResidual(nowSeconds, logRatio, computeDeviation(sample));
+    }
   }
 
   private static double computeIdleSeconds(Sample sample) {
     StageProgress progress = sample.progress();
-    return Math.max(0, progress.executionSeconds() - progress.networkSeconds()) / sample.slowdown();
+    return Math.max(0, progress.executionSeconds() - progress.networkSeconds())
+        / sample.computeSlowdown();
   }
 
   private static double computeLogRatio(Sample sample) {

@@ -8,6 +8,7 @@ package io.crosswind.planner.plan;
  * @param queueSeconds waiting for a slot or a snapshot
  * @param executionSeconds from sending the statement until the last row, or until now
  * @param networkSeconds the part of {@code executionSeconds} spent between gateway and server
+ * @param storageSeconds the part of {@code executionSeconds} in which the server waited for I/O
  */
 public record StageProgress(
     State state,
@@ -16,8 +17,29 @@ public record StageProgress(
     double inputWaitSeconds,
     double queueSeconds,
     double executionSeconds,
-    double networkSeconds) {
+    double networkSeconds,
+    double storageSeconds) {
   public static final StageProgress DISPATCHED = new StageProgress(State.WAITING, 0, 0, 0, 0, 0, 0);
+
+  /** Creates the progress of a stage without I/O wait. */
+  public StageProgress(
+      State state,
+      long rowCount,
+      long byteCount,
+      double inputWaitSeconds,
+      double queueSeconds,
+      double executionSeconds,
+      double networkSeconds) {
+    this(
+        state,
+        rowCount,
+        byteCount,
+        inputWaitSeconds,
+        queueSeconds,
+        executionSeconds,
+        networkSeconds,
+        0);
+  }
 
   /** {@code WAITING} is for inputs and {@code QUEUED} is for a slot. */
   public enum State {

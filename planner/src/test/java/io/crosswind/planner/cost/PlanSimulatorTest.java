@@ -45,6 +45,23 @@ class PlanSimulatorTest {
   }
 
   @Test
+  void appliesLoadOnlyUntilItsForecastEnd() {
+    LoadState load =
+        LoadState.of(1, 4, 4).withStorageAndForecast(StorageState.CACHED, new LoadForecast(8, 1));
+    cluster.addServer(EU_SERVER, "eu", load, LAN);
+    assertThat(predictSeconds(createScan(0, 100, 1))).isCloseTo(4.1, within(0.1));
+    assertThat(predictSeconds(createScan(0, 100, 10))).isCloseTo(16.1, within(0.1));
+  }
+
+  @Test
+  void addsStorageTimeToPriorOfNewShape() {
+    LoadState load =
+        IDLE.withStorageAndForecast(new StorageState(0.8, 1, 1), LoadForecast.CONSTANT);
+    cluster.addServer(EU_SERVER, "eu", load, LAN);
+    assertThat(predictSeconds(createScan(0, 100, 0.2))).isCloseTo(1.1, within(0.01));
+  }
+
+  @Test
   void sharesCoresBetweenChunks() {
     Stage[] chunks = {createScan(0, 100, 0.2), createScan(1, 100, 0.2)};
     assertThat(predictSeconds(chunks)).isCloseTo(0.503, within(0.003));

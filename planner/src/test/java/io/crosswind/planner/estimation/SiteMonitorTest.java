@@ -7,8 +7,12 @@ import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteMonitorTest {
   private static final long SHAPE = 7;
@@ -79,6 +83,70 @@ class SiteMonitorTest {
   }
 
   @Test
+  void keepsCoreCountWhileBackgroundLoadFillsTheCores() {
+    recordProbes(1, 3, 3);
+    recordProbes(4, 0, 1);
+    recordProbes(5, 4, 60);
+    assertThat(getLoad().coreCount()).isEqualTo(4);
+    assertThat(getLoad().computeSlowdown(1)).isCloseTo(4, withinPercentage(10));
+  }
+
+  @Test
+  void doesNotApplyCpuContentionToStorageWait() {
+    runIoBoundStages(1, 2, 10);
+    recordProbes(4, 0, 3);
+    runIoBoundStages(1, 2.6, 10);
+    assertThat(getLoad().computeSlowdown(1)).isCloseTo(1.3, withinPercentage(15));
+    assertThat(getLoad().computeSlowdown(1, 0)).isCloseTo(4, withinPercentage(10));
+    assertThat(getExpectedSeconds()).isCloseTo(2, withinPercentage(10));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "8, 4"})
+  void learnsWhetherConcurrentStagesShareTheDevice(double seconds, double expectedSlowdown) {
+    runIoBoundStages(1, 2, 20);
+    for (int index = 0; index < 10; index++) {
+      runIoBoundStages(4, seconds, 1);
+      runIoBoundStages(1, 2, 1);
+    }
+    assertThat(getLoad().computeSlowdown(4)).isCloseTo(expectedSlowdown, withinPercentage(25));
+    assertThat(getExpectedSeconds()).isCloseTo(2, withinPercentage(20));
+  }
+
+  @Test
+  void followsStorageLoadFromBusySessionsWithoutAStage() {
+    recordBusyCounts(0);
+    runIoBoundStages(1, 2, 20);
+    recordBusyCounts(3);
+    runIoBoundStages(1, 8, 5);
+    recordBusyCounts(0);
+    assertThat(site.getSlowdown(nowSeconds)).isLessThan(1.2);
+    long changeCount = site.getChangeCount();
+    recordBusyCounts(3);
+    assertThat(site.getSlowdown(nowSeconds)).isCloseTo(4, withinPercentage(20));
+    assertThat(site.getChangeCount()).isGreaterThan(changeCount);
+    assertThat(getLoad().computeSlowdown(1, 0)).isCloseTo(1, withinPercentage(10));
+    assertThat(getExpectedSeconds()).isCloseTo(2, withinPercentage(20));
+  }
+
+  @Test
+  void forecastsEndOfLoadFromEarlierEpisodes() {
+    holdSlowdown(1, 30);
+    holdSlowdown(4, 10);
+    assertThat(getLoad().forecast().persistenceSeconds()).isGreaterThanOrEqualTo(60);
+    for (int index = 0; index < 3; index++) {
+      holdSlowdown(1, 30);
+      holdSlowdown(4, 10);
+    }
+    holdSlowdown(1, 30);
+    holdSlowdown(4, 4);
+    assertThat(getLoad().forecast().persistenceSeconds()).isBetween(5.0, 8.0);
+    assertThat(getLoad().forecast().laterSlowdown()).isBetween(1.1, 1.4);
+    holdSlowdown(4, 60);
+    assertThat(getLoad().forecast().persistenceSeconds()).isGreaterThan(60);
+  }
+
+  @Test
   void staysBoundedAfterAbsurdEstimates() {
     var absurd = new WorkEstimate.Work(100, 1000, 1e30);
     for (int index = 0; index < 200; index++) {
@@ -117,6 +185,44 @@ class SiteMonitorTest {
     for (int index = 0; index < count; index++) {
       nowSeconds += 1;
       site.recordProbe(nowSeconds, slowdown, ownStageCount);
+    }
+  }
+
+  private void holdSlowdown(double slowdown, int seconds) {
+    for (int index = 0; index < seconds; index++) {
+      recordProbes(slowdown, 0, 1);
+      site.checkStages(nowSeconds);
+    }
+  }
+
+  /** Probes for 2 s a server whose cores are idle. */
+  private void recordBusyCounts(int busyCount) {
+    for (int index = 0; index < 4; index++) {
+      nowSeconds += 0.5;
+      LoadProber.ProbeKind kind = site.getProber().chooseProbe(nowSeconds, 0);
+      if (kind == LoadProber.ProbeKind.GAP) {
+        site.recordProbe(nowSeconds, 1, 0);
+      }
+      site.recordBusyCount(nowSeconds, kind, busyCount);
+    }
+  }
+
+  /** Runs rounds of {@code stageCount} concurrent stages that are in I/O wait 90% of the time. */
+  private void runIoBoundStages(int stageCount, double seconds, int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      var work = new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR));
+      List<SiteMonitor.TrackedStage> stages =
+          Stream.generate(() -> site.addStage(work)).limit(stageCount).toList();
+      stages.forEach(stage ->
+          site.recordProgress(
+              nowSeconds, stage, createProgress(StageProgress.State.RUNNING, 0, 0)));
+      nowSeconds += seconds;
+      var finished =
+          new StageProgress(
+              StageProgress.State.FINISHED, 100, 1000, 0, 0, seconds, 0, 0.9 * seconds);
+      stages.forEach(stage -> site.recordProgress(nowSeconds, stage, finished));
+      nowSeconds += 3;
+      site.checkStages(nowSeconds);
     }
   }
 

@@ -3,7 +3,6 @@ package io.crosswind.planner.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
-import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.simulation.SimulatedCluster.Policy;
 import io.crosswind.planner.simulation.SimulatedQuery.Outcome;
@@ -14,18 +13,23 @@ import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-/** Twenty sources and thirty templates at 3,000 queries an hour. */
+/** Runs SQL through the real optimizer at 3,000 queries an hour. Each source has a replica. */
 class PredictionSimulationTest {
-  private static final int SOURCE_COUNT = 20;
-  private static final int TEMPLATE_COUNT = 30;
+
   private static final double MEAN_ARRIVAL_SECONDS = 1.2;
   private static final double MEAN_SHIFT_SECONDS = 2;
   private static final double TEST_SECONDS = 600;
   private static final Policy STATIC_COSTS = new Policy(false, SimulatedNode.TICK_SECONDS, true, 0);
 
+  private enum Adaptivity {
+    STATIC,
+    LIVE_COSTS,
+    REPLANNING
+  }
+
   @Test
   void predictsSteadyWorkload() {
-    List<Outcome> outcomes = simulate(Policy.DEFAULT, false, TEST_SECONDS);
+    List<Outcome> outcomes = simulate(Adaptivity.REPLANNING, false, TEST_SECONDS);
     assertThat(computePercentile(outcomes, 50, Outcome::computeErrorRatio)).isLessThan(1.15);
     assertThat(computePercentile(outcomes, 95, Outcome::computeErrorRatio)).isLessThan(2);
     assertThat(computeCoverage(outcomes)).isBetween(0.85, 0.95);
@@ -33,32 +37,35 @@ class PredictionSimulationTest {
 
   @Test
   void beatsStaticCostsWhileConditionsShift() {
-    List<Outcome> live = simulate(Policy.DEFAULT, true, TEST_SECONDS);
-    List<Outcome> fixed = simulate(STATIC_COSTS, true, TEST_SECONDS);
+    List<Outcome> live = simulate(Adaptivity.REPLANNING, true, TEST_SECONDS);
+    List<Outcome> fixed = simulate(Adaptivity.STATIC, true, TEST_SECONDS);
     assertThat(computePercentile(live, 50, Outcome::computeErrorRatio)).isLessThan(1.25);
     assertThat(computePercentile(live, 95, Outcome::computeErrorRatio))
         .isLessThan(3)
         .isLessThan(computePercentile(fixed, 95, Outcome::computeErrorRatio));
     assertThat(computePercentile(live, 95, Outcome::actualSeconds))
         .isLessThan(computePercentile(fixed, 95, Outcome::actualSeconds));
+    assertThat(live).anyMatch(outcome -> outcome.switchCount() > 0);
   }
 
   @Test
   void repeatsExactly() {
-    assertThat(simulate(Policy.DEFAULT, true, 60)).isEqualTo(simulate(Policy.DEFAULT, true, 60));
+    assertThat(simulate(Adaptivity.REPLANNING, true, 60))
+        .isEqualTo(simulate(Adaptivity.REPLANNING, true, 60));
   }
 
   /** Prints the errors of a run of {@code arguments[0]} hours under each condition. */
   public static void main(String[] arguments) {
     for (boolean isShifting : new boolean[] {false, true}) {
-      for (Policy policy : List.of(Policy.DEFAULT, STATIC_COSTS)) {
+      for (Adaptivity adaptivity : Adaptivity.values()) {
         List<Outcome> outcomes =
-            simulate(policy, isShifting, 3600 * Double.parseDouble(arguments[0]));
+            simulate(adaptivity, isShifting, 3600 * Double.parseDouble(arguments[0]));
         System.out.printf(
-            "shifting=%b live=%b queries=%d ratio p50=%.3f p95=%.2f p99=%.2f coverage=%.3f seconds p50=%.3f p99=%.2f%n",
+            "shifting=%b %s queries=%d switches=%d ratio p50=%.3f p95=%.2f p99=%.2f coverage=%.3f seconds p50=%.3f p99=%.2f%n",
             isShifting,
-            policy.hasLiveCosts(),
+            adaptivity,
             outcomes.size(),
+            outcomes.stream().mapToInt(Outcome::switchCount).sum(),
             computePercentile(outcomes, 50, Outcome::computeErrorRatio),
             computePercentile(outcomes, 95, Outcome::computeErrorRatio),
             computePercentile(outcomes, 99, Outcome::computeErrorRatio),
@@ -69,46 +76,38 @@ class PredictionSimulationTest {
     }
   }
 
-  private static List<Outcome> simulate(Policy policy, boolean isShifting, double seconds) {
-    var cluster = new SimulatedCluster(1, policy);
+  private static List<Outcome> simulate(Adaptivity adaptivity, boolean isShifting, double seconds) {
+    var cluster =
+        new SimulatedCluster(1, adaptivity == Adaptivity.STATIC ? STATIC_COSTS : Policy.DEFAULT);
     var random = new SplittableRandom(2);
     List<Site.Server> servers = new ArrayList<>();
-    for (int index = 0; index < SOURCE_COUNT; index++) {
-      String node = SimulatedCluster.NODES.get(index % SimulatedCluster.NODES.size());
-      servers.add(cluster.addServer("source" + index, "source" + index, node, 1 << (index % 3)));
-    }
-    List<SyntheticTemplate> templates = new ArrayList<>();
-    for (int id = 0; id < TEMPLATE_COUNT; id++) {
-      templates.add(
-          new SyntheticTemplate(
-              id,
-              random
-                  .ints(0, SOURCE_COUNT)
-                  .distinct()
-                  .limit(3 + id % 4)
-                  .mapToObj(index -> "source" + index)
-                  .toList(),
-              Math.exp(random.nextGaussian(Math.log(0.05), 1.2)),
-              Math.exp(random.nextGaussian(Math.log(200_000), 1.5))));
+    for (int index = 0; index < SqlWorkload.SOURCES.size(); index++) {
+      String source = SqlWorkload.SOURCES.get(index);
+      for (int copy = 0; copy < 2; copy++) {
+        String node = SimulatedCluster.NODES.get((index + copy) % SimulatedCluster.NODES.size());
+        servers.add(cluster.addServer(source, source + "-" + copy, node, 1 << (index % 3)));
+      }
     }
     cluster.runFor(SimulatedCluster.STARTUP_SECONDS);
     List<Outcome> outcomes = new ArrayList<>();
     for (double time = 0; time < seconds; time += MEAN_ARRIVAL_SECONDS * random.nextExponential()) {
-      PlanSpace planSpace =
-          templates
-              .get(random.nextInt(TEMPLATE_COUNT))
-              .createPlanSpace(Math.exp(random.nextGaussian(0, 0.7)), policy.tieLogDeviation());
+      long querySeed = random.nextLong();
       cluster
           .getEvents()
           .scheduleAfter(
               time,
-              () ->
-                  new SimulatedQuery(
-                      cluster,
-                      SimulatedCluster.NODES.getFirst(),
-                      planSpace,
-                      stage -> SyntheticTemplate.drawTrueWork(stage, cluster.getRandom()),
-                      outcomes::add));
+              () -> {
+                var query =
+                    new SimulatedQuery(
+                        cluster,
+                        SimulatedCluster.NODES.getFirst(),
+                        SqlWorkload.drawQuery(new SplittableRandom(querySeed)),
+                        stage -> SyntheticTemplate.drawTrueWork(stage, cluster.getRandom()),
+                        outcomes::add);
+                if (adaptivity == Adaptivity.REPLANNING) {
+                  query.startReviews();
+                }
+              });
     }
     for (double time = 0;
         isShifting && time < seconds;

@@ -39,6 +39,7 @@ final class SimulatedNode {
     final ReportScheduler scheduler = new ReportScheduler();
     double unackedByteCount;
     double progressSeconds;
+    long changeCount;
   }
 
   private final String name;
@@ -72,7 +73,12 @@ final class SimulatedNode {
   }
 
   OwnedSite getSite(Site site) {
-    return sites.get(site);
+    return sites.get(site.withGeneration(0));
+  }
+
+  /** Returns the change points of this node's models plus those that the others have reported. */
+  long getChangeCount() {
+    return countLocalChanges() + peers.values().stream().mapToLong(peer -> peer.changeCount).sum();
   }
 
   ClusterView getView() {
@@ -143,7 +149,7 @@ final class SimulatedNode {
     monitor.checkStages(nowSeconds);
     LoadProber.ProbeKind kind = monitor.getProber().chooseProbe(nowSeconds, 0);
     if (kind != LoadProber.ProbeKind.NONE) {
-      monitor.getProber().recordBusyCount(kind, site.truth().getBusyBackendCount());
+      monitor.recordBusyCount(nowSeconds, kind, site.truth().getBusyBackendCount());
     }
     if (kind == LoadProber.ProbeKind.GAP) {
       int runningCount = site.truth().getRunningCount();
@@ -173,14 +179,30 @@ final class SimulatedNode {
   private void sendReports(double nowSeconds, String toNode, Peer peer, List<Report> reports) {
     SimulatedNode receiver = cluster.getNode(toNode);
     peer.scheduler
-        .chooseUpdate(nowSeconds, peer.estimator.getState(nowSeconds).bytesPerSecond(), 0, reports)
+        .chooseUpdate(
+            nowSeconds,
+            peer.estimator.getState(nowSeconds).bytesPerSecond(),
+            countLocalChanges(),
+            reports)
         .ifPresent(update ->
             cluster.getLink(name, toNode).sendControl(() -> receiver.applyUpdate(name, update)));
   }
 
   private void applyUpdate(String fromNode, ReportScheduler.Update update) {
     update.shapes().forEach(workModel::mergeEstimate);
+    peers.get(fromNode).changeCount = update.changeCount();
     view.applyReports(events.getNowSeconds(), fromNode, update.reports());
+  }
+
+  private long countLocalChanges() {
+    long count = 0;
+    for (OwnedSite site : sites.values()) {
+      count += site.monitor().getChangeCount();
+    }
+    for (Peer peer : peers.values()) {
+      count += peer.estimator.getChangeCount();
+    }
+    return count;
   }
 
   private List<Report> listReports() {

@@ -1,11 +1,9 @@
 package io.crosswind.planner.simulation;
 
+import io.crosswind.planner.adaptive.Replanner;
 import io.crosswind.planner.cost.ClusterCostModel;
-import io.crosswind.planner.cost.ClusterState;
-import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
-import io.crosswind.planner.cost.Route;
-import io.crosswind.planner.estimation.SiteMonitor;
 import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Input;
@@ -15,13 +13,25 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
-/** Plans one query with the coordinator's real models and runs it against the simulated truth. */
+/**
+ * Plans and replans one query with the coordinator's real models and {@link Replanner}, and runs it
+ * against the simulated truth.
+ */
 final class SimulatedQuery {
-  record Outcome(Plan plan, QueryEstimate estimate, double actualSeconds) {
+  private static final double REVIEW_INTERVAL_SECONDS = 0.05;
+
+  /** {@code plan} is the one that produced the result. */
+  record Outcome(Plan plan, QueryEstimate estimate, double actualSeconds, int switchCount) {
     double computeErrorRatio() {
       return Math.max(estimate.seconds() / actualSeconds, actualSeconds / estimate.seconds());
     }
@@ -29,12 +39,18 @@ final class SimulatedQuery {
 
   private final SimulatedCluster cluster;
   private final String coordinator;
-  private final Plan plan;
+  private final SimulatedNode node;
   private final Function<Stage, WorkEstimate.Work> trueWork;
-  private final Map<Long, Integer> pendingCounts = new HashMap<>();
-  private final Map<Long, SiteMonitor.TrackedStage> trackedStages = new HashMap<>();
-  private final Runnable onFinish;
-  private int pendingResultCount;
+  private final Consumer<Outcome> onOutcome;
+  private final Replanner replanner;
+  private final QueryEstimate estimate;
+  private final double startSeconds;
+  private final Map<Long, SimulatedStage> liveStages = new LinkedHashMap<>();
+  private final Map<Long, StageProgress> reports = new HashMap<>();
+  private final Map<Site, Integer> generations = new HashMap<>();
+  private Plan plan;
+  private int switchCount;
+  private boolean isFinished;
 
   /** Starts the query. {@code trueWork} is called once for each stage. */
   SimulatedQuery(
@@ -46,141 +62,143 @@ final class SimulatedQuery {
     this.cluster = cluster;
     this.coordinator = coordinator;
     this.trueWork = trueWork;
-    SimulatedNode node = cluster.getNode(coordinator);
+    this.onOutcome = onOutcome;
+    node = cluster.getNode(coordinator);
+    startSeconds = cluster.getEvents().getNowSeconds();
     ClusterCostModel model = node.getCostModel();
     plan = planSpace.choosePlan(model, ExecutionProgress.NOT_STARTED, cluster.getRandom());
-    QueryEstimate estimate =
-        node.getCalibrator()
-            .estimateQuery(plan, model.predictPlan(plan, ExecutionProgress.NOT_STARTED), 0, false);
-    double startSeconds = getNowSeconds();
-    onFinish =
-        () -> {
-          node.getCalibrator().recordQuery(estimate, getNowSeconds() - startSeconds);
-          onOutcome.accept(new Outcome(plan, estimate, getNowSeconds() - startSeconds));
-        };
-    pendingResultCount = plan.result().producerIds().size();
-    for (Stage stage : plan.stages()) {
-      pendingCounts.put(
-          stage.id(),
-          1 + stage.inputs().stream().mapToInt(input -> input.producerIds().size()).sum());
-      if (cluster.getPolicy().hasReservations()) {
-        LinkState link = model.getState().getLink(coordinator, stage.site().node());
-        double waitSeconds =
-            cluster.getPolicy().reportIntervalSeconds() - SimulatedNode.TICK_SECONDS;
-        node.getView()
-            .getReservations()
-            .addStage(startSeconds, stage, link.roundTripSeconds() + waitSeconds / 2);
-      }
-      cluster.sendControl(coordinator, stage.site().node(), () -> receiveStage(stage));
-    }
+    Prediction prediction = model.predictPlan(plan, ExecutionProgress.NOT_STARTED);
+    estimate = node.getCalibrator().estimateQuery(startSeconds, plan, prediction, 0, false);
+    node.getCalibrator().recordStart(startSeconds, estimate);
+    replanner = new Replanner(planSpace, cluster.getRandom(), false);
+    replanner.expectRemainder(prediction, 0);
+    dispatchPlan(model);
   }
 
   Plan getPlan() {
     return plan;
   }
 
-  private void receiveStage(Stage stage) {
-    trackedStages.put(stage.id(), getMonitor(stage).addStage(stage.work()));
-    if (stage.site().node().equals(coordinator)) {
-      cluster.getNode(coordinator).getView().getReservations().removeStage(stage);
-    }
-    completeInput(stage);
-  }
-
-  private void completeInput(Stage stage) {
-    if (pendingCounts.merge(stage.id(), -1, Integer::sum) > 0) {
+  /** Reviews the plan until the query ends. Without a call, the first plan is final. */
+  void startReviews() {
+    if (isFinished) {
       return;
     }
-    WorkEstimate.Work work = trueWork.apply(stage);
-    double[] startSeconds = {0};
-    cluster
-        .getSite(stage.site())
-        .runStage(
-            work.idleSeconds(),
-            () -> {
-              startSeconds[0] = getNowSeconds();
-              recordProgress(stage, StageProgress.State.RUNNING, work, 0);
-            },
-            () -> {
-              recordProgress(
-                  stage, StageProgress.State.FINISHED, work, getNowSeconds() - startSeconds[0]);
-              cluster
-                  .getEvents()
-                  .scheduleAfter(
-                      stage.site() instanceof Site.Server
-                          ? SimulatedCluster.SERVER_PATH.roundTripSeconds()
-                          : 0,
-                      () -> sendOutputs(stage, work));
+    if (replanner.isReviewDue(node.getChangeCount(), getElapsedSeconds())) {
+      ClusterCostModel model = node.getCostModel();
+      replanner
+          .reviewPlan(plan, getProgress(), model, getElapsedSeconds())
+          .ifPresent(planSwitch -> {
+            switchCount++;
+            plan = planSwitch.plan();
+            dispatchPlan(model);
+          });
+    }
+    cluster.getEvents().scheduleAfter(REVIEW_INTERVAL_SECONDS, this::startReviews);
+  }
+
+  /** Cancels the unfinished stages that the plan lacks, and starts those that are new. */
+  private void dispatchPlan(ClusterCostModel model) {
+    Set<Long> planIds = plan.stages().stream().map(Stage::id).collect(Collectors.toSet());
+    for (SimulatedStage live : List.copyOf(liveStages.values())) {
+      Stage stage = live.getStage();
+      if (!planIds.contains(stage.id()) && !reports.get(stage.id()).state().isFinal()) {
+        liveStages.remove(stage.id());
+        cluster.sendControl(coordinator, stage.site().node(), live::cancel);
+      }
+    }
+    plan.stages().stream()
+        .filter(stage -> !liveStages.containsKey(stage.id()))
+        .forEach(stage -> dispatchStage(stage, model));
+    int dispatchedSwitchCount = switchCount;
+    var _ =
+        requestInputs(List.of(plan.result()), coordinator)
+            .thenRun(() -> {
+              if (switchCount == dispatchedSwitchCount) {
+                isFinished = true;
+                node.getCalibrator().recordQuery(estimate, getElapsedSeconds());
+                onOutcome.accept(new Outcome(plan, estimate, getElapsedSeconds(), switchCount));
+              }
             });
   }
 
-  private void sendOutputs(Stage producer, WorkEstimate.Work work) {
-    for (Stage consumer : plan.stages()) {
-      for (Input input : consumer.inputs()) {
-        sendOutput(producer, work, input, consumer.site().node(), () -> completeInput(consumer));
-      }
+  private void dispatchStage(Stage stage, ClusterCostModel model) {
+    String stageNode = stage.site().node();
+    var live =
+        new SimulatedStage(
+            cluster,
+            stage,
+            trueWork.apply(stage),
+            progress ->
+                cluster.sendControl(stageNode, coordinator, () -> receiveReport(stage, progress)));
+    liveStages.put(stage.id(), live);
+    reports.put(stage.id(), StageProgress.DISPATCHED);
+    if (stage.site().generation() > 0) {
+      generations.put(stage.site().withGeneration(0), stage.site().generation());
     }
-    sendOutput(
-        producer,
-        work,
-        plan.result(),
+    if (cluster.getPolicy().hasReservations()) {
+      double waitSeconds = cluster.getPolicy().reportIntervalSeconds() - SimulatedNode.TICK_SECONDS;
+      node.getView()
+          .getReservations()
+          .addStage(
+              cluster.getEvents().getNowSeconds(),
+              stage,
+              model.getState().getLink(coordinator, stageNode).roundTripSeconds()
+                  + waitSeconds / 2);
+    }
+    CompletableFuture<?> inputs = requestInputs(stage.inputs(), stageNode);
+    cluster.sendControl(
         coordinator,
+        stageNode,
         () -> {
-          if (--pendingResultCount == 0) {
-            onFinish.run();
+          if (stageNode.equals(coordinator)) {
+            node.getView().getReservations().removeStage(stage);
           }
+          live.start(inputs);
         });
   }
 
-  private void sendOutput(
-      Stage producer, WorkEstimate.Work work, Input input, String toNode, Runnable onArrival) {
-    if (!input.producerIds().contains(producer.id())) {
-      return;
-    }
-    SimulatedNode sender = cluster.getNode(producer.site().node());
-    if (producer.site().node().equals(toNode)) {
-      onArrival.run();
-      return;
-    }
-    double byteCount =
-        100
-            + work.byteCount()
-                * ClusterState.DEFAULT_COMPRESSION_RATIO
-                * input.projection().columns().size()
-                / producer.columnCount();
-    String relay =
-        Route.chooseRoute(
-                sender.getCostModel().getState(), producer.site().node(), toNode, byteCount)
-            .relayNode();
-    if (relay == null) {
-      sender.sendBulk(toNode, byteCount, onArrival);
-    } else {
-      sender.sendBulk(
-          relay, byteCount, () -> cluster.getNode(relay).sendBulk(toNode, byteCount, onArrival));
+  private CompletableFuture<?> requestInputs(List<Input> inputs, String targetNode) {
+    return CompletableFuture.allOf(
+        inputs.stream()
+            .flatMap(input ->
+                input.producerIds().stream()
+                    .map(id ->
+                        liveStages
+                            .get(id)
+                            .requestOutput(coordinator, input.projection(), targetNode)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Jitter can reorder reports, so a final one is kept. */
+  private void receiveReport(Stage stage, StageProgress progress) {
+    if (liveStages.containsKey(stage.id())
+        && progress.state() != StageProgress.State.CANCELLED
+        && !reports.get(stage.id()).state().isFinal()) {
+      reports.put(stage.id(), progress);
+      replanner.observeStage(stage, progress);
     }
   }
 
-  private void recordProgress(
-      Stage stage, StageProgress.State state, WorkEstimate.Work work, double executionSeconds) {
-    getMonitor(stage)
-        .recordProgress(
-            getNowSeconds(),
-            trackedStages.get(stage.id()),
-            new StageProgress(
-                state,
-                Math.round(work.rowCount()),
-                Math.round(work.byteCount()),
-                0,
-                0,
-                executionSeconds,
-                0));
+  /** A server whose stages have all finished has released its snapshot. */
+  private ExecutionProgress getProgress() {
+    Map<Long, ExecutionProgress.DispatchedStage> stages = new HashMap<>();
+    Set<Site> closedSites = new HashSet<>();
+    Set<Site> busySites = new HashSet<>();
+    liveStages.forEach((id, live) -> {
+      stages.put(
+          id,
+          new ExecutionProgress.DispatchedStage(
+              live.getStage(), reports.get(id), live.listTransfers()));
+      if (live.getStage().site() instanceof Site.Server site) {
+        (reports.get(id).state().isFinal() ? closedSites : busySites).add(site);
+      }
+    });
+    closedSites.removeAll(busySites);
+    return new ExecutionProgress(stages, generations, closedSites, Set.of());
   }
 
-  private SiteMonitor getMonitor(Stage stage) {
-    return cluster.getNode(stage.site().node()).getSite(stage.site()).monitor();
-  }
-
-  private double getNowSeconds() {
-    return cluster.getEvents().getNowSeconds();
+  private double getElapsedSeconds() {
+    return cluster.getEvents().getNowSeconds() - startSeconds;
   }
 }

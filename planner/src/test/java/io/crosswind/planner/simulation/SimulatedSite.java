@@ -4,9 +4,13 @@ import io.crosswind.planner.cost.EventQueue;
 import io.crosswind.planner.cost.SharedResource;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.DoublePredicate;
 
 /** The true state of a server or node: processor sharing behind a FIFO queue for slots. */
 final class SimulatedSite {
+  /** The work between two reports of progress. */
+  private static final double SLICE_SECONDS = 0.05;
+
   private final int coreCount;
   private final SharedResource processor;
   private final Queue<Runnable> waitingStages = new ArrayDeque<>();
@@ -19,18 +23,24 @@ final class SimulatedSite {
     processor = new SharedResource(events, this::computeSlowdown);
   }
 
-  void runStage(double idleSeconds, Runnable onStart, Runnable onFinish) {
-    waitingStages.add(() -> {
-      onStart.run();
+  /** {@code onProgress} gets the finished fraction, from 0 to 1, and returns whether to go on. */
+  void runStage(double idleSeconds, DoublePredicate onProgress) {
+    waitingStages.add(() -> runSlice(idleSeconds, 0, onProgress));
+    startWaitingStages();
+  }
+
+  private void runSlice(double idleSeconds, double attainedSeconds, DoublePredicate onProgress) {
+    double totalSeconds = Math.max(1e-6, idleSeconds);
+    if (onProgress.test(attainedSeconds / totalSeconds) && attainedSeconds < totalSeconds) {
+      double nextSeconds = Math.min(totalSeconds, attainedSeconds + SLICE_SECONDS);
       processor.addTask(
-          idleSeconds,
+          nextSeconds - attainedSeconds,
           1,
           () -> {
-            onFinish.run();
+            runSlice(idleSeconds, nextSeconds, onProgress);
             startWaitingStages();
           });
-    });
-    startWaitingStages();
+    }
   }
 
   void setSlowdown(double slowdown) {

@@ -181,7 +181,10 @@ public final class SnapshotLease implements AutoCloseable {
       SourceTiming timing = current.executeStatement(statement, trackedOutput, cancellation);
       slot.markFinished();
       return new SourceTiming(
-          queueSeconds + timing.queueSeconds(), timing.executionSeconds(), timing.networkSeconds());
+          queueSeconds + timing.queueSeconds(),
+          timing.executionSeconds(),
+          timing.networkSeconds(),
+          timing.storageSeconds());
     } catch (QueryException failure) {
       cancellation.throwIfCancelled();
       if (isInOutput.get()) {

@@ -171,7 +171,13 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   @Override
   public synchronized QueryEstimate estimateQuery(
       Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored) {
-    return calibrator.estimateQuery(plan, prediction, elapsedSeconds, isStored);
+    return calibrator.estimateQuery(
+        MonotonicClock.readSeconds(), plan, prediction, elapsedSeconds, isStored);
+  }
+
+  @Override
+  public synchronized void recordStart(QueryEstimate estimate) {
+    calibrator.recordStart(MonotonicClock.readSeconds(), estimate);
   }
 
   @Override
@@ -182,6 +188,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   @Override
   public synchronized void recordQuery(QueryEstimate estimate, double actualSeconds) {
     calibrator.recordQuery(estimate, actualSeconds);
+    LOG.debug("a query took {} s; {}", actualSeconds, estimate);
   }
 
   @Override

@@ -134,14 +134,14 @@ final class ServerMonitor {
         site.getState(nowSeconds, Math.max(1, activity.slotCount())),
         isLive || firstPath == null || !pathState.isUp() ? pathState : firstPath,
         activity.replicaLagSeconds() > maxLagSeconds,
-        (float) site.getLoad().getSlowdown(nowSeconds),
+        (float) site.getSlowdown(nowSeconds),
         activity.runningCount(),
         activity.queuedCount(),
         (float) Math.min(nowSeconds, path.getAgeSeconds(nowSeconds)));
   }
 
   synchronized long getChangeCount() {
-    return site.getLoad().getChangeCount() + path.getChangeCount();
+    return site.getChangeCount() + path.getChangeCount();
   }
 
   private void probeServer(LoadProber.ProbeKind kind) {
@@ -176,18 +176,22 @@ final class ServerMonitor {
     if (firstPath == null && path.hasSettledRoundTrip()) {
       firstPath = pathState;
     }
-    site.getProber().recordBusyCount(kind, sample.busyBackendCount());
+
     if (kind == LoadProber.ProbeKind.GAP && sample.cpuSeconds() > 0) {
       site.recordProbe(
           nowSeconds,
           sample.elapsedSeconds() / sample.cpuSeconds(),
-          (site.getRunningStageSeconds(nowSeconds) - startStageSeconds)
-              / (nowSeconds - startSeconds));
+          Math.max(
+              0,
+              sample.extraProcessCount()
+                  + (site.getRunningStageSeconds(nowSeconds) - startStageSeconds)
+                      / (nowSeconds - startSeconds)));
       clockReadCount =
           Math.clamp(
               Math.round(clockReadCount * LoadProber.GAP_PROBE_SECONDS / sample.cpuSeconds()),
               MIN_CLOCK_READ_COUNT,
               MAX_CLOCK_READ_COUNT);
     }
+    site.recordBusyCount(nowSeconds, kind, sample.busyBackendCount());
   }
 }

@@ -36,6 +36,9 @@ public interface Telemetry {
   QueryEstimate estimateQuery(
       Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored);
 
+  /** Records that the query with {@code estimate} was accepted. */
+  void recordStart(QueryEstimate estimate);
+
   /** Records how long saving a query in the log took. */
   void recordCommit(double seconds);
 

@@ -83,6 +83,9 @@ final class FixedTelemetry implements Telemetry {
   }
 
   @Override
+  public void recordStart(QueryEstimate estimate) {}
+
+  @Override
   public void recordCommit(double seconds) {}
 
   @Override

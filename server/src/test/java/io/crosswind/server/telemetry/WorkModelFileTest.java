@@ -2,16 +2,26 @@ package io.crosswind.server.telemetry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.planner.cost.LogRegression;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.server.exchange.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WorkModelFileTest {
+  /** The records that the first release stored. */
+  record FirstContents(int formatVersion, List<FirstEstimate> estimates) {}
+
+  record FirstEstimate(
+      long shape, int sampleCount, LogRegression rows, LogRegression width, LogRegression time) {}
+
   @TempDir private Path directory;
 
   @Test
@@ -25,6 +35,20 @@ class WorkModelFileTest {
 
     Files.write(path, Arrays.copyOf(Files.readAllBytes(path), (int) Files.size(path) - 3));
     assertThat(loadModel(path).listEstimates()).isEmpty();
+  }
+
+  @Test
+  void opensFileWhoseShapesHaveNoWaitSamples() throws IOException {
+    Path path = directory.resolve("work-model.gz");
+    var regression = new LogRegression(3, 1, 2, 0, 0, 0);
+    var contents =
+        new FirstContents(1, List.of(new FirstEstimate(7, 3, regression, regression, regression)));
+    try (var output = new GZIPOutputStream(Files.newOutputStream(path))) {
+      output.write(RecordCodec.encodeValue(FirstContents.class, contents));
+    }
+    assertThat(loadModel(path).listEstimates())
+        .containsExactly(
+            new WorkModel.ShapeEstimate(7, 3, regression, regression, regression, 0, 0));
   }
 
   private static WorkModel loadModel(Path path) {

@@ -12,6 +12,8 @@ public enum Scenario {
   CLIFF,
   /** Bursts of arrivals within one second. */
   HERD,
+  /** The bursts of {@link #HERD} under the conditions of {@link #SHIFTING}. */
+  SHIFTING_HERD,
   /** Arrivals above capacity, followed by a recovery at the normal rate. */
   OVERLOAD
 }

@@ -85,6 +85,11 @@ public final class TraceGenerator {
         addBackgroundArrivals();
         addBursts();
       }
+      case SHIFTING_HERD -> {
+        addBackgroundArrivals();
+        addBursts();
+        addShiftingConditions();
+      }
       case OVERLOAD -> {
         double overloadEnd = parameters.durationSeconds() * OVERLOAD_FRACTION;
         double recoveryStart = overloadEnd + RECOVERY_DELAY_SECONDS;

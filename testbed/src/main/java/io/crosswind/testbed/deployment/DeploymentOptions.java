@@ -1,9 +1,12 @@
 package io.crosswind.testbed.deployment;
 
 import io.crosswind.testbed.fleet.CoreList;
+import io.crosswind.testbed.fleet.DiskSpec;
 import io.crosswind.testbed.fleet.FleetSpec;
+import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.workload.Workload;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
 
@@ -27,18 +30,43 @@ public final class DeploymentOptions {
   @Option(names = "--engine-cores", description = "Cores that all nodes, or a peer, share.")
   private String engineCores = "";
 
+  @Option(names = "--cores-per-source", description = "Cores of each source server.")
+  private int coresPerSource = 1;
+
+  @Option(
+      names = "--disk-mb-s",
+      description = "Give each source 32 MB of memory and a disk of this speed; 0 for cached data.")
+  private double diskMegabytesPerSecond;
+
+  @Option(names = "--disk-iops", description = "Reads per second of that disk.")
+  private int diskReadsPerSecond = 3000;
+
   /** Starts a fleet and loads {@code workload}. Logs are kept in {@code logDirectory}. */
   public Deployment startDeployment(Workload workload, boolean simulatesWan, Path logDirectory)
       throws InterruptedException {
-    return Deployment.start(
-        workload,
-        FleetSpec.builder(Deployment.listSourceSpecs(workload, hasReplicas))
-            .setSimulatesWan(simulatesWan)
-            .setCongestionControl(congestionControl)
-            .setPostgresSettings(POSTGRES_SETTINGS)
-            .setSourceCores(CoreList.parse(sourceCores))
-            .setNodeCores(CoreList.parse(engineCores))
-            .setLogDirectory(logDirectory)
-            .build());
+    DiskSpec disk =
+        diskMegabytesPerSecond == 0
+            ? null
+            : new DiskSpec(diskMegabytesPerSecond, diskReadsPerSecond);
+    List<SourceSpec> sources =
+        Deployment.listSourceSpecs(workload, hasReplicas).stream()
+            .map(source -> source.withCpuShare(coresPerSource))
+            .toList();
+    Deployment deployment =
+        Deployment.start(
+            workload,
+            FleetSpec.builder(sources)
+                .setSimulatesWan(simulatesWan)
+                .setCongestionControl(congestionControl)
+                .setPostgresSettings(
+                    disk == null ? POSTGRES_SETTINGS : Map.of("shared_buffers", "32MB"))
+                .setSourceCores(CoreList.parse(sourceCores))
+                .setNodeCores(CoreList.parse(engineCores))
+                .setLogDirectory(logDirectory)
+                .build());
+    if (disk != null) {
+      deployment.fleet().getServers().forEach(server -> server.limitDisk(disk));
+    }
+    return deployment;
   }
 }

@@ -17,8 +17,16 @@ public final class BackgroundClient implements AutoCloseable {
   }
 
   /** Uses about 50 ms of CPU time and no memory or I/O. */
-  private static final String BUSY_SQL =
+  static final String CPU_BOUND_SQL =
       "SELECT count(*) FROM (SELECT generate_series(1, 1500000)) AS series";
+
+  /** Reads 1 MB at a random offset of the largest table. */
+  static final String IO_BOUND_SQL =
+      """
+      SELECT length(pg_read_binary_file(pg_relation_filepath(oid),
+                    (random() * least(relpages, 130000))::bigint * 8192, 1 << 20))
+      FROM (SELECT oid, relpages FROM pg_class ORDER BY relpages DESC LIMIT 1) AS largest\
+      """;
 
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
 
@@ -37,13 +45,13 @@ public final class BackgroundClient implements AutoCloseable {
     return new BackgroundClient(server, action, elapsedNanos -> intervalNanos - elapsedNanos);
   }
 
-  /** Starts a client that has a CPU-bound query running for {@code busyFraction} of the time. */
-  static BackgroundClient startBusyClient(PostgresServer server, double busyFraction) {
+  /** Starts a client that has {@code sql} running for {@code busyFraction} of the time. */
+  static BackgroundClient startBusyClient(PostgresServer server, String sql, double busyFraction) {
     return new BackgroundClient(
         server,
         connection -> {
           try (var statement = connection.createStatement()) {
-            statement.execute(BUSY_SQL);
+            statement.execute(sql);
           }
         },
         elapsedNanos -> (long) (elapsedNanos * (1 / busyFraction - 1)));

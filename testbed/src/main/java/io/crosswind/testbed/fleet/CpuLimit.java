@@ -2,8 +2,6 @@ package io.crosswind.testbed.fleet;
 
 import io.crosswind.testbed.process.Commands;
 import io.crosswind.testbed.process.TestbedException;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +16,13 @@ record CpuLimit(@Nullable Path cgroup, List<Integer> cores) {
 
   private void limitProcess(ProcessHandle process) {
     String processId = String.valueOf(process.pid());
+    if (cgroup != null) {
+      Cgroups.addProcess(cgroup, process);
+    }
     try {
-      if (cgroup != null) {
-        Files.writeString(cgroup.resolve("cgroup.procs"), processId);
-      }
       Commands.runCommand("taskset", "--cpu-list", "--pid", CoreList.format(cores), processId);
-    } catch (IOException | TestbedException e) {
-      if (Files.exists(Path.of("/proc", processId, "cwd"))) {
+    } catch (TestbedException e) {
+      if (Cgroups.isRunning(process)) {
         throw new TestbedException("cannot limit the CPU of process " + processId, e);
       }
     }

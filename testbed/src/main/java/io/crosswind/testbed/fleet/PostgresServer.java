@@ -37,6 +37,7 @@ public final class PostgresServer {
   private final List<BackgroundClient> writers = new ArrayList<>();
   private @Nullable ManagedProcess postmaster;
   private @Nullable CpuLimit cpuLimit;
+  private @Nullable DiskLimit diskLimit;
 
   PostgresServer(
       FleetContext context,
@@ -156,6 +157,9 @@ public final class PostgresServer {
     if (cpuLimit != null) {
       cpuLimit.applyTo(postmaster.process().toHandle());
     }
+    if (diskLimit != null) {
+      diskLimit.applyTo(postmaster.process().toHandle());
+    }
   }
 
   /** Performs a fast shutdown. */
@@ -175,15 +179,18 @@ public final class PostgresServer {
 
   /**
    * Runs enough background queries that another query takes {@code factor} times as long. Factor 1
-   * stops them. It depends on the CPU share, which {@link Fleet#finishLoading} applies.
+   * stops them. It depends on the CPU share, which {@link Fleet#finishLoading} applies. With a disk
+   * limit, the queries are I/O-bound and the factor is approximate.
    */
   public synchronized void setSlowdown(double factor) {
     checkArgument(factor >= 1 && factor <= 50, "slowdown must be 1 to 50, got %s", factor);
     slowdownClients.forEach(BackgroundClient::close);
     slowdownClients.clear();
-    double busyClientCount = factor == 1 ? 0 : factor * Math.max(1, cpuShare) - 1;
+    boolean isIoBound = diskLimit != null;
+    String sql = isIoBound ? BackgroundClient.IO_BOUND_SQL : BackgroundClient.CPU_BOUND_SQL;
+    double busyClientCount = factor == 1 ? 0 : factor * (isIoBound ? 1 : Math.max(1, cpuShare)) - 1;
     for (double remaining = busyClientCount; remaining > 0; remaining--) {
-      slowdownClients.add(BackgroundClient.startBusyClient(this, Math.min(1, remaining)));
+      slowdownClients.add(BackgroundClient.startBusyClient(this, sql, Math.min(1, remaining)));
     }
   }
 
@@ -193,6 +200,12 @@ public final class PostgresServer {
     var writer = BackgroundClient.startAtRate(this, actionsPerSecond, action);
     writers.add(writer);
     return writer;
+  }
+
+  /** Makes the tables that are loaded by now come from a disk of limited speed. Needs root. */
+  public synchronized void limitDisk(DiskSpec spec) {
+    diskLimit = new DiskLimit(context, name, dataDirectory, spec);
+    diskLimit.applyTo(getPostmaster().process().toHandle());
   }
 
   synchronized void limitCpu(CpuLimiter limiter) {

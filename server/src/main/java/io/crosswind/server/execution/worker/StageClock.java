@@ -17,6 +17,7 @@ final class StageClock {
   private State state = State.WAITING;
   private long stateSinceNanos = assignedNanos;
   private double networkSeconds;
+  private double storageSeconds;
 
   private final Spool output;
   private final StageTracker tracker;
@@ -54,6 +55,7 @@ final class StageClock {
     nanosByState.merge(State.RUNNING, -waitNanos, Long::sum);
     nanosByState.merge(State.QUEUED, waitNanos, Long::sum);
     networkSeconds = timing.networkSeconds();
+    storageSeconds = timing.storageSeconds();
   }
 
   /** Returns {@code input} with the time blocked in it counted as input wait. */
@@ -78,7 +80,8 @@ final class StageClock {
         getNanos(State.WAITING) / 1e9,
         getNanos(State.QUEUED) / 1e9,
         getNanos(State.RUNNING) / 1e9,
-        networkSeconds);
+        networkSeconds,
+        storageSeconds);
   }
 
   private long getNanos(State measuredState) {

@@ -12,13 +12,16 @@ import java.util.concurrent.CompletableFuture;
 final class LoadProbe {
   private static final String SQL =
       """
-      SELECT (SELECT count(backend_xmin) FROM pg_stat_get_activity(NULL)
-              WHERE datid IS NOT NULL AND NOT starts_with(application_name, 'crosswind ')) AS b,
-             coalesce(sum(gap), 0) AS e, coalesce(sum(gap) FILTER (WHERE gap < 0.0002), 0) AS c,
-             date_part('epoch', clock_timestamp() - statement_timestamp()) AS s
-      FROM (SELECT date_part('epoch', reading - lag(reading) OVER ()) AS gap
-            FROM (SELECT clock_timestamp() AS reading, generate_series(1, $1::int)) AS readings
-           ) AS gaps\
+      SELECT b, e, c, date_part('epoch', clock_timestamp() - statement_timestamp()) AS s, x
+      FROM (SELECT count(backend_xmin) FILTER (WHERE NOT is_own) AS b,
+                   count(leader_pid) FILTER (WHERE is_own)
+                     - count(wait_event) FILTER (WHERE is_own AND state = 'active') AS x
+            FROM pg_stat_get_activity(NULL), starts_with(application_name, 'crosswind ') AS is_own
+            WHERE datid IS NOT NULL) AS census,
+           (SELECT coalesce(sum(gap), 0) AS e, coalesce(sum(gap) FILTER (WHERE gap < 0.0002), 0) AS c
+            FROM (SELECT date_part('epoch', reading - lag(reading) OVER ()) AS gap
+                  FROM (SELECT clock_timestamp() AS reading, generate_series(1, $1::int)) AS readings
+                 ) AS gaps) AS totals\
       """;
 
   private LoadProbe() {}
@@ -32,7 +35,11 @@ final class LoadProbe {
           double roundTripSeconds =
               Math.max(0, (System.nanoTime() - startNanos) / 1e9 - row.getDouble(3));
           return new ProbeSample(
-              roundTripSeconds, (int) row.getLong(0), row.getDouble(1), row.getDouble(2));
+              roundTripSeconds,
+              (int) row.getLong(0),
+              row.getDouble(1),
+              row.getDouble(2),
+              (int) row.getLong(4));
         });
   }
 }

@@ -95,7 +95,8 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
           return new SourceTiming(
               (System.nanoTime() - startNanos) / 1e9 - executionSeconds,
               executionSeconds,
-              Math.clamp(executionSeconds - busySeconds, 0, executionSeconds));
+              Math.clamp(executionSeconds - busySeconds, 0, executionSeconds),
+              busySeconds * worker.getStorageWaitFraction());
         } catch (QueryException failure) {
           worker.throwIfAborted();
           Optional<QueryError> sessionFailure = session.findFailure();

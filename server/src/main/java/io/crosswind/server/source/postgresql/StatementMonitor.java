@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Watches statements that have run for a while. It aborts one whose lock blocks another session,
  * because a queued ALTER TABLE in turn blocks the source's own reads and writes, and it samples
- * whether each is waiting for the network, so that a slow link does not look like load.
+ * whether each is waiting for the network or for I/O, so that neither looks like CPU load.
  */
 final class StatementMonitor {
   private static final long MIN_AGE_NANOS = Duration.ofMillis(100).toNanos();
@@ -29,7 +29,8 @@ final class StatementMonitor {
       """
       SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientWrite',
              pid IN (SELECT unnest(pg_blocking_pids(waiter.pid)) FROM pg_locks AS waiter
-                     WHERE NOT granted AND locktype = 'relation')
+                     WHERE NOT granted AND locktype = 'relation'),
+             wait_event_type IS NOT DISTINCT FROM 'IO' OR wait_event IS NOT DISTINCT FROM 'BufferIO'
       FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1::int[]) AND state <> 'idle'
         AND wait_event IS DISTINCT FROM 'ClientRead'\
       """;
@@ -101,7 +102,7 @@ final class StatementMonitor {
   }
 
   private void applySample(WorkerLease lease, CommandResult.Row row) {
-    lease.recordSample(row.getBoolean(1));
+    lease.recordSample(row.getBoolean(1), row.getBoolean(3));
     if (row.getBoolean(2)) {
       abortCounter.increment();
       lease.abortStatement(

@@ -29,6 +29,7 @@ final class WorkerLease implements AutoCloseable {
   private long receivedByteCount;
   private int sampleCount;
   private int blockedSampleCount;
+  private int storageSampleCount;
 
   WorkerLease(Worker worker, Consumer<WorkerLease> onClose) {
     this.worker = worker;
@@ -85,9 +86,15 @@ final class WorkerLease implements AutoCloseable {
     return receivedByteCount - previous;
   }
 
-  synchronized void recordSample(boolean isBlockedOnSocket) {
+  synchronized void recordSample(boolean isBlockedOnSocket, boolean isWaitingForStorage) {
     sampleCount++;
     blockedSampleCount += isBlockedOnSocket ? 1 : 0;
+    storageSampleCount += isWaitingForStorage ? 1 : 0;
+  }
+
+  /** Returns the fraction of the backend's busy time that was I/O wait. */
+  synchronized double getStorageWaitFraction() {
+    return (double) storageSampleCount / Math.max(1, sampleCount - blockedSampleCount);
   }
 
   /**

@@ -1,0 +1,36 @@
+package io.crosswind.planner.estimation;
+
+/**
+ * Integrals over time of the load that a running stage meets. A site accumulates one, and a stage's
+ * own is the difference between its end and its start.
+ *
+ * @param cpuService the idle seconds of work that a stage without I/O would have received
+ * @param storageService the same for a stage that only waits for I/O
+ * @param storageStageSeconds the integral of the number of other stages in I/O wait
+ * @param sessionSeconds the integral of {@link StorageEstimator#getSessionCount}
+ */
+record Exposure(
+    double seconds,
+    double cpuService,
+    double storageService,
+    double storageStageSeconds,
+    double sessionSeconds) {
+  static final Exposure ZERO = new Exposure(0, 0, 0, 0, 0);
+
+  /** Returns this plus {@code factor} times {@code other}. */
+  Exposure addScaled(Exposure other, double factor) {
+    return new Exposure(
+        seconds + factor * other.seconds,
+        cpuService + factor * other.cpuService,
+        storageService + factor * other.storageService,
+        storageStageSeconds + factor * other.storageStageSeconds,
+        sessionSeconds + factor * other.sessionSeconds);
+  }
+
+  /** Returns the mean slowdown of a stage with {@code storageFraction} of its idle time in I/O. */
+  double computeSlowdown(double storageFraction) {
+    return cpuService > 0 && storageService > 0
+        ? seconds * ((1 - storageFraction) / cpuService + storageFraction / storageService)
+        : 1;
+  }
+}

@@ -1,0 +1,73 @@
+package io.crosswind.planner.estimation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.QueryEstimate;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Projection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class EstimateCalibratorTest {
+  private static final Plan PLAN =
+      new Plan(
+          List.of(), new Input(List.of(), Projection.ofAllColumns(0), List.of(), false, List.of()));
+  private static final Prediction PREDICTION = new Prediction(0.2, 0.22, 0, 0.2, Map.of());
+
+  private final EstimateCalibrator calibrator = new EstimateCalibrator();
+  private double nowSeconds;
+
+  @BeforeEach
+  void runSingleQueries() {
+    for (int index = 0; index < 30; index++) {
+      runBurst(1, 0.08, 0.3);
+    }
+  }
+
+  @Test
+  void keepsEstimateOfSingleQueryAfterBurst() {
+    runBurst(200, 1, 2);
+    assertThat(startQuery().seconds()).isCloseTo(0.3, withinPercentage(5));
+  }
+
+  @Test
+  void predictsBurstFromEarlierBurst() {
+    runBurst(200, 0.08, 2);
+    assertThat(runBurst(200, 0.08, 2).get(100).seconds()).isCloseTo(2, withinPercentage(10));
+  }
+
+  @Test
+  void forgetsQueriesThatNeverReport() {
+    for (int index = 0; index < 50; index++) {
+      startQuery();
+    }
+    nowSeconds += 10;
+    assertThat(startQuery().concurrencyLevel()).isZero();
+  }
+
+  private List<QueryEstimate> runBurst(int queryCount, double commitSeconds, double actualSeconds) {
+    List<QueryEstimate> estimates = new ArrayList<>();
+    for (int index = 0; index < queryCount; index++) {
+      estimates.add(startQuery());
+    }
+    estimates.forEach(_ -> calibrator.recordCommit(commitSeconds));
+    nowSeconds += actualSeconds;
+    estimates.forEach(estimate -> calibrator.recordQuery(estimate, actualSeconds));
+    return estimates;
+  }
+
+  /** Each query has its own planning time, as real ones do. */
+  private QueryEstimate startQuery() {
+    nowSeconds += 0.005;
+    QueryEstimate estimate =
+        calibrator.estimateQuery(nowSeconds, PLAN, PREDICTION, nowSeconds * 1e-6, false);
+    calibrator.recordStart(nowSeconds, estimate);
+    return estimate;
+  }
+}
