@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position 1-based character index in the client's SQL text, or 0 if there is none
  * @param retryAfterMillis when the client should resubmit a refused query, or 0
+ * @param cause null unless some code treats this error differently from others with its SQLSTATE
  */
 public record QueryError(
     String sqlState,
@@ -15,7 +16,17 @@ public record QueryError(
     @Nullable String hint,
     int position,
     long retryAfterMillis,
-    Kind kind) {
+    Kind kind,
+    @Nullable Cause cause) {
+
+  /** The errors that their SQLSTATE does not identify. */
+  public enum Cause {
+    /** The client cancelled the query or disconnected. A timeout has the same SQLSTATE. */
+    CLIENT_CANCELLATION,
+    /** A source has no server with a live gateway, and no failure of the source explains that. */
+    NO_REACHABLE_SERVER
+  }
+
   /** What the coordinator can do about an error. */
   public enum Kind {
     /** The query fails. */
@@ -26,6 +37,21 @@ public record QueryError(
     TRANSIENT,
     /** A source table no longer matches the catalog; the query must be analyzed again. */
     SCHEMA_CHANGED
+  }
+
+  public QueryError(
+      String sqlState,
+      String message,
+      @Nullable String detail,
+      @Nullable String hint,
+      int position,
+      long retryAfterMillis,
+      Kind kind) {
+    this(sqlState, message, detail, hint, position, retryAfterMillis, kind, null);
+  }
+
+  public static QueryError ofCancellation(String message) {
+    return of(SqlState.QUERY_CANCELED, message).withCause(Cause.CLIENT_CANCELLATION);
   }
 
   public static QueryError of(String sqlState, String message) {
@@ -55,15 +81,22 @@ public record QueryError(
   }
 
   public QueryError withKind(Kind newKind) {
-    return new QueryError(sqlState, message, detail, hint, position, retryAfterMillis, newKind);
+    return new QueryError(
+        sqlState, message, detail, hint, position, retryAfterMillis, newKind, cause);
+  }
+
+  public QueryError withCause(@Nullable Cause newCause) {
+    return new QueryError(
+        sqlState, message, detail, hint, position, retryAfterMillis, kind, newCause);
   }
 
   public QueryError withMessage(String newMessage) {
-    return new QueryError(sqlState, newMessage, detail, hint, position, retryAfterMillis, kind);
+    return new QueryError(
+        sqlState, newMessage, detail, hint, position, retryAfterMillis, kind, cause);
   }
 
   /** Drops a position that refers to other text than the client's. */
   public QueryError withoutPosition() {
-    return new QueryError(sqlState, message, detail, hint, 0, retryAfterMillis, kind);
+    return new QueryError(sqlState, message, detail, hint, 0, retryAfterMillis, kind, cause);
   }
 }

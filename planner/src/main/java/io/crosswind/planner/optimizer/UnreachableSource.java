@@ -5,17 +5,17 @@ import io.crosswind.planner.error.SqlState;
 
 /** The error of a query that needs a source for which the cost model lists no server. */
 public final class UnreachableSource {
-  private static final String PREFIX = "source \"";
-  private static final String SUFFIX = "\" has no reachable server";
 
   private UnreachableSource() {}
 
   static QueryError createError(String source) {
-    return QueryError.of(SqlState.CONNECTION_FAILURE, PREFIX + source + SUFFIX);
+    return QueryError.of(
+            SqlState.CONNECTION_FAILURE, "source \"%s\" has no reachable server".formatted(source))
+        .withCause(QueryError.Cause.NO_REACHABLE_SERVER);
   }
 
-  /** Returns whether {@code error} is this error, with no cause appended to its message. */
+  /** Returns whether {@code error} is this error, and no failure of the source is known. */
   public static boolean isCauseUnknown(QueryError error) {
-    return error.message().startsWith(PREFIX) && error.message().endsWith(SUFFIX);
+    return error.cause() == QueryError.Cause.NO_REACHABLE_SERVER;
   }
 }

@@ -137,7 +137,9 @@ public final class CatalogService implements AutoCloseable {
       if (cause.isPresent()
           && error.sqlState().startsWith("08")
           && error.message().startsWith(name)) {
-        return error.withMessage(error.message() + cause.get().message().replace(name, ""));
+        return error
+            .withMessage(error.message() + cause.get().message().replace(name, ""))
+            .withCause(null);
       }
     }
     return error;

@@ -6,6 +6,7 @@ import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.TcpExchange;
+import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,10 +20,16 @@ import org.slf4j.LoggerFactory;
 public final class Cluster implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
   private static final Duration FAST_INTERVAL = Duration.ofMillis(25);
+  private static final Duration DISK_INTERVAL = Duration.ofMillis(50);
   private static final Duration LEADER_INTERVAL = Duration.ofMillis(100);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration VOTE_DELAY = Duration.ofMillis(1_500);
+
+  private static final int MAX_REPORT_MEMORY_BYTE_COUNT = 32 << 20;
+
+  /** A retained query takes up to 500 bytes of heap, and all together may take a quarter of it. */
+  private static final long MAX_QUERY_COUNT = Runtime.getRuntime().maxMemory() / 4 / 500;
 
   private interface LeaderTask {
     void run(RaftVoter.State state) throws IOException;
@@ -30,7 +37,7 @@ public final class Cluster implements AutoCloseable {
 
   private final TcpExchange exchange;
   private final String region;
-  private final ClusterState state = new ClusterState();
+  private final ClusterState state;
   private final RegionProber regionProber = new RegionProber();
   private final GossipMembership membership;
   private final RaftVoter voter;
@@ -38,11 +45,15 @@ public final class Cluster implements AutoCloseable {
   private final ReplicatedQueryLog queryLog;
   private final TakeoverScheduler takeovers;
   private final LeaderDuties duties;
+  private final DiskMonitor diskMonitor;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
 
   /** The query log is stored in {@code dataDirectory/query-log}. */
   public Cluster(ClusterConfig config, String nodeId, Path dataDirectory, TcpExchange exchange) {
     this.exchange = exchange;
+    state =
+        new ClusterState(
+            new ReportArchive(dataDirectory.resolve("reports"), MAX_REPORT_MEMORY_BYTE_COUNT));
     region = config.getNode(nodeId).region();
     membership = new GossipMembership(config, nodeId, exchange);
     voter =
@@ -54,6 +65,9 @@ public final class Cluster implements AutoCloseable {
     queryLog = new ReplicatedQueryLog(exchange, membership, state);
     takeovers = new TakeoverScheduler(exchange, membership, state, log);
     duties = new LeaderDuties(voter, state, membership, log, placement);
+    diskMonitor = new DiskMonitor(dataDirectory, System::nanoTime, membership::setDiskProblem);
+    Metrics.gauge(
+        "crosswind.query_log.leader", voter, each -> each.getState().leaderTerm() > 0 ? 1 : 0);
   }
 
   public Membership getMembership() {
@@ -73,6 +87,7 @@ public final class Cluster implements AutoCloseable {
   public void start() {
     tasks.add(new PeriodicTask("cluster-status", FAST_INTERVAL, this::publishStatus));
     tasks.add(new PeriodicTask("voter-supervision", FAST_INTERVAL, supervisor::superviseVoter));
+    tasks.add(new PeriodicTask("disk-monitor", DISK_INTERVAL, diskMonitor::checkDisk));
     tasks.add(
         new PeriodicTask(
             "region-probes",
@@ -122,7 +137,8 @@ public final class Cluster implements AutoCloseable {
     if (raft.leaderTerm() > 0) {
       membership.offerGateways(state.getGateways());
     }
-    membership.publishStatus(raft, regionProber.getRttMillis());
+    boolean isLogFull = raft.lastIndex() >= 0 && state.countQueries() >= MAX_QUERY_COUNT;
+    membership.publishStatus(raft, voter.hasEntries(), isLogFull, regionProber.getRttMillis());
     // Records when a leader was last seen, which the answer depends on during an election.
     queryLog.hasQuorum();
   }

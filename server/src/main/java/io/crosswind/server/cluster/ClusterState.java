@@ -6,14 +6,8 @@ import io.crosswind.server.query.QueryReport;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** The state that Raft replicates: the queries within the retention time, and the gateways. */
 final class ClusterState implements ReplicatedState {
@@ -24,15 +18,13 @@ final class ClusterState implements ReplicatedState {
   private record SnapshotHeader(
       int formatVersion, long clockMillis, GatewayTable gateways, int queryCount) {}
 
-  private record IdempotencyKey(String user, String key) {}
-
-  /** In the order of their saves. */
-  private final LinkedHashMap<String, LoggedQuery> queries = new LinkedHashMap<>();
-
-  private final Set<String> unfinishedIds = new LinkedHashSet<>();
-  private final Map<IdempotencyKey, String> idsByKey = new HashMap<>();
+  private final QueryTable queries;
   private long clockMillis;
   private volatile GatewayTable gateways = GatewayTable.EMPTY;
+
+  ClusterState(ReportArchive archive) {
+    queries = new QueryTable(archive);
+  }
 
   static byte[] encodeCommand(Command command) {
     return RecordCodec.encodeValue(Entry.class, new Entry(FORMAT_VERSION, command));
@@ -47,22 +39,19 @@ final class ClusterState implements ReplicatedState {
   }
 
   synchronized int countQueries() {
-    return queries.size();
+    return queries.countQueries();
   }
 
   synchronized Optional<LoggedQuery> findQuery(String id) {
-    return Optional.ofNullable(queries.get(id));
+    return queries.findQuery(id);
   }
 
   synchronized List<LoggedQuery> listUnfinishedQueries() {
-    return unfinishedIds.stream().map(queries::get).toList();
+    return queries.listUnfinishedQueries();
   }
 
   synchronized List<SavedQuery> listRecentQueries(int maxCount) {
-    return queries.sequencedValues().reversed().stream()
-        .limit(maxCount)
-        .map(LoggedQuery::summary)
-        .toList();
+    return queries.listRecentQueries(maxCount).stream().map(LoggedQuery::summary).toList();
   }
 
   @Override
@@ -85,17 +74,23 @@ final class ClusterState implements ReplicatedState {
   }
 
   @Override
-  public void writeSnapshot(DataOutputStream output) throws IOException {
-    SnapshotHeader header;
-    List<LoggedQuery> allQueries;
-    synchronized (this) {
-      header = new SnapshotHeader(FORMAT_VERSION, clockMillis, gateways, queries.size());
-      allQueries = List.copyOf(queries.values());
-    }
-    writeRecord(output, header);
-    for (LoggedQuery query : allQueries) {
-      writeRecord(output, query);
-    }
+  public synchronized SnapshotWriter captureSnapshot() {
+    var header = new SnapshotHeader(FORMAT_VERSION, clockMillis, gateways, queries.countQueries());
+    QueryTable.Capture capture = queries.captureQueries();
+    return new SnapshotWriter() {
+      @Override
+      public void writeSnapshot(DataOutputStream output) throws IOException {
+        writeRecord(output, RecordCodec.encodeValue(SnapshotHeader.class, header));
+        for (byte[] query : capture) {
+          writeRecord(output, query);
+        }
+      }
+
+      @Override
+      public void close() {
+        capture.close();
+      }
+    };
   }
 
   @Override
@@ -106,29 +101,28 @@ final class ClusterState implements ReplicatedState {
     clockMillis = header.clockMillis();
     gateways = header.gateways();
     for (int index = 0; index < header.queryCount(); index++) {
-      putQuery(readRecord(input, LoggedQuery.class));
+      queries.putQuery(readRecord(input, LoggedQuery.class));
     }
   }
 
   @Override
   public synchronized void clear() {
     queries.clear();
-    unfinishedIds.clear();
-    idsByKey.clear();
+
     clockMillis = 0;
     gateways = GatewayTable.EMPTY;
   }
 
   private Command.Result saveQuery(Command.Save save) {
-    if (queries.containsKey(save.query().report().id())) {
+    if (queries.containsQuery(save.query().report().id())) {
       return Command.Result.of(true);
     }
-    LoggedQuery earlier = findKey(save.query()).map(idsByKey::get).map(queries::get).orElse(null);
+    LoggedQuery earlier = queries.findByKey(save.query()).orElse(null);
     if (earlier != null) {
-      putQuery(earlier.markResubmitted());
+      queries.putQuery(earlier.markResubmitted());
       return new Command.Result(false, earlier.expandQuery());
     }
-    putQuery(LoggedQuery.create(save.query(), save.incarnation(), clockMillis));
+    queries.putQuery(LoggedQuery.create(save.query(), save.incarnation(), clockMillis));
     return Command.Result.of(true);
   }
 
@@ -136,27 +130,27 @@ final class ClusterState implements ReplicatedState {
    * The failed query is stored even if its save is absent, so that a delayed save has no effect.
    */
   private boolean abandonQuery(SavedQuery failed) {
-    LoggedQuery saved = queries.get(failed.report().id());
+    LoggedQuery saved = queries.findQuery(failed.report().id()).orElse(null);
     if (saved != null
         && (saved.isFinished() || saved.getReport().attempt() != failed.report().attempt())) {
       return false;
     }
     if (saved != null && saved.isResubmitted()) {
       // A client has the ID after all, so the query must run: it waits for a takeover.
-      putQuery(saved.withOwner(saved.getReport().node(), saved.getReport().attempt(), 0));
+      queries.putQuery(saved.withOwner(saved.getReport().node(), saved.getReport().attempt(), 0));
       return false;
     }
-    findKey(failed).ifPresent(key -> idsByKey.remove(key, failed.report().id()));
+    queries.releaseKey(failed);
     SavedQuery keyless =
         new SavedQuery(
             failed.report(), failed.settings(), failed.isStored(), null, List.of(), List.of());
-    putQuery(LoggedQuery.create(keyless, 0, clockMillis));
+    queries.putQuery(LoggedQuery.create(keyless, 0, clockMillis));
     return true;
   }
 
   private boolean finishQuery(Command.Finish finish) {
     QueryReport report = finish.report();
-    LoggedQuery saved = queries.get(report.id());
+    LoggedQuery saved = queries.findQuery(report.id()).orElse(null);
     if (saved == null || saved.getReport().attempt() != report.attempt()) {
       return false;
     }
@@ -167,31 +161,24 @@ final class ClusterState implements ReplicatedState {
           .equals(Reports.replaceContent(report, saved.getReport().sql(), List.of()));
     }
     QueryReport complete = Reports.replaceContent(report, saved.getReport().sql(), report.stages());
-    putQuery(
+    queries.putQuery(
         LoggedQuery.create(
             saved.summary().withReport(complete, finish.resultNodes()), 0, clockMillis));
     return true;
   }
 
   private boolean claimQuery(Command.Claim claim) {
-    LoggedQuery saved = queries.get(claim.id());
+    LoggedQuery saved = queries.findQuery(claim.id()).orElse(null);
     if (saved == null || saved.isFinished() || claim.attempt() != saved.getReport().attempt() + 1) {
       return false;
     }
-    putQuery(saved.withOwner(claim.node(), claim.attempt(), claim.incarnation()));
+    queries.putQuery(saved.withOwner(claim.node(), claim.attempt(), claim.incarnation()));
     return true;
   }
 
   private boolean advanceClock(Command.AdvanceClock advance) {
     clockMillis = Math.max(clockMillis, advance.clockMillis());
-    for (Iterator<LoggedQuery> iterator = queries.values().iterator(); iterator.hasNext(); ) {
-      LoggedQuery query = iterator.next();
-      if (query.isFinished()
-          && clockMillis - query.finishedClockMillis() > advance.retentionMillis()) {
-        iterator.remove();
-        findKey(query.summary()).ifPresent(idsByKey::remove);
-      }
-    }
+    queries.removeFinishedBefore(clockMillis - advance.retentionMillis());
     return true;
   }
 
@@ -203,22 +190,6 @@ final class ClusterState implements ReplicatedState {
     return true;
   }
 
-  private void putQuery(LoggedQuery query) {
-    String id = query.getReport().id();
-    queries.put(id, query);
-    findKey(query.summary()).ifPresent(key -> idsByKey.put(key, id));
-    if (query.isFinished()) {
-      unfinishedIds.remove(id);
-    } else {
-      unfinishedIds.add(id);
-    }
-  }
-
-  private static Optional<IdempotencyKey> findKey(SavedQuery query) {
-    return Optional.ofNullable(query.idempotencyKey())
-        .map(key -> new IdempotencyKey(query.report().user(), key));
-  }
-
   private static void checkVersion(int formatVersion) {
     if (formatVersion != FORMAT_VERSION) {
       throw new IllegalStateException(
@@ -227,8 +198,7 @@ final class ClusterState implements ReplicatedState {
     }
   }
 
-  private static void writeRecord(DataOutputStream output, Record value) throws IOException {
-    byte[] bytes = RecordCodec.encodeValue(value.getClass(), value);
+  private static void writeRecord(DataOutputStream output, byte[] bytes) throws IOException {
     output.writeInt(bytes.length);
     output.write(bytes);
   }

@@ -43,7 +43,8 @@ final class GossipMembership implements Membership {
   private final AtomicBoolean isFetchingGateways = new AtomicBoolean();
   private final AtomicBoolean isStatusDue = new AtomicBoolean(true);
   private volatile ClusterConfig config;
-  private volatile boolean isDraining;
+  private volatile boolean isStopping;
+  private volatile Optional<String> diskProblem = Optional.empty();
   private long lastStatusNanos;
   private long lastSequenceNumber;
 
@@ -77,8 +78,13 @@ final class GossipMembership implements Membership {
   @Override
   public boolean isDraining(String node) {
     return node.equals(localNode)
-        ? isDraining
+        ? findDrainReason().isPresent()
         : findStatus(node).filter(status -> status.role().isDraining()).isPresent();
+  }
+
+  @Override
+  public Optional<String> findDrainReason() {
+    return isStopping ? Optional.of("the node is shutting down") : diskProblem;
   }
 
   @Override
@@ -116,7 +122,13 @@ final class GossipMembership implements Membership {
   }
 
   void beginDrain() {
-    isDraining = true;
+    isStopping = true;
+    notifyListeners();
+  }
+
+  /** The node drains while {@code problem} is present. */
+  void setDiskProblem(Optional<String> problem) {
+    diskProblem = problem;
     notifyListeners();
   }
 
@@ -180,15 +192,20 @@ final class GossipMembership implements Membership {
   }
 
   /** Sends this node's status if it is due. Called by one thread. */
-  void publishStatus(RaftVoter.State raft, Map<String, Integer> regionRttMillis) {
+  void publishStatus(
+      RaftVoter.State raft,
+      boolean hasLog,
+      boolean isLogFull,
+      Map<String, Integer> regionRttMillis) {
     var role =
         new NodeStatus.Role(
-            isDraining,
+            isDraining(localNode),
             raft.leaderTerm(),
-            raft.lastIndex() >= 0,
+            hasLog,
             getGateways().version(),
             raft.voters(),
-            Set.copyOf(listConfiguredVoters()));
+            Set.copyOf(listConfiguredVoters()),
+            isLogFull);
     highestCommittedIndex.accumulateAndGet(raft.committedIndex(), Math::max);
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();

@@ -19,7 +19,7 @@ final class LeaderDuties {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MIN_STABLE_UPTIME = Duration.ofSeconds(3);
-  private static final Duration CLOCK_INTERVAL = Duration.ofSeconds(60);
+  static final Duration CLOCK_INTERVAL = Duration.ofSeconds(60);
   private static final Duration MIN_ADVANTAGE_DURATION = Duration.ofSeconds(3);
   private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(10);
 

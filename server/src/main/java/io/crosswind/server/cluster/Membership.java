@@ -13,8 +13,14 @@ public interface Membership {
 
   boolean isAlive(String node);
 
-  /** Returns whether {@code node} is shutting down: it finishes its work and should get no more. */
+  /**
+   * Returns whether {@code node} is shutting down or cannot write to its disk: it finishes its work
+   * and should get no more.
+   */
   boolean isDraining(String node);
+
+  /** Returns why this node is draining, if it is. */
+  Optional<String> findDrainReason();
 
   /** Returns the configured nodes, alive or not. */
   List<NodeConfig> listNodes();

@@ -24,6 +24,7 @@ record NodeStatus(
    * @param hasLog whether the node holds any log entry
    * @param activeVoters the voters according to the node's log
    * @param configuredVoters the voters according to the node's configuration file
+   * @param isLogFull whether the node has no memory for further queries until some expire
    */
   record Role(
       boolean isDraining,
@@ -31,5 +32,6 @@ record NodeStatus(
       boolean hasLog,
       long gatewayVersion,
       Set<String> activeVoters,
-      Set<String> configuredVoters) {}
+      Set<String> configuredVoters,
+      boolean isLogFull) {}
 }

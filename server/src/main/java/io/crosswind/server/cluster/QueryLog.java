@@ -22,6 +22,13 @@ public interface QueryLog {
    */
   CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes);
 
+  /**
+   * Blocks. Gives this node's attempt at a stored query to another node, which takes it over.
+   * Returns false if no other node is available or the attempt no longer owns the query. May be
+   * called while the save is still in flight.
+   */
+  boolean handOverQuery(QueryReport report);
+
   /** Blocks. Never empty for an acknowledged ID within the retention time: throws if unsure. */
   Optional<SavedQuery> findQuery(String id);
 
@@ -30,6 +37,9 @@ public interface QueryLog {
 
   /** Returns whether a leader is known, so that a save is expected to succeed. */
   boolean hasQuorum();
+
+  /** Lists the configured and the reachable voters, for a message. */
+  String describeQuorum();
 
   /** Returns whether saves are refused because earlier commits are overdue. */
   boolean hasBacklog();

@@ -3,9 +3,11 @@ package io.crosswind.server.cluster;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
@@ -78,6 +80,14 @@ final class ReplicatedQueryLog implements QueryLog {
       return CompletableFuture.failedFuture(
           LogService.createRefusal("it is working off a backlog"));
     }
+    if (membership.listStatuses().stream().anyMatch(status -> status.role().isLogFull())) {
+      return CompletableFuture.failedFuture(
+          new QueryException(
+              QueryError.ofRefusal(
+                  SqlState.INSUFFICIENT_RESOURCES,
+                  "the query log is full; lower limits.result_retention_s or give the voters more memory",
+                  LeaderDuties.CLOCK_INTERVAL.toMillis())));
+    }
     String id = query.report().id();
     CompletableFuture<SavedQuery> save =
         CompletableFuture.supplyAsync(
@@ -94,6 +104,26 @@ final class ReplicatedQueryLog implements QueryLog {
   public CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes) {
     return CompletableFuture.supplyAsync(
         () -> commitFinish(finalReport, resultNodes), Thread::startVirtualThread);
+  }
+
+  @Override
+  public boolean handOverQuery(QueryReport report) {
+    CompletableFuture<SavedQuery> save = unfinishedSaves.get(report.id());
+    if (save != null && save.exceptionally(_ -> null).join() == null) {
+      return false;
+    }
+    List<NodeConfig> otherNodes =
+        membership.listAvailableNodes().stream()
+            .filter(node -> !node.id().equals(membership.getLocalNode()))
+            .toList();
+    boolean isAccepted =
+        TakeoverScheduler.createClaim(report, otherNodes, membership)
+            .filter(claim -> commitUntilClosed(claim).isAccepted())
+            .isPresent();
+    if (isAccepted) {
+      unfinishedSaves.remove(report.id());
+    }
+    return isAccepted;
   }
 
   @Override
@@ -140,6 +170,16 @@ final class ReplicatedQueryLog implements QueryLog {
     return !isClosed
         && voters.stream().filter(membership::isAlive).count() > voters.size() / 2
         && System.nanoTime() - leaderSeenNanos < ELECTION_GRACE.toNanos();
+  }
+
+  @Override
+  public String describeQuorum() {
+    List<String> voters = membership.listConfiguredVoters();
+    return "voters: %s; reachable: %s%s"
+        .formatted(
+            voters,
+            voters.stream().filter(membership::isAlive).toList(),
+            membership.getHighestCommittedIndex() < 0 ? "; a new log needs every voter" : "");
   }
 
   @Override
@@ -266,10 +306,7 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   private QueryException createQuorumRefusal() {
-    List<String> voters = membership.listConfiguredVoters();
-    return LogService.createRefusal(
-        "no quorum (voters: %s; reachable: %s)"
-            .formatted(voters, voters.stream().filter(membership::isAlive).toList()));
+    return LogService.createRefusal("no quorum (%s)".formatted(describeQuorum()));
   }
 
   private static boolean isRetryable(QueryException failure) {

@@ -101,26 +101,33 @@ final class TakeoverScheduler {
   }
 
   /** The ID's hash spreads a failed node's queries over its region or, failing that, all nodes. */
-  private void claimQuery(QueryReport report) {
+  static Optional<Command.Claim> createClaim(
+      QueryReport report, List<NodeConfig> available, GossipMembership membership) {
     Optional<String> region =
         membership.getConfig().findNode(report.node()).map(NodeConfig::region);
-    List<NodeConfig> available = membership.listAvailableNodes();
+
     List<NodeConfig> nearby =
         available.stream().filter(node -> region.equals(Optional.of(node.region()))).toList();
     List<NodeConfig> candidates = nearby.isEmpty() ? available : nearby;
     if (candidates.isEmpty()) {
-      return;
+      return Optional.empty();
     }
     String node = candidates.get(Math.floorMod(report.id().hashCode(), candidates.size())).id();
-    var claim =
-        new Command.Claim(report.id(), report.attempt() + 1, node, membership.getIncarnation(node));
-    if (log.commitCommand(claim).isAccepted()) {
+    return Optional.of(
+        new Command.Claim(
+            report.id(), report.attempt() + 1, node, membership.getIncarnation(node)));
+  }
+
+  private void claimQuery(QueryReport report) {
+    Command.Claim claim =
+        createClaim(report, membership.listAvailableNodes(), membership).orElse(null);
+    if (claim != null && log.commitCommand(claim).isAccepted()) {
       Metrics.counter("crosswind.query_log.takeovers").increment();
       LOG.atInfo()
           .addKeyValue("query_id", report.id())
           .log(
               "node {} takes over from node {} with attempt {}",
-              node,
+              claim.node(),
               report.node(),
               claim.attempt());
     }

@@ -96,17 +96,20 @@ final class VoterSupervisor {
             .isPresent();
   }
 
-  /** A node with an empty disk founds a log only with a majority of voters that know of none. */
+  /**
+   * A node with an empty disk founds a log only once every voter is up and knows of none. A
+   * majority is not enough: it may consist of new or erased voters, while another holds a log.
+   */
   private void startVoter() throws IOException {
     List<String> voters = membership.listConfiguredVoters();
     int voterIndex = voters.indexOf(membership.getLocalNode());
     boolean doesLogExist =
         membership.getHighestCommittedIndex() >= 0
             || membership.listStatuses().stream().anyMatch(status -> status.role().hasLog());
-    if (voter.hasStorage() || (voterIndex >= 0 && doesLogExist)) {
+    if (voter.hasEntries() || (voterIndex >= 0 && doesLogExist)) {
       voter.start(List.of(), Math.max(0, voterIndex));
     } else if (voterIndex >= 0
-        && isMajorityAlive(voters)
+        && voters.stream().allMatch(membership::isAlive)
         && membership.isViewComplete(FOUNDING_DELAY)) {
       LOG.info("creating the query log with voters {}", voters);
       voter.start(voters, voterIndex);
@@ -117,7 +120,7 @@ final class VoterSupervisor {
     RaftVoter.State state = voter.getState();
     String leader = state.followedLeader();
     if (leader == null
-        || membership.isAlive(leader)
+        || isVoterRunning(leader)
         || membership.getIncarnation(leader) == 0
         || !isMajorityAlive(state.voters())) {
       leaderSeenNanos = System.nanoTime();
@@ -125,13 +128,21 @@ final class VoterSupervisor {
     }
     long rank =
         membership.listConfiguredVoters().stream()
-            .filter(membership::isAlive)
+            .filter(this::isVoterRunning)
             .takeWhile(node -> !node.equals(membership.getLocalNode()))
             .count();
     if (System.nanoTime() - leaderSeenNanos >= rank * ELECTION_STAGGER.toNanos()) {
       leaderSeenNanos = System.nanoTime();
       voter.startElection(leader);
     }
+  }
+
+  /** A live node's Raft server stops on a full disk, and has not yet started after a restart. */
+  private boolean isVoterRunning(String node) {
+    return membership
+        .findStatus(node)
+        .filter(status -> !status.role().activeVoters().isEmpty())
+        .isPresent();
   }
 
   private boolean isMajorityAlive(Collection<String> voters) {

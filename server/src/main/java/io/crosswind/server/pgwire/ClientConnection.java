@@ -118,8 +118,7 @@ final class ClientConnection {
       messages.readMessages(socket.getInput());
     } catch (IOException disconnect) {
       session.cancelAllRequests(
-          QueryError.of(
-              SqlState.QUERY_CANCELED, "canceling statement because the client disconnected"));
+          QueryError.ofCancellation("canceling statement because the client disconnected"));
     }
   }
 }

@@ -14,7 +14,7 @@ public final class Command {
   final List<byte @Nullable []> parameters = new ArrayList<>();
   List<Integer> parameterTypeOids = List.of();
   boolean hasBinaryParameters;
-  boolean hasBinaryResults;
+
   boolean isDescribeOnly;
   boolean isCached;
   String portalName = "";
@@ -61,11 +61,6 @@ public final class Command {
 
   public Command withBinaryParameters() {
     hasBinaryParameters = true;
-    return this;
-  }
-
-  public Command withBinaryResults() {
-    hasBinaryResults = true;
     return this;
   }
 

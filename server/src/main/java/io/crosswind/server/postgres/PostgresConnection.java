@@ -234,7 +234,7 @@ public final class PostgresConnection implements AutoCloseable {
         writer.writeInt(value.length).writeBytes(value);
       }
     }
-    writer.writeShort(1).writeShort(command.hasBinaryResults ? 1 : 0).finishMessage();
+    writer.writeShort(1).writeShort(0).finishMessage();
     writer.startMessage('D').writeByte('P').writeString(command.portalName).finishMessage();
     writer.startMessage('E').writeString(command.portalName).writeInt(0).finishMessage();
     if (command.copyInput != null) {

@@ -26,7 +26,7 @@ public final class Session implements AutoCloseable {
       QueryError.of(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
 
   static final QueryError CANCELLED_BY_USER =
-      QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+      QueryError.ofCancellation("canceling statement due to user request");
 
   private static final int TEXT_OID = 25;
 

@@ -4,12 +4,20 @@ import static io.crosswind.server.cluster.TestCluster.createQuery;
 import static io.crosswind.server.cluster.TestCluster.createReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.crosswind.server.cluster.raft.ReplicatedState;
+import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,16 +26,27 @@ import java.util.Optional;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.lifecycle.AfterProperty;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ClusterStateTest {
   private static final List<String> IDS = List.of("q0", "q1", "q2", "q3");
 
+  private final Path directory = createDirectory();
+  private int stateCount;
+
+  @AfterProperty
+  @AfterEach
+  void deleteDirectory() throws IOException {
+    MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
   @Property(tries = 200, seed = "1")
   void neverChangesFinalStateAndRestoresItFromSnapshots(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
-    ClusterState state = new ClusterState();
-    ClusterState restored = new ClusterState();
+    ClusterState state = createState();
+    ClusterState restored = createState();
     Map<String, SavedQuery> firstFinalStates = new HashMap<>();
 
     for (int step = 0; step < 40; step++) {
@@ -54,7 +73,7 @@ class ClusterStateTest {
 
   @Test
   void freesKeyOfAbandonedSaveUnlessAClientWasGivenItsId() {
-    ClusterState state = new ClusterState();
+    ClusterState state = createState();
     state.executeCommand(createAbandon("q0", "key"));
     state.executeCommand(new Command.Save(createQuery("q0", "n0", "key"), 7));
     assertThat(state.listUnfinishedQueries()).isEmpty();
@@ -79,7 +98,7 @@ class ClusterStateTest {
 
   @Test
   void expiresOnlyQueriesThatFinishedMoreThanTheRetentionAgo() {
-    ClusterState state = new ClusterState();
+    ClusterState state = createState();
     state.executeCommand(new Command.Save(createQuery("q0", "n0", "key"), 7));
     state.executeCommand(new Command.AdvanceClock(5_000, 1_000));
     state.executeCommand(
@@ -92,6 +111,45 @@ class ClusterStateTest {
     assertThat(
             state.executeCommand(new Command.Save(createQuery("q1", "n0", "key"), 7)).isAccepted())
         .isTrue();
+  }
+
+  @Test
+  void keepsOldReportsOnDiskUntilTheyExpireAndNoSnapshotReadsThem() throws IOException {
+    ClusterState state = createState();
+    List<SavedQuery> queries = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      QueryReport report = createReport("q" + index, "n0", 1, QueryState.SUCCEEDED);
+      queries.add(createQuery(report.id(), "n0", "key" + index).withReport(report, List.of()));
+      state.executeCommand(new Command.Save(queries.getLast(), 7));
+    }
+    assertThat(directory.resolve("0")).isNotEmptyDirectory();
+    assertThat(state.findQuery("q0").orElseThrow().expandQuery()).isEqualTo(queries.getFirst());
+
+    ClusterState copy;
+    try (ReplicatedState.SnapshotWriter writer = state.captureSnapshot()) {
+      state.executeCommand(new Command.AdvanceClock(5_000, 1_000));
+      assertThat(state.countQueries()).isZero();
+      copy = restoreState(writer);
+    }
+
+    assertThat(directory.resolve("0")).isEmptyDirectory();
+    assertThat(queries)
+        .allMatch(
+            query -> copy.findQuery(query.report().id()).orElseThrow().expandQuery().equals(query));
+  }
+
+  /** The memory holds only a few reports. */
+  private ClusterState createState() {
+    return new ClusterState(
+        new ReportArchive(directory.resolve(Integer.toString(stateCount++)), 2_048));
+  }
+
+  private static Path createDirectory() {
+    try {
+      return Files.createTempDirectory("cluster-state");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private static Command drawCommand(Random random) {
@@ -120,10 +178,16 @@ class ClusterStateTest {
             .withReport(createReport(id, "n0", 1, QueryState.FAILED), List.of()));
   }
 
-  private static ClusterState copyThroughSnapshot(ClusterState state) throws IOException {
+  private ClusterState copyThroughSnapshot(ClusterState state) throws IOException {
+    try (ReplicatedState.SnapshotWriter writer = state.captureSnapshot()) {
+      return restoreState(writer);
+    }
+  }
+
+  private ClusterState restoreState(ReplicatedState.SnapshotWriter writer) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    state.writeSnapshot(new DataOutputStream(bytes));
-    ClusterState copy = new ClusterState();
+    writer.writeSnapshot(new DataOutputStream(bytes));
+    ClusterState copy = createState();
     copy.readSnapshot(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
     return copy;
   }

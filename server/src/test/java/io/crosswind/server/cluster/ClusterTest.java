@@ -15,6 +15,7 @@ import io.crosswind.server.query.QueryState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -119,6 +120,60 @@ class ClusterTest {
       cluster.awaitQuorum();
 
       assertThat(cluster.getLog("n2").listRecentQueries(20_000)).hasSize(11_000);
+    }
+  }
+
+  @Test
+  void foundsNoSecondLogWhenNewVotersStartBeforeTheOldOneKnowsThem() throws IOException {
+    ClusterConfig all = TestConfigs.createConfig(directory, 3, "sources: []");
+    try (TestCluster cluster =
+        new TestCluster(directory, selectNodes(all, all.nodes().subList(0, 1)))) {
+      saveQueries(cluster, "q", 3);
+      cluster.stopNode("n0");
+
+      cluster.updateConfig(all);
+      List.of("n1", "n2").forEach(cluster::startNode);
+
+      await()
+          .during(Duration.ofSeconds(5))
+          .atMost(TIMEOUT)
+          .until(() -> cluster.getNode("n1").cluster().findLeader().isEmpty());
+      assertThatThrownBy(() -> cluster.getLog("n1").findQuery("q2"))
+          .hasMessageContaining("a new log needs every voter");
+      cluster.startNode("n0");
+      awaitLocalCopy(cluster, "n1", 3);
+      awaitLocalCopy(cluster, "n2", 3);
+    }
+  }
+
+  @Test
+  void handsQueryOverAndDrainsWhileDataDirectoryIsNotWritable() throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 3, SOURCES))) {
+      Membership membership = cluster.getNode("n1").cluster().getMembership();
+      await().atMost(TIMEOUT).until(() -> membership.findGateway("crm").equals(Optional.of("n0")));
+      QueryReport report =
+          cluster.getLog("n0").saveQuery(createQuery("q", "n0", null)).join().report();
+
+      // Opening a link to itself fails for every user, while the disk shows free space.
+      Path probe = directory.resolve("n0", "write-probe");
+      Files.move(
+          Files.createSymbolicLink(directory.resolve("link"), probe),
+          probe,
+          StandardCopyOption.ATOMIC_MOVE);
+
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> membership.findGateway("crm").filter("n0"::equals).isEmpty());
+      assertThat(cluster.getNode("n0").cluster().getMembership().findDrainReason().orElseThrow())
+          .contains("cannot write to its data directory");
+      assertThat(cluster.getLog("n0").handOverQuery(report)).isTrue();
+      await().atMost(TIMEOUT).until(() -> !cluster.listTakeovers().isEmpty());
+      assertThat(cluster.listTakeovers().getFirst().report().node()).isIn("n1", "n2");
+      assertThat(cluster.listTakeovers().getFirst().report().attempt()).isEqualTo(2);
+
+      Files.delete(probe);
+      await().atMost(TIMEOUT).until(() -> membership.findGateway("crm").equals(Optional.of("n0")));
     }
   }
 

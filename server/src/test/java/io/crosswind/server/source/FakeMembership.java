@@ -41,6 +41,11 @@ public final class FakeMembership implements Membership {
   }
 
   @Override
+  public Optional<String> findDrainReason() {
+    return Optional.empty();
+  }
+
+  @Override
   public List<NodeConfig> listNodes() {
     return config.nodes();
   }

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.crosswind.server.exchange.Exchange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -78,6 +80,7 @@ public final class RaftVoter {
   private final RaftTransport transport;
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable Instance instance;
+  private volatile boolean hasEntries;
 
   /** {@code isElectable} says whether a log that ends at an index may win an election. */
   public RaftVoter(
@@ -90,6 +93,29 @@ public final class RaftVoter {
     this.replicatedState = replicatedState;
     localId = RaftPeerId.valueOf(nodeId);
     transport = new RaftTransport(exchange, isElectable);
+    hasEntries = hasStoredEntries();
+  }
+
+  /** Returns whether this node holds any part of a log, even while its server is not running. */
+  public boolean hasEntries() {
+    if (!hasEntries && getState().lastIndex() >= 0) {
+      hasEntries = true;
+    }
+    return hasEntries;
+  }
+
+  /** Looks for log segments and snapshots. */
+  private boolean hasStoredEntries() {
+    if (!hasStorage()) {
+      return false;
+    }
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .anyMatch(name -> name.startsWith("log_") || name.startsWith("snapshot."));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   public boolean hasStorage() {
@@ -97,8 +123,8 @@ public final class RaftVoter {
   }
 
   /**
-   * Starts from the storage if there is one. Otherwise founds a log with {@code foundingVoters} or,
-   * if that is empty, waits without voting for a leader to send the log.
+   * Continues the stored log if there is one. Otherwise founds a log with {@code foundingVoters}
+   * or, if that is empty, waits without voting for a leader to send the log.
    */
   public synchronized void start(List<String> foundingVoters, int voterIndex) throws IOException {
     boolean hasStorage = hasStorage();
@@ -111,7 +137,7 @@ public final class RaftVoter {
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(localId)
-            .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(hasStorage ? List.of() : foundingVoters)))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(foundingVoters)))
             .setOption(
                 hasStorage ? RaftStorage.StartupOption.RECOVER : RaftStorage.StartupOption.FORMAT)
             .setProperties(RatisSettings.createProperties(directory, voterIndex))
@@ -143,6 +169,7 @@ public final class RaftVoter {
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
+    hasEntries = false;
   }
 
   public boolean isStarted() {

@@ -1,25 +1,15 @@
 package io.crosswind.server.cluster.raft;
 
-import com.github.luben.zstd.ZstdInputStream;
-import com.github.luben.zstd.ZstdOutputStream;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.Objects;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -27,14 +17,23 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Adapts a {@link ReplicatedState} to Ratis, and stores its snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
+  private static final long SNAPSHOT_RETRY_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final ReplicatedState state;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private volatile boolean hasLogFailed;
+
+  /** Completes with the index of the snapshot being written, or with no index if that fails. */
+  private volatile @Nullable CompletableFuture<Long> snapshotWrite;
+
+  private volatile long nextSnapshotNanos = System.nanoTime();
 
   RatisStateMachine(ReplicatedState state) {
     this.state = state;
@@ -55,20 +54,19 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void pause() {
+    awaitSnapshotWrite();
     getLifeCycle().transition(LifeCycle.State.PAUSING);
     getLifeCycle().transition(LifeCycle.State.PAUSED);
   }
 
   @Override
   public void reinitialize() throws IOException {
+    awaitSnapshotWrite();
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot == null) {
       state.clear();
     } else {
-      try (InputStream file = Files.newInputStream(snapshot.getFile().getPath());
-          var input = new DataInputStream(new BufferedInputStream(new ZstdInputStream(file)))) {
-        state.readSnapshot(input);
-      }
+      SnapshotFiles.readFile(snapshot.getFile().getPath(), state);
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
     getLifeCycle().transition(LifeCycle.State.STARTING);
@@ -88,34 +86,53 @@ final class RatisStateMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(result)));
   }
 
+  /**
+   * Ratis calls this between commits, again and again until it returns an index. The first call
+   * starts a write on another thread, and the first call after that write returns its index.
+   */
   @Override
-  public long takeSnapshot() throws IOException {
-    TermIndex applied = getLastAppliedTermIndex();
-    Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
-    // AtomicFileOutputStream publishes on close, which a stream above it calls even if a write
-    // fails.
-    Path pendingPath = path.resolveSibling("pending.tmp");
-    try (var output =
-        new DataOutputStream(
-            new BufferedOutputStream(
-                new ZstdOutputStream(
-                        new BufferedOutputStream(Files.newOutputStream(pendingPath)), 1)
-                    .setChecksum(true)))) {
-      state.writeSnapshot(output);
+  public long takeSnapshot() {
+    CompletableFuture<Long> write = snapshotWrite;
+    if (write != null && write.isDone()) {
+      snapshotWrite = null;
+      return write.join();
     }
-    syncPath(pendingPath);
-    MD5FileUtil.saveMD5File(path.toFile(), MD5FileUtil.computeMd5ForFile(pendingPath.toFile()));
-    Files.move(pendingPath, path, StandardCopyOption.ATOMIC_MOVE);
-    // The rename must be durable before Ratis deletes the log that the snapshot replaces.
-    syncPath(path.getParent());
-    FileInfo info = new FileInfo(path, MD5FileUtil.readStoredMd5ForFile(path.toFile()));
-    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, applied));
-    return applied.getIndex();
+    if (write == null && System.nanoTime() - nextSnapshotNanos >= 0) {
+      TermIndex applied = getLastAppliedTermIndex();
+      ReplicatedState.SnapshotWriter writer = state.captureSnapshot();
+      snapshotWrite =
+          CompletableFuture.supplyAsync(
+              () -> writeSnapshot(writer, applied),
+              Thread.ofPlatform().daemon().name("raft-snapshot")::start);
+    }
+    return RaftLog.INVALID_LOG_INDEX;
   }
 
-  private static void syncPath(@Nullable Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(Objects.requireNonNull(path))) {
-      channel.force(true);
+  @Override
+  public void close() throws IOException {
+    awaitSnapshotWrite();
+    super.close();
+  }
+
+  private long writeSnapshot(ReplicatedState.SnapshotWriter writer, TermIndex applied) {
+    Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
+    try (writer) {
+      storage.updateLatestSnapshot(
+          new SingleFileSnapshotInfo(SnapshotFiles.writeFile(path, writer), applied));
+      return applied.getIndex();
+    } catch (IOException | RuntimeException failure) {
+      LOGGER.error("cannot write the snapshot {}", path, failure);
+      nextSnapshotNanos = System.nanoTime() + SNAPSHOT_RETRY_NANOS;
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+  }
+
+  /** Forgets the write's index, which a snapshot from the leader may be about to overtake. */
+  private void awaitSnapshotWrite() {
+    CompletableFuture<Long> write = snapshotWrite;
+    if (write != null) {
+      write.join();
+      snapshotWrite = null;
     }
   }
 

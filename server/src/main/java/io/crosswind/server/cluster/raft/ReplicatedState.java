@@ -9,7 +9,16 @@ public interface ReplicatedState {
   /** Applies a committed command and returns its result. */
   byte[] applyCommand(byte[] command);
 
-  void writeSnapshot(DataOutputStream output) throws IOException;
+  /** The state at one instant, which another thread writes while further commands are applied. */
+  interface SnapshotWriter extends AutoCloseable {
+    void writeSnapshot(DataOutputStream output) throws IOException;
+
+    @Override
+    void close();
+  }
+
+  /** Commits wait for this method, but not for the writer. */
+  SnapshotWriter captureSnapshot();
 
   /** Replaces the whole state. */
   void readSnapshot(DataInputStream input) throws IOException;

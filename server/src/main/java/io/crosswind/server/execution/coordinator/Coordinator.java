@@ -6,7 +6,6 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.admission.Reservation;
-import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.cluster.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -44,7 +43,14 @@ public final class Coordinator implements QueryService, AutoCloseable {
     reportRouter = new ReportRouter(services.exchange());
     directory = new QueryDirectory(services);
     supersessionMonitor = new SupersessionMonitor(services, directory);
-    services.queryLog().onTakeover(new QueryTakeover(services, this::startAttempt)::takeOverQuery);
+    services
+        .queryLog()
+        .onTakeover(
+            new QueryTakeover(
+                    services,
+                    (report, query, reservation, adoptable) ->
+                        startAttempt(report, true, query, reservation, adoptable))
+                ::takeOverQuery);
   }
 
   /** Waits until the node accepts queries, and then exercises their path for a few seconds. */
@@ -63,10 +69,11 @@ public final class Coordinator implements QueryService, AutoCloseable {
   @Override
   public void close() {
     supersessionMonitor.close();
+    reportRouter.close();
     directory
         .listAttempts()
         .forEach(attempt ->
-            attempt.discard(
+            attempt.abandon(
                 QueryError.of(SqlState.CANNOT_CONNECT_NOW, "the node is shutting down")));
   }
 
@@ -87,8 +94,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
   public QueryReport submitQuery(QueryRequest request, @Nullable String idempotencyKey) {
     services.resultStore().checkFreeSpace();
     Submission submission = submit(request, true, idempotencyKey);
-    Thread.startVirtualThread(() ->
-        StoredQuery.storeResult(submission.attempt(), submission.save(), services.resultStore()));
+    Thread.startVirtualThread(
+        () -> StoredQuery.storeResult(submission.attempt(), submission.save(), services));
     return awaitSave(submission).report();
   }
 
@@ -162,9 +169,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   @Override
   public Optional<String> findUnavailabilityReason() {
-    Membership membership = services.membership();
-    if (membership.isDraining(membership.getLocalNode())) {
-      return Optional.of("the node is shutting down");
+    Optional<String> drainReason = services.membership().findDrainReason();
+    if (drainReason.isPresent()) {
+      return drainReason;
     }
     if (!services.catalogService().isLoaded()) {
       return Optional.of("the node is importing the schemas of the sources");
@@ -174,7 +181,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
     }
     return services.queryLog().hasQuorum()
         ? Optional.empty()
-        : Optional.of("the cluster has no quorum, so queries cannot be saved");
+        : Optional.of(
+            "the cluster has no quorum, so queries cannot be saved (%s)"
+                .formatted(services.queryLog().describeQuorum()));
   }
 
   private static QueryException countRefusal(QueryException failure) {
@@ -240,7 +249,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
     var _ =
         save.thenRun(
             () -> services.telemetry().recordCommit((System.nanoTime() - saveStartNanos) / 1e9));
-    QueryAttempt attempt = startAttempt(report, query, reservation);
+    QueryAttempt attempt = startAttempt(report, isStored, query, reservation, AdoptableStages.NONE);
     var _ =
         attempt
             .getPublication()
@@ -253,12 +262,16 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   private QueryAttempt startAttempt(
-      QueryReport savedReport, PlannedQuery query, Reservation reservation) {
+      QueryReport savedReport,
+      boolean isStored,
+      PlannedQuery query,
+      Reservation reservation,
+      AdoptableStages adoptable) {
     QueryAttempt attempt =
-        new QueryAttempt(savedReport, query, reservation, services, reportRouter);
+        new QueryAttempt(savedReport, isStored, query, reservation, services, reportRouter);
     directory.addAttempt(attempt);
     try {
-      attempt.start();
+      attempt.start(adoptable);
     } catch (RuntimeException failure) {
       attempt.fail(QueryError.fromThrowable(failure));
     }

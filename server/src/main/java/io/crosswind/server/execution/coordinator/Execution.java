@@ -68,12 +68,12 @@ final class Execution {
     recovery = new FailureRecovery(query, graph, dispatcher, retryBudget, services);
   }
 
-  synchronized void start() {
+  synchronized void start(AdoptableStages adoptable) {
     BlockingQueue<ReportRouter.ReceivedReport> mailbox =
         reportRouter.openMailbox(id, this::applyOffer);
     Thread.startVirtualThread(() -> processReports(mailbox));
     reviewer.expectRemainder(query.prediction());
-    runningPlan.adoptPlan(query.plan(), query.prediction());
+    runningPlan.startPlan(query.prediction(), adoptable);
   }
 
   long getId() {
@@ -106,6 +106,11 @@ final class Execution {
     runningPlan.getResultView().cancellation().cancel(error);
     stop();
     termination.complete(null);
+  }
+
+  /** Stops without releasing the workers. */
+  synchronized void abandon() {
+    isStopped = true;
   }
 
   /** Returns the source whose schema no longer matches the catalog, if that ended the execution. */

@@ -31,7 +31,7 @@ final class QueryAttempt {
   private static final QueryError TIMED_OUT =
       QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
   static final QueryError CANCELLED =
-      QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+      QueryError.ofCancellation("canceling statement due to user request");
 
   private final QueryReport savedReport;
   private final Reservation reservation;
@@ -51,6 +51,7 @@ final class QueryAttempt {
 
   QueryAttempt(
       QueryReport savedReport,
+      boolean isStored,
       PlannedQuery query,
       Reservation reservation,
       CoordinatorServices services,
@@ -69,13 +70,14 @@ final class QueryAttempt {
             request.settings(),
             request.timeoutMillis() > 0
                 ? Math.min(request.timeoutMillis(), limitMillis)
-                : limitMillis);
+                : limitMillis,
+            isStored ? savedReport.attempt() : 0);
     execution = new Execution(context, query, reservation, retryBudget, services, reportRouter);
   }
 
-  synchronized void start() {
+  synchronized void start(AdoptableStages adoptable) {
     cancellation.throwIfCancelled();
-    execution.start();
+    execution.start(adoptable);
     var _ =
         timeout
             .completeOnTimeout(
@@ -149,7 +151,7 @@ final class QueryAttempt {
       reservation.updatePlan(newQuery.plan());
       execution =
           new Execution(context, newQuery, reservation, retryBudget, services, reportRouter);
-      execution.start();
+      execution.start(AdoptableStages.NONE);
     }
   }
 
@@ -162,9 +164,9 @@ final class QueryAttempt {
   }
 
   static QueryState getFailureState(QueryError error) {
-    boolean isCancelled =
-        error.sqlState().equals(SqlState.QUERY_CANCELED) && !error.message().contains("timeout");
-    return isCancelled ? QueryState.CANCELLED : QueryState.FAILED;
+    return error.cause() == QueryError.Cause.CLIENT_CANCELLATION
+        ? QueryState.CANCELLED
+        : QueryState.FAILED;
   }
 
   /**
@@ -174,6 +176,12 @@ final class QueryAttempt {
     if (setOutcome(QueryState.FAILED, reason)) {
       publication.complete(getReport());
     }
+  }
+
+  /** Discards the attempt, and leaves its stages on the workers for the next attempt to adopt. */
+  synchronized void abandon(QueryError reason) {
+    execution.abandon();
+    discard(reason);
   }
 
   QueryReport getReport() {

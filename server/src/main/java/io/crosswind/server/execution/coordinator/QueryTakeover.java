@@ -1,9 +1,12 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.optimizer.PlannerOptions;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Plan;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.SavedQuery;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -21,7 +24,11 @@ final class QueryTakeover {
 
   /** Registers and starts an attempt. */
   interface AttemptStarter {
-    QueryAttempt startAttempt(QueryReport savedReport, PlannedQuery query, Reservation reservation);
+    QueryAttempt startAttempt(
+        QueryReport savedReport,
+        PlannedQuery query,
+        Reservation reservation,
+        AdoptableStages adoptable);
   }
 
   private final CoordinatorServices services;
@@ -32,54 +39,96 @@ final class QueryTakeover {
     this.attemptStarter = attemptStarter;
   }
 
-  /** A stored query runs again on new snapshots. A streamed one has lost its client, and fails. */
+  /**
+   * A stored query continues with the stages that other nodes still hold, and runs the rest again.
+   * A streamed one has lost its client, and fails.
+   */
   void takeOverQuery(SavedQuery saved) {
     QueryReport report = saved.report();
+    if (!saved.isStored()) {
+      failQuery(
+          report,
+          QueryError.of(
+              SqlState.CONNECTION_FAILURE, "the node that held the client's connection failed"));
+      return;
+    }
+    StageOffers offers = new StageOffers(report, services);
     try {
-      if (!saved.isStored()) {
-        throw new QueryException(
-            SqlState.CONNECTION_FAILURE, "the node that held the client's connection failed");
-      }
       if (report.attempt() > MAX_ATTEMPT) {
         throw new QueryException(
             SqlState.CONNECTION_FAILURE,
             "%d nodes failed while they coordinated the query".formatted(MAX_ATTEMPT));
       }
-      long receivedNanos =
-          System.nanoTime()
-              - TimeUnit.MILLISECONDS.toNanos(
-                  Math.max(0, System.currentTimeMillis() - report.submittedEpochMs()));
-      PlannedQuery query =
-          new RetryBudget(System::nanoTime)
-              .retryPlanning(() -> {
-                AnalyzedQuery analyzed =
-                    services
-                        .localDatabase()
-                        .analyzeQuery(report.sql(), List.of(), saved.settings(), report.user());
-                QueryRequest request =
-                    new QueryRequest(
-                        report.user(),
-                        analyzed,
-                        saved.parameterValues(),
-                        saved.settings(),
-                        PlannerOptions.DEFAULT,
-                        0,
-                        receivedNanos);
-                return PlannedQuery.planQuery(
-                    request, Instant.ofEpochMilli(report.submittedEpochMs()), services);
-              });
+      PlannedQuery newQuery =
+          new RetryBudget(System::nanoTime).retryPlanning(() -> planQuery(saved));
+      AdoptableStages adoptable = offers.selectStages(newQuery.request().query().catalog());
+      PlannedQuery query = planRemainder(newQuery, adoptable);
+      offers.rejectUnusedOffers(query.plan().stages());
       QueryAttempt attempt =
           attemptStarter.startAttempt(
-              report, query, services.admission().reserveQuery(report.user(), query.plan()));
-      StoredQuery.storeResult(
-          attempt, CompletableFuture.completedFuture(saved), services.resultStore());
+              report,
+              query,
+              services.admission().reserveQuery(report.user(), query.plan()),
+              adoptable);
+      StoredQuery.storeResult(attempt, CompletableFuture.completedFuture(saved), services);
     } catch (RuntimeException failure) {
-      var _ =
-          services
-              .queryLog()
-              .finishQuery(
-                  QueryDirectory.createFailedReport(report, QueryError.fromThrowable(failure)),
-                  List.of());
+      QueryError error = QueryError.fromThrowable(failure);
+      if (!QueryHandover.tryHandOver(report, error, services)) {
+        offers.rejectUnusedOffers(List.of());
+        failQuery(report, error);
+      }
     }
+  }
+
+  private PlannedQuery planQuery(SavedQuery saved) {
+    QueryReport report = saved.report();
+    long receivedNanos =
+        System.nanoTime()
+            - TimeUnit.MILLISECONDS.toNanos(
+                Math.max(0, System.currentTimeMillis() - report.submittedEpochMs()));
+    AnalyzedQuery analyzed =
+        services
+            .localDatabase()
+            .analyzeQuery(report.sql(), List.of(), saved.settings(), report.user());
+    QueryRequest request =
+        new QueryRequest(
+            report.user(),
+            analyzed,
+            saved.parameterValues(),
+            saved.settings(),
+            PlannerOptions.DEFAULT,
+            0,
+            receivedNanos);
+    return PlannedQuery.planQuery(
+        request, Instant.ofEpochMilli(report.submittedEpochMs()), services);
+  }
+
+  /** Searches again, with the adoptable stages costed at what is left of them. */
+  private PlannedQuery planRemainder(PlannedQuery query, AdoptableStages adoptable) {
+    if (adoptable.equals(AdoptableStages.NONE)) {
+      return query;
+    }
+    ExecutionProgress progress = adoptable.toProgress();
+    return new RetryBudget(System::nanoTime)
+        .retryPlanning(() ->
+            PlanningGate.runSearch(
+                services.config().get().limits(),
+                () -> {
+                  CostModel costModel = services.telemetry().getCostModel();
+                  Plan plan = query.planSpace().choosePlan(costModel, progress, query.random());
+                  return new PlannedQuery(
+                      query.request(),
+                      query.planSpace(),
+                      query.random(),
+                      plan,
+                      costModel.predictPlan(plan, progress));
+                }));
+  }
+
+  private void failQuery(QueryReport report, QueryError error) {
+    var _ =
+        services
+            .queryLog()
+            .finishQuery(QueryDirectory.createFailedReport(report, error), List.of());
   }
 }

@@ -20,6 +20,8 @@ final class ReportRouter {
   private final Map<Long, Queue<ReceivedReport>> mailboxes = new ConcurrentHashMap<>();
   private final Map<Long, Consumer<RebindOffer>> offerHandlers = new ConcurrentHashMap<>();
 
+  private volatile boolean isClosed;
+
   ReportRouter(Exchange exchange) {
     exchange.registerHandler(
         WorkerReport.class,
@@ -28,7 +30,7 @@ final class ReportRouter {
           if (mailbox != null) {
             // A report that does not fit is repeated by the worker's next full report.
             mailbox.offer(new ReceivedReport(node, report, System.nanoTime()));
-          } else {
+          } else if (!isClosed) {
             exchange.send(node, new Release(report.executionId()), Exchange.Priority.CONTROL);
           }
         });
@@ -44,6 +46,11 @@ final class ReportRouter {
     BlockingQueue<ReceivedReport> mailbox = new LinkedBlockingQueue<>(10_000);
     mailboxes.put(executionId, mailbox);
     return mailbox;
+  }
+
+  /** Stops releasing executions, so that another node can adopt their stages. */
+  void close() {
+    isClosed = true;
   }
 
   void closeMailbox(long executionId) {

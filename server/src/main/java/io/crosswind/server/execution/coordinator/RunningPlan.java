@@ -58,10 +58,24 @@ final class RunningPlan {
     return isFinal;
   }
 
-  /** Dispatches a plan. Throws a transient error if it needs a node that has lost its state. */
-  void adoptPlan(Plan newPlan, Prediction prediction) {
-    plan = newPlan;
-    graph.adoptPlan(newPlan, prediction);
+  /** Dispatches the first plan. A takeover that adopts stages is recorded as a switch. */
+  void startPlan(Prediction prediction, AdoptableStages adoptable) {
+    graph.adoptPlan(plan, prediction);
+    List<Integer> adoptedNumbers = graph.adoptRuns(adoptable);
+    dispatchPlan();
+    if (!adoptedNumbers.isEmpty()) {
+      switches.add(
+          new SwitchReport(
+              (System.nanoTime() - request.receivedNanos()) / 1e6,
+              "takeover: adopted the stages of an earlier attempt",
+              adoptedNumbers,
+              List.of(),
+              0));
+    }
+  }
+
+  /** Throws a transient error if the plan needs a node that has lost its state. */
+  private void dispatchPlan() {
     if (!dispatcher.dispatchPlan(graph, request.query().catalog())) {
       throw new QueryException(
           QueryError.of(
@@ -78,7 +92,9 @@ final class RunningPlan {
   void switchPlan(PlanSwitch planSwitch) {
     List<Integer> oldNumbers = graph.listPlanStageNumbers();
     int oldStageCount = graph.listAllStages().size();
-    adoptPlan(planSwitch.plan(), planSwitch.prediction());
+    plan = planSwitch.plan();
+    graph.adoptPlan(plan, planSwitch.prediction());
+    dispatchPlan();
     reservation.updatePlan(plan);
     List<Integer> newNumbers = graph.listPlanStageNumbers();
     switches.add(

@@ -77,10 +77,10 @@ final class StageGraph {
   }
 
   /**
-   * Marks the stages of the first plan that continue a run of an earlier attempt. That plan must
-   * have been chosen from {@link AdoptableStages#toProgress}.
+   * Marks the stages of the first plan that continue a run of an earlier attempt, and returns their
+   * numbers. That plan must have been chosen from {@link AdoptableStages#toProgress}.
    */
-  void adoptRuns(AdoptableStages adoptable) {
+  List<Integer> adoptRuns(AdoptableStages adoptable) {
     generations.putAll(adoptable.toProgress().generations());
     closedSites.addAll(adoptable.closedSites());
     for (StageEntry entry : planEntries) {
@@ -89,6 +89,7 @@ final class StageGraph {
         entry.adoptRun(run);
       }
     }
+    return planEntries.stream().filter(StageEntry::isAdopted).map(entry -> entry.number).toList();
   }
 
   /** Discards everything derived from a site, so that it runs again under a new generation. */

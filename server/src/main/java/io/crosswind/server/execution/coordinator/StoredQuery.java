@@ -18,11 +18,11 @@ final class StoredQuery {
 
   /** Blocks until the attempt has an outcome. {@code save} is the query's entry into the log. */
   static void storeResult(
-      QueryAttempt attempt, CompletableFuture<?> save, ResultStore resultStore) {
+      QueryAttempt attempt, CompletableFuture<?> save, CoordinatorServices services) {
     try {
       while (true) {
         try {
-          List<String> resultNodes = writeResult(attempt, resultStore);
+          List<String> resultNodes = writeResult(attempt, services.resultStore());
           attempt.getCancellation().await(save);
           attempt.succeed(resultNodes);
           return;
@@ -31,7 +31,13 @@ final class StoredQuery {
         }
       }
     } catch (RuntimeException | OutOfMemoryError failure) {
-      attempt.fail(QueryError.fromThrowable(failure));
+      QueryError error = QueryError.fromThrowable(failure);
+      if (!attempt.getCancellation().isCancelled()
+          && QueryHandover.tryHandOver(attempt.getSavedReport(), error, services)) {
+        attempt.discard(error);
+      } else {
+        attempt.fail(error);
+      }
     }
   }
 

@@ -123,7 +123,8 @@ final class WarmUp {
             plan,
             costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
     try (Reservation reservation = services.admission().reserveQuery(USER, plan)) {
-      var context = new Assignment.QueryContext("warm-up", USER, settings, MAX_DURATION.toMillis());
+      var context =
+          new Assignment.QueryContext("warm-up", USER, settings, MAX_DURATION.toMillis(), 0);
       Execution execution =
           new Execution(
               context,
@@ -133,7 +134,7 @@ final class WarmUp {
               services,
               reportRouter);
       try {
-        execution.start();
+        execution.start(AdoptableStages.NONE);
         new ResultReader(execution, services.worker()).forEachBatch(_ -> {});
       } finally {
         var _ = execution.finish();

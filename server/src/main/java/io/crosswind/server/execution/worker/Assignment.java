@@ -36,11 +36,7 @@ public record Assignment(
       String user,
       SessionSettings settings,
       long timeoutMillis,
-      int storedAttempt) {
-    public QueryContext(String queryId, String user, SessionSettings settings, long timeoutMillis) {
-      this(queryId, user, settings, timeoutMillis, 0);
-    }
-  }
+      int storedAttempt) {}
 
   /** Identifies one run of a stage in the cluster. */
   public record RunId(long executionId, int number) {}

@@ -19,7 +19,7 @@ public record StageOffer(
     List<OfferedStage> stages,
     Set<Site> closedSites,
     Map<Site, SnapshotReport> snapshots) {
-  static final StageOffer EMPTY = new StageOffer(0, List.of(), Set.of(), Map.of());
+  public static final StageOffer EMPTY = new StageOffer(0, List.of(), Set.of(), Map.of());
 
   /** Takes the query's execution from every coordinator before {@code attempt}, and offers it. */
   public record Request(String queryId, int attempt) {}

@@ -1,0 +1,149 @@
+package io.crosswind.server.cluster;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The encoded records of finished queries: the newest in memory, and older ones in files. The files
+ * are a cache of the replicated state, so they are never synced and do not outlive the process.
+ */
+final class ReportArchive {
+  private static final Logger LOG = LoggerFactory.getLogger(ReportArchive.class);
+  private static final int MEMORY_SEGMENT_COUNT = 8;
+
+  /** Where a record is. */
+  record Location(Segment segment, int offset, int byteCount) {}
+
+  /** Consecutive records, which are deleted together. */
+  static final class Segment {
+    private final Path file;
+    private byte @Nullable [] buffer;
+    private int byteCount;
+    private int liveRecordCount;
+
+    private Segment(Path file, int capacity) {
+      this.file = file;
+      buffer = new byte[capacity];
+    }
+  }
+
+  private final Path directory;
+  private final int segmentByteCount;
+  private final Deque<Segment> memorySegments = new ArrayDeque<>();
+  private final List<Segment> emptySegments = new ArrayList<>();
+  private long segmentCount;
+  private int pinCount;
+
+  /** Deletes {@code directory} if it exists. */
+  ReportArchive(Path directory, int maxMemoryByteCount) {
+    this.directory = directory;
+    segmentByteCount = maxMemoryByteCount / MEMORY_SEGMENT_COUNT;
+    try {
+      if (Files.exists(directory)) {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  synchronized Location addRecord(byte[] bytes) {
+    Segment segment = memorySegments.peekLast();
+    if (segment == null || segment.byteCount + bytes.length > segmentByteCount) {
+      segment =
+          new Segment(
+              directory.resolve(Long.toString(segmentCount++)),
+              Math.max(segmentByteCount, bytes.length));
+      memorySegments.add(segment);
+      spillSegments();
+    }
+    System.arraycopy(
+        bytes, 0, Objects.requireNonNull(segment.buffer), segment.byteCount, bytes.length);
+    Location location = new Location(segment, segment.byteCount, bytes.length);
+    segment.byteCount += bytes.length;
+    segment.liveRecordCount++;
+    return location;
+  }
+
+  byte[] readRecord(Location location) {
+    synchronized (this) {
+      byte[] buffer = location.segment().buffer;
+      if (buffer != null) {
+        return Arrays.copyOfRange(
+            buffer, location.offset(), location.offset() + location.byteCount());
+      }
+    }
+    try (var file = new RandomAccessFile(location.segment().file.toFile(), "r")) {
+      byte[] bytes = new byte[location.byteCount()];
+      file.seek(location.offset());
+      file.readFully(bytes);
+      return bytes;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  synchronized void removeRecord(Location location) {
+    if (--location.segment().liveRecordCount == 0) {
+      memorySegments.remove(location.segment());
+      emptySegments.add(location.segment());
+      deleteEmptySegments();
+    }
+  }
+
+  /** Keeps removed records readable until {@link #unpinRecords}. */
+  synchronized void pinRecords() {
+    pinCount++;
+  }
+
+  synchronized void unpinRecords() {
+    pinCount--;
+    deleteEmptySegments();
+  }
+
+  /** A segment that cannot be written stays in memory; such a disk soon stops this voter. */
+  private void spillSegments() {
+    try {
+      while (memorySegments.size() > MEMORY_SEGMENT_COUNT) {
+        Segment oldest = memorySegments.element();
+        Files.createDirectories(directory);
+        try (OutputStream output = Files.newOutputStream(oldest.file)) {
+          output.write(Objects.requireNonNull(oldest.buffer), 0, oldest.byteCount);
+        }
+        oldest.buffer = null;
+        memorySegments.remove();
+      }
+    } catch (IOException failure) {
+      LOG.warn("cannot move old reports from memory to {}", directory, failure);
+    }
+  }
+
+  private void deleteEmptySegments() {
+    if (pinCount > 0) {
+      return;
+    }
+    for (Segment segment : emptySegments) {
+      try {
+        Files.deleteIfExists(segment.file);
+      } catch (IOException failure) {
+        LOG.warn("cannot delete {}", segment.file, failure);
+      }
+    }
+    emptySegments.clear();
+  }
+}

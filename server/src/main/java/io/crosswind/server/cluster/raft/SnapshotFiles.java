@@ -1,0 +1,64 @@
+package io.crosswind.server.cluster.raft;
+
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Objects;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes the files of snapshots. A file gets its name only once it is whole and synced.
+ */
+final class SnapshotFiles {
+  private SnapshotFiles() {}
+
+  static void readFile(Path path, ReplicatedState state) throws IOException {
+    try (InputStream file = Files.newInputStream(path);
+        var input = new DataInputStream(new BufferedInputStream(new ZstdInputStream(file)))) {
+      state.readSnapshot(input);
+    }
+  }
+
+  static FileInfo writeFile(Path path, ReplicatedState.SnapshotWriter writer) throws IOException {
+    // Ratis's AtomicFileOutputStream publishes on close, even after a write has failed.
+    Path pendingPath = path.resolveSibling("pending.tmp");
+    try {
+      try (OutputStream file = Files.newOutputStream(pendingPath);
+          var output =
+              new DataOutputStream(
+                  new BufferedOutputStream(
+                      new ZstdOutputStream(new BufferedOutputStream(file), 1).setChecksum(true)))) {
+        writer.writeSnapshot(output);
+      }
+      syncPath(pendingPath);
+      MD5Hash digest = MD5FileUtil.computeMd5ForFile(pendingPath.toFile());
+      Files.move(pendingPath, path, StandardCopyOption.ATOMIC_MOVE);
+      // After the rename, because Ratis may at any time delete a digest that has no snapshot.
+      MD5FileUtil.saveMD5File(path.toFile(), digest);
+      // The rename must be durable before Ratis deletes the log that the snapshot replaces.
+      syncPath(path.getParent());
+      return new FileInfo(path, digest);
+    } finally {
+      Files.deleteIfExists(pendingPath);
+    }
+  }
+
+  private static void syncPath(@Nullable Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(Objects.requireNonNull(path))) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.crosswind.server.cluster.raft;
+
+import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.exchange.TcpExchange;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One voter whose state is the number of commands, with snapshots that the test can disturb. */
+class RaftVoterTest {
+  private static final int SNAPSHOT_INTERVAL_ENTRY_COUNT = 10_000;
+
+  @TempDir Path directory;
+
+  private static final class CommandCounter implements ReplicatedState {
+    final CountDownLatch writeStarted = new CountDownLatch(1);
+    final CountDownLatch writeAllowed = new CountDownLatch(1);
+    volatile boolean isDiskFull;
+    volatile int commandCount;
+    volatile int restoredCount;
+
+    @Override
+    public synchronized byte[] applyCommand(byte[] command) {
+      commandCount++;
+      return new byte[0];
+    }
+
+    @Override
+    public SnapshotWriter captureSnapshot() {
+      int capturedCount = commandCount;
+      return new SnapshotWriter() {
+        @Override
+        public void writeSnapshot(DataOutputStream output) throws IOException {
+          output.writeShort(0);
+          writeStarted.countDown();
+          Uninterruptibles.awaitUninterruptibly(writeAllowed);
+          if (isDiskFull) {
+            throw new IOException("No space left on device");
+          }
+          output.writeInt(capturedCount);
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public void readSnapshot(DataInputStream input) throws IOException {
+      input.readShort();
+      restoredCount = input.readInt();
+      commandCount = restoredCount;
+    }
+
+    @Override
+    public void clear() {
+      commandCount = 0;
+    }
+  }
+
+  @Test
+  void restartsFromEarlierSnapshotAfterWriteOfLaterOneFailed() throws IOException {
+    var state = new CommandCounter();
+    state.writeAllowed.countDown();
+    try (TcpExchange exchange = createExchange()) {
+      RaftVoter voter = createVoter(exchange, state);
+      startVoter(voter, List.of("n0"));
+      commitCommands(voter, 3);
+      voter.stop();
+      startVoter(voter, List.of());
+      commitCommands(voter, 4);
+
+      state.isDiskFull = true;
+      voter.stop();
+      startVoter(voter, List.of());
+
+      assertThat(state.restoredCount).isEqualTo(3);
+      assertThat(state.commandCount).isEqualTo(7);
+      voter.stop();
+    }
+  }
+
+  @Test
+  void commitsWhileSnapshotIsBeingWritten() throws IOException {
+    var state = new CommandCounter();
+    try (TcpExchange exchange = createExchange()) {
+      RaftVoter voter = createVoter(exchange, state);
+      startVoter(voter, List.of("n0"));
+      try {
+        commitCommands(voter, SNAPSHOT_INTERVAL_ENTRY_COUNT);
+        await().atMost(TIMEOUT).until(() -> state.writeStarted.getCount() == 0);
+
+        commitCommands(voter, 5);
+      } finally {
+        state.writeAllowed.countDown();
+        voter.stop();
+      }
+      startVoter(voter, List.of());
+
+      assertThat(state.restoredCount).isPositive();
+      assertThat(state.commandCount).isEqualTo(SNAPSHOT_INTERVAL_ENTRY_COUNT + 5);
+      voter.stop();
+    }
+  }
+
+  private TcpExchange createExchange() throws IOException {
+    return new TcpExchange(TestConfigs.createConfig(directory, 1, "sources: []"), "n0");
+  }
+
+  private RaftVoter createVoter(TcpExchange exchange, CommandCounter state) {
+    return new RaftVoter("n0", directory.resolve("query-log"), exchange, state, _ -> true);
+  }
+
+  private static void startVoter(RaftVoter voter, List<String> foundingVoters) throws IOException {
+    voter.start(foundingVoters, 0);
+    await().atMost(TIMEOUT).until(() -> voter.getState().leaderTerm() > 0);
+  }
+
+  private static void commitCommands(RaftVoter voter, int count) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(128)) {
+      IntStream.range(0, count)
+          .mapToObj(index -> executor.submit(() -> voter.commitCommand(Ints.toByteArray(index))))
+          .toList()
+          .forEach(Futures::getUnchecked);
+    }
+  }
+}
