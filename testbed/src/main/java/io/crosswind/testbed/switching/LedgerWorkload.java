@@ -1,5 +1,7 @@
 package io.crosswind.testbed.switching;
 
+import com.google.common.collect.Maps;
+import io.crosswind.testbed.wan.Topology;
 import com.google.common.hash.Hashing;
 import io.crosswind.testbed.workload.Table;
 import io.crosswind.testbed.workload.Workload;
@@ -14,47 +16,44 @@ final class LedgerWorkload {
   private static final int EVENT_COUNT = 2_400_000;
   private static final int ACCOUNT_COUNT = 200_000;
 
-  /** Four equal columns make the filter 100 times less selective than statistics imply. */
-  static final String UNDERESTIMATED_SQL =
-      """
-      SELECT count(*), sum(e.amount) FROM accounts a JOIN events e ON e.account_id = a.id
-      WHERE a.tier = 1 AND a.size = 1 AND a.risk = 1 AND a.plan = 1\
-      """;
-
-  /** Statistics assume that a third of the accounts pass this filter; 20 do. */
-  static final String OVERESTIMATED_SQL =
-      """
-      SELECT a.tier, count(DISTINCT e.token) FROM accounts a JOIN events e ON e.account_id = a.id
-      WHERE a.id % 10000 > 9998 GROUP BY a.tier\
-      """;
-
-  /** Account 1 has a tenth of all events, and its name does not show that. */
-  static final String HOT_KEY_SQL =
-      """
-      SELECT count(*), sum(r.amount) FROM accounts a JOIN events e ON e.account_id = a.id
-      JOIN receipts r ON r.event_id = e.id WHERE a.name = 'account 1'\
-      """;
+  /** The rows whose tokens cross a link of 100 Mbit/s in about a second. */
+  private static final int TRANSFER_ROWS_PER_SECOND = 300_000;
 
   private LedgerWorkload() {}
 
   /** Returns a query that is bound by the ledger's CPU, for about {@code length} seconds. */
-  static String formatScanSql(int length) {
-    return """
-    SELECT a.tier, sum(ascii(md5(repeat(e.token, %d))))
-    FROM events e JOIN accounts a ON a.id = e.amount GROUP BY a.tier\
-    """
-        .formatted(16 * length - 15);
+  static QueryRunner.Query createScanQuery(int length) {
+    String template =
+        """
+        SELECT a.tier, sum(length(md5(repeat(e.token, %d))) + ascii(e.token))
+        FROM events e JOIN accounts a ON a.id = e.amount GROUP BY a.tier\
+        """;
+    return new QueryRunner.Query(
+        template.formatted(Math.max(1, 9 * length - 9)), template.formatted(1));
   }
 
-  /**
-   * Returns a query that moves random tokens between two regions, for about {@code length} seconds.
-   */
-  static String formatTransferSql(int length) {
-    return """
-    SELECT count(*) FROM events e JOIN receipts r ON r.token = e.token
-    WHERE e.id <= %1$d AND r.event_id <= %1$d\
-    """
-        .formatted(Math.min(EVENT_COUNT, 300_000 * length));
+  /** Returns a query that moves random tokens between regions, for about {@code length} seconds. */
+  static QueryRunner.Query createTransferQuery(int length) {
+    return new QueryRunner.Query(
+        """
+        SELECT count(*) FROM events e JOIN receipts r ON r.token = e.token
+        WHERE e.id <= %1$d AND r.event_id <= %1$d\
+        """
+            .formatted(Math.min(EVENT_COUNT, TRANSFER_ROWS_PER_SECOND * length)));
+  }
+
+  /** Returns links that are slow enough for the transfer query to take {@code length} seconds. */
+  static Topology createTopology(int length) {
+    Topology topology = Topology.createFiveRegions();
+    double bandwidthRatio = Math.min(1, 0.6 * EVENT_COUNT / TRANSFER_ROWS_PER_SECOND / length);
+    return new Topology(
+        topology.regions(),
+        Maps.transformEntries(
+            topology.links(),
+            (link, normal) ->
+                link.crossesRegions()
+                    ? normal.withMegabitsPerSecond(normal.megabitsPerSecond() * bandwidthRatio)
+                    : normal));
   }
 
   static Workload createWorkload() {

@@ -1,110 +1,164 @@
 package io.crosswind.testbed.switching;
 
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
-
-import io.crosswind.testbed.client.AnswerComparator;
-import io.crosswind.testbed.client.JdbcClient;
-import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.fleet.Fleet;
-import io.crosswind.testbed.process.TestbedException;
+import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.switching.QueryRunner.Disturbance;
+import io.crosswind.testbed.switching.QueryRunner.Query;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** Runs the cases on the fleet's current cluster, checks each answer and prints each time. */
+/** Runs the cases on the fleet's current cluster, and adds each time to a table. */
 final class SwitchSuite implements AutoCloseable {
   /** How long conditions hold before a query that is to know about them. */
-  private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
+  private static final Duration SETTLE_TIME = Duration.ofSeconds(4);
 
-  private static final int WARMUP_COUNT = 3;
-  private static final List<Double> EVENT_FRACTIONS = List.of(0.15, 0.6);
+  /** A link's model forgets a collapse only after a probe, which its budget delays. */
+  private static final Duration LINK_RECOVERY_TIME = Duration.ofSeconds(8);
 
-  private final Fleet fleet;
-  private final JdbcClient client;
-  private final JdbcClient reference;
-  private final Map<String, QueryOutcome> expectedOutcomes = new HashMap<>();
+  private static final int LEARNING_RUN_COUNT = 2;
 
-  private record Run(double seconds, String text) {}
+  /** Queries this long are run only once to teach the work model. */
+  private static final int MIN_LONG_QUERY_SECONDS = 10;
 
-  SwitchSuite(Fleet fleet, Duration timeout) {
-    this.fleet = fleet;
-    client = new JdbcClient(fleet.getNodes().getFirst()::openConnection, 1, timeout);
-    reference =
-        new JdbcClient(fleet.getReference()::openAdminConnection, 1, Duration.ofMinutes(10));
+  /**
+   * The size of the suite.
+   *
+   * @param length the approximate seconds of an undisturbed query
+   * @param eventPercents when events happen, as percentages of the undisturbed query's time
+   */
+  record Parameters(
+      int length,
+      List<Integer> eventPercents,
+      int runCount,
+      boolean measuresKnown,
+      Duration timeout) {}
+
+  private final Mode mode;
+  private final Parameters parameters;
+  private final ResultTable table;
+  private final Conditions conditions;
+  private final QueryRunner runner;
+  private final Map<Query, Run> undisturbedRuns = new HashMap<>();
+
+  SwitchSuite(Fleet fleet, Layout layout, Mode mode, Parameters parameters, ResultTable table) {
+    this.mode = mode;
+    this.parameters = parameters;
+    this.table = table;
+    conditions = new Conditions(fleet);
+    runner = new QueryRunner(fleet, conditions.listLedgerServers(), layout + "-" + mode);
   }
 
-  /** The first run guesses wrong; later ones have learned the row counts. */
-  void measureWrongEstimate(String name, String sql) {
-    Run first = runQuery(sql);
-    for (int count = 0; count < WARMUP_COUNT; count++) {
-      runQuery(sql);
-    }
-    System.out.printf("%-24s first %s  learned %s%n", name, first.text(), runQuery(sql).text());
-  }
-
-  void measureEvents(List<Event> events, int length) {
-    Map<String, Run> undisturbedRuns = new HashMap<>();
-    for (Event event : events) {
-      String sql =
-          event.changesLink()
-              ? LedgerWorkload.formatTransferSql(length)
-              : LedgerWorkload.formatScanSql(length);
-      Event.resetFleet(fleet);
-      Run undisturbed = undisturbedRuns.computeIfAbsent(sql, this::warmUp);
-      StringBuilder line =
-          new StringBuilder("%-24s undisturbed %s".formatted(event, undisturbed.text()));
-      for (double fraction : EVENT_FRACTIONS) {
-        event.prepareFleet(fleet);
-        sleepUninterruptibly(SETTLE_TIME);
-        CompletableFuture<Run> run =
-            CompletableFuture.supplyAsync(() -> runQuery(sql), Thread::startVirtualThread);
-        sleepUninterruptibly(
-            Duration.ofMillis(Math.round(fraction * undisturbed.seconds() * 1000)));
-        event.applyEvent(fleet);
-        line.append("  at %.0f%% %s".formatted(100 * fraction, run.join().text()));
+  /** The first run of each shape guesses wrong; later ones have learned the row counts. */
+  void measureWrongEstimate(WrongEstimate estimate) throws IOException, InterruptedException {
+    runQuery(estimate + "-warm-up", new Query(estimate.formatSql(0)), Disturbance.NONE);
+    for (int index = 1; index <= parameters.runCount(); index++) {
+      var query = new Query(estimate.formatSql(index), estimate.formatSql(0));
+      table.addRun(
+          estimate.name(), mode.name(), runQuery(estimate + "-" + index, query, Disturbance.NONE));
+      if (isKnownMeasured()) {
+        table.addRun(
+            estimate.name(),
+            ResultTable.KNOWN,
+            runLearnedQuery(estimate + "-known-" + index, query));
       }
-      sleepUninterruptibly(SETTLE_TIME);
-      System.out.println(line + "  known " + runQuery(sql).text());
     }
-    Event.resetFleet(fleet);
+  }
+
+  void measureEvent(Event event) throws IOException, InterruptedException {
+    Query query =
+        event.changesLink()
+            ? LedgerWorkload.createTransferQuery(parameters.length())
+            : LedgerWorkload.createScanQuery(parameters.length());
+    Run undisturbed = undisturbedRuns.get(query);
+    if (undisturbed == null) {
+      Thread.sleep(SETTLE_TIME);
+      undisturbed = runLearnedQuery(event + "-undisturbed", query);
+      undisturbedRuns.put(query, undisturbed);
+    }
+    for (int index = 1; index <= parameters.runCount(); index++) {
+      measureEventOnce(event, query, undisturbed, index);
+    }
   }
 
   @Override
   public void close() throws SQLException {
-    client.close();
-    reference.close();
+    runner.close();
   }
 
-  private Run warmUp(String sql) {
-    sleepUninterruptibly(SETTLE_TIME);
-    for (int count = 0; count < WARMUP_COUNT; count++) {
-      runQuery(sql);
+  private void measureEventOnce(Event event, Query query, Run undisturbed, int runIndex)
+      throws IOException, InterruptedException {
+    var disturbedServer = new AtomicReference<>(LedgerWorkload.LEDGER);
+    for (int percent : parameters.eventPercents()) {
+      conditions.prepareEvent(event);
+      Thread.sleep(event.changesLink() ? LINK_RECOVERY_TIME : SETTLE_TIME);
+      Run run =
+          runQuery(
+              "%s-%d-%d".formatted(event, percent, runIndex),
+              query,
+              (server, queryEnd) -> {
+                disturbedServer.set(server);
+                long delayMillis = Math.round(10 * percent * undisturbed.seconds());
+                if (!queryEnd.await(delayMillis, TimeUnit.MILLISECONDS)) {
+                  conditions.applyEvent(event, server, undisturbed.seconds(), queryEnd);
+                }
+              });
+      table.addRun(formatCaseName(event, percent), mode.name(), run);
+      if (mode == Mode.ADAPTIVE) {
+        table.addRun(formatCaseName(event, percent), ResultTable.UNDISTURBED, undisturbed);
+      }
     }
-    return runQuery(sql);
+    if (isKnownMeasured()) {
+      Run known = undisturbed;
+      if (event.isPersistent()) {
+        conditions.applyEvent(event, disturbedServer.get(), 0, new CountDownLatch(0));
+        Thread.sleep(SETTLE_TIME);
+        known = runQuery(event + "-known-" + runIndex, query, Disturbance.NONE);
+      }
+      addKnownRun(event, known, undisturbed);
+    }
+    conditions.resetFleet();
   }
 
-  private Run runQuery(String sql) {
-    long startNanos = System.nanoTime();
-    QueryOutcome outcome = client.executeQuery(sql);
-    double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
-    if (!(outcome instanceof QueryOutcome.Succeeded(var _, var timing)) || timing == null) {
-      return new Run(
-          seconds,
-          "%5.1f s (%s)"
-              .formatted(
-                  seconds,
-                  outcome instanceof QueryOutcome.Failed failed ? failed.sqlState() : "no timing"));
+  /** Without a replica no plan avoids a stall, and no plan can use a source before it recovers. */
+  private void addKnownRun(Event event, Run known, Run undisturbed) {
+    for (int percent : parameters.eventPercents()) {
+      double delaySeconds =
+          event == Event.SOURCE_RECOVERS ? percent * undisturbed.seconds() / 100 : 0;
+      if (event.isPersistent() || conditions.listLedgerServers().size() > 1) {
+        table.addRun(
+            formatCaseName(event, percent), ResultTable.KNOWN, known.addSeconds(delaySeconds));
+      }
     }
-    AnswerComparator.EXACT
-        .findDifference(
-            sql, expectedOutcomes.computeIfAbsent(sql, reference::executeQuery), outcome)
-        .ifPresent(difference -> {
-          throw new TestbedException(
-              "query %s returned a wrong answer: %s".formatted(timing.queryId(), difference));
-        });
-    return new Run(seconds, "%5.2f s (%d sw)".formatted(seconds, timing.planSwitchCount()));
+  }
+
+  private boolean isKnownMeasured() {
+    return mode == Mode.ADAPTIVE && parameters.measuresKnown();
+  }
+
+  private Run runLearnedQuery(String label, Query query) throws IOException, InterruptedException {
+    if (parameters.length() < MIN_LONG_QUERY_SECONDS) {
+      for (int count = 0; count < LEARNING_RUN_COUNT; count++) {
+        runQuery(label + "-learning-" + count, query, Disturbance.NONE);
+      }
+    }
+    return runQuery(label, query, Disturbance.NONE);
+  }
+
+  private Run runQuery(String label, Query query, Disturbance disturbance)
+      throws IOException, InterruptedException {
+    Run run = runner.runQuery(label, query, parameters.timeout(), disturbance);
+    System.out.printf("%-44s %s%n", label, run.formatDetails());
+    return run;
+  }
+
+  private static String formatCaseName(Event event, int percent) {
+    return "%s at %d%%".formatted(event, percent);
   }
 }

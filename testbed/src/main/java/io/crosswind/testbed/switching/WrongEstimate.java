@@ -1,0 +1,57 @@
+package io.crosswind.testbed.switching;
+
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A query whose row estimate is wrong until the work model has seen its shape. */
+enum WrongEstimate {
+  /** Four equal columns make the filter 125 times less selective than statistics imply. */
+  ROWS_UNDERESTIMATED(
+      """
+      SELECT count(*), sum(e.amount) FROM accounts a JOIN events e ON e.account_id = a.id
+      WHERE a.tier = 1 AND a.size = 1 AND a.risk = 1 AND a.plan = 1 %s\
+      """),
+
+  /** Statistics assume that a third of the accounts pass the filter; 20 do. */
+  ROWS_OVERESTIMATED(
+      """
+      SELECT a.tier, count(DISTINCT e.token) FROM accounts a JOIN events e ON e.account_id = a.id
+      WHERE a.id %% 10000 > 9998 %s GROUP BY a.tier\
+      """),
+
+  /** The 20 keys arrive during a long scan, whose remaining chunks should become lookups. */
+  FEW_KEYS_ARRIVE_LATE(
+      """
+      SELECT count(*), sum(e.amount) FROM accounts a JOIN events e ON e.account_id = a.id
+      WHERE a.id %% 10000 + length(md5(repeat(a.name, 300))) > 10030
+        AND md5(repeat(e.token, 12)) > '1' %s\
+      """),
+
+  /** No account passes the filter, so the long scan beside it should be cancelled. */
+  EMPTY_INPUT(
+      """
+      SELECT count(*), sum(e.amount) FROM accounts a JOIN events e ON e.amount = a.id
+      WHERE a.id %% 10000 > 9999 AND md5(repeat(e.token, 12)) > '1' %s\
+      """),
+
+  /** Account 1 has a tenth of all events, and its name does not show that. */
+  HOT_KEY(
+      """
+      SELECT count(*), sum(r.amount) FROM accounts a JOIN events e ON e.account_id = a.id
+      JOIN receipts r ON r.event_id = e.id WHERE a.name = 'account 1' %s\
+      """);
+
+  private final String template;
+
+  WrongEstimate(String template) {
+    this.template = template;
+  }
+
+  /** Each {@code shapeIndex} gives the same answer and a shape that the work model has not seen. */
+  String formatSql(int shapeIndex) {
+    return template.formatted(
+        IntStream.rangeClosed(1, shapeIndex)
+            .mapToObj(index -> "AND a.risk > -%1$d AND e.amount > -%1$d ".formatted(index))
+            .collect(Collectors.joining()));
+  }
+}
