@@ -40,8 +40,13 @@ public interface Exchange {
    */
   void send(String node, Object message, Priority priority);
 
+  /** Like {@link #send}, but through {@code relay} or, if it is null, on the direct link. */
+  void sendThrough(String node, @Nullable String relay, Object message, Priority priority);
+
   /** Like {@link #send}, but never through a relay. */
-  void sendDirect(String node, Object message, Priority priority);
+  default void sendDirect(String node, Object message, Priority priority) {
+    sendThrough(node, null, message, priority);
+  }
 
   /**
    * {@code handler} gets the sender and the request on its own thread and returns a non-null record
@@ -57,6 +62,12 @@ public interface Exchange {
 
   /** Returns the relay that a message of this size would take now, or null for the direct link. */
   @Nullable String findRelay(String node, long byteCount);
+
+  /** Like {@link #findRelay}, but from the router alone, even if its choice is silent. */
+  @Nullable String findRouterRelay(String node, long byteCount);
+
+  /** Returns whether a heartbeat on the direct link to {@code node} is overdue. */
+  boolean isLinkSilent(String node);
 
   /**
    * Makes TCP search for the rate of the direct link again. After congestion has ended, BBR would

@@ -15,8 +15,14 @@ sealed interface Frame {
    * @param echoMicros the last {@code sendMicros} received plus the time that it was held, or 0
    * @param unheardNodes the nodes that the sender does not hear on a direct link
    * @param isLossy whether the sender has recently retransmitted on this link
+   * @param silentNodes the nodes whose last heartbeat to the sender is overdue
    */
-  record Heartbeat(long sendMicros, long echoMicros, List<String> unheardNodes, boolean isLossy)
+  record Heartbeat(
+      long sendMicros,
+      long echoMicros,
+      List<String> unheardNodes,
+      boolean isLossy,
+      List<String> silentNodes)
       implements Frame {}
 
   /** A whole envelope. A nonzero {@code copyId} is shared with a copy on another connection. */

@@ -21,6 +21,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+
+  /** A heartbeat interval and its jitter. A false alarm costs a detour, not a failover. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(330);
+
   private static final int BYPASS_TICK_COUNT = 4;
   private static final int UNHEARD_TICK_COUNT = 10;
   private static final int RECONNECT_TICK_COUNT = 24;
@@ -42,10 +46,11 @@ final class Link {
   private final LinkMeter meter;
   private Reassembler reassembler = new Reassembler();
   private long peerIncarnation;
-  private volatile Frame.Heartbeat lastHeartbeat = new Frame.Heartbeat(0, 0, List.of(), false);
+  private volatile Frame.Heartbeat lastHeartbeat =
+      new Frame.Heartbeat(0, 0, List.of(), false, List.of());
   private long lastHeartbeatMicros;
   private long lastEchoedMicros;
-  private long lastReceiveNanos = System.nanoTime();
+  private volatile long lastReceiveNanos = System.nanoTime();
   private int silentTickCount;
   private final Queue<Long> recentRttNanos = EvictingQueue.create(RTT_WINDOW_SAMPLE_COUNT);
   private volatile int minRttMillis = Integer.MAX_VALUE;
@@ -81,7 +86,20 @@ final class Link {
     return hasLane(Lane.CONTROL) && silentTickCount < UNHEARD_TICK_COUNT;
   }
 
-  /** Returns whether messages should take this link rather than a relay. */
+  /** Returns whether a heartbeat is overdue, so that messages should take a relay if one works. */
+  boolean isSilent() {
+    return !isResponsive() || System.nanoTime() - lastReceiveNanos > MAX_SILENCE_NANOS;
+  }
+
+  /** Returns whether the peer can pass a message on to {@code node}. */
+  boolean canRelayTo(String node) {
+    return !peer.id().equals(node)
+        && !isSilent()
+        && hearsNode(node)
+        && !lastHeartbeat.silentNodes().contains(node);
+  }
+
+  /** Returns whether both ends have heard each other within the last second. */
   boolean isResponsive() {
     return isRecentlyHeard && hearsNode(transport.getLocalNode());
   }
@@ -109,7 +127,7 @@ final class Link {
           peer.id(),
           lane.usesBbr() ? "BBR" : "striped, because BBR is not allowed");
       silentTickCount = 0;
-      lastHeartbeat = new Frame.Heartbeat(0, 0, transport.listOtherNodes(), false);
+      lastHeartbeat = new Frame.Heartbeat(0, 0, transport.listOtherNodes(), false, List.of());
       transport.handleConnected(this);
     }
     sendQueuedBulk();
@@ -162,13 +180,14 @@ final class Link {
     }
   }
 
-  void sendHeartbeat(List<String> unheardNodes) {
+  void sendHeartbeat(List<String> unheardNodes, List<String> silentNodes) {
     long nowMicros = transport.readClockMicros();
     boolean isEchoDue = lastHeartbeat.sendMicros() > lastEchoedMicros;
     long echoMicros = isEchoDue ? lastHeartbeat.sendMicros() + nowMicros - lastHeartbeatMicros : 0;
     lastEchoedMicros = lastHeartbeat.sendMicros();
     writeFrame(
-        Lane.CONTROL, new Frame.Heartbeat(nowMicros, echoMicros, unheardNodes, meter.isLossy()));
+        Lane.CONTROL,
+        new Frame.Heartbeat(nowMicros, echoMicros, unheardNodes, meter.isLossy(), silentNodes));
   }
 
   void sendEnvelope(Envelope envelope) {

@@ -117,12 +117,12 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   @Override
-  public void sendDirect(String node, Object message, Priority priority) {
+  public void sendThrough(String node, @Nullable String relay, Object message, Priority priority) {
     if (isLocal(node)) {
       deliverLocally(message);
     } else {
       Envelope envelope = Envelope.wrapMessage(message, 0, priority);
-      transport.runOnEventLoop(() -> transport.sendDirect(node, envelope));
+      transport.runOnEventLoop(() -> transport.sendThrough(node, relay, envelope));
     }
   }
 
@@ -148,6 +148,17 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   @Override
   public @Nullable String findRelay(String node, long byteCount) {
     return isLocal(node) ? null : transport.resolveRelay(node, router.chooseRelay(node, byteCount));
+  }
+
+  @Override
+  public @Nullable String findRouterRelay(String node, long byteCount) {
+    return router.chooseRelay(node, byteCount);
+  }
+
+  @Override
+  public boolean isLinkSilent(String node) {
+    Link link = transport.findLink(node);
+    return link != null && link.isSilent();
   }
 
   @Override

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class Transport implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
   private static final long TICK_MILLIS = 250;
+  private static final long SILENCE_CHECK_MILLIS = 50;
   private static final long ROUTE_RETRY_MILLIS = 50;
   private static final int MAX_ROUTE_RETRY_COUNT = 20;
 
@@ -44,6 +45,7 @@ final class Transport implements AutoCloseable {
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final List<Runnable> reachabilityListeners = new CopyOnWriteArrayList<>();
   private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
+  private List<String> announcedSilentNodes = List.of();
   private volatile Set<String> reachableNodes;
   private volatile LinkObserver observer = new LinkObserver() {};
 
@@ -62,6 +64,9 @@ final class Transport implements AutoCloseable {
     var _ =
         eventLoop.scheduleWithFixedDelay(
             () -> runLogged(this::handleTick), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            () -> runLogged(this::announceSilence), 0, SILENCE_CHECK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   void updateNodes(List<NodeConfig> nodes) {
@@ -127,10 +132,18 @@ final class Transport implements AutoCloseable {
     }
   }
 
-  void sendDirect(String node, Envelope envelope) {
+  private void sendDirect(String node, Envelope envelope) {
     Link link = links.get(node);
     if (link != null && link.hasLane(Lane.CONTROL)) {
       link.sendEnvelope(envelope);
+    }
+  }
+
+  void sendThrough(String node, @Nullable String relayNode, Envelope envelope) {
+    if (relayNode == null) {
+      sendDirect(node, envelope);
+    } else {
+      sendDirect(relayNode, envelope.withRoute(new Envelope.Route(localNode.id(), node)));
     }
   }
 
@@ -142,11 +155,8 @@ final class Transport implements AutoCloseable {
       return;
     }
     String relayNode = resolveRelay(node, preferredRelay);
-    Link relay = relayNode == null ? null : links.get(relayNode);
-    if (relay != null) {
-      relay.sendEnvelope(envelope.withRoute(new Envelope.Route(localNode.id(), node)));
-    } else if (direct.hasLane(Lane.CONTROL)) {
-      direct.sendEnvelope(envelope);
+    if (relayNode != null || direct.hasLane(Lane.CONTROL)) {
+      sendThrough(node, relayNode, envelope);
     } else if (retryCount < MAX_ROUTE_RETRY_COUNT) {
       var _ =
           eventLoop.schedule(
@@ -222,29 +232,37 @@ final class Transport implements AutoCloseable {
             .filter(link -> !link.isHeard())
             .map(link -> link.getPeer().id())
             .toList();
-    links.values().forEach(link -> link.sendHeartbeat(unheardNodes));
+    announcedSilentNodes = listSilentNodes();
+    links.values().forEach(link -> link.sendHeartbeat(unheardNodes, announcedSilentNodes));
     updateReachability();
+  }
+
+  /** Tells the peers at once that this node can no longer relay to some node. */
+  private void announceSilence() {
+    if (!announcedSilentNodes.containsAll(listSilentNodes())) {
+      sendHeartbeats();
+    }
+  }
+
+  private List<String> listSilentNodes() {
+    return links.values().stream().filter(Link::isSilent).map(link -> link.getPeer().id()).toList();
   }
 
   /** Returns the preferred relay if it works, else the nearest one if the direct link is silent. */
   @Nullable String resolveRelay(String node, @Nullable String preferredRelay) {
     Link preferred = preferredRelay == null ? null : links.get(preferredRelay);
-    if (preferred != null && canRelay(preferred, node)) {
+    if (preferred != null && preferred.canRelayTo(node)) {
       return preferredRelay;
     }
     Link direct = links.get(node);
-    if (direct == null || direct.isResponsive()) {
+    if (direct == null || !direct.isSilent()) {
       return null;
     }
     return links.values().stream()
-        .filter(link -> canRelay(link, node))
+        .filter(link -> link.canRelayTo(node))
         .min(Comparator.comparingInt(Link::getMinRttMillis))
         .map(link -> link.getPeer().id())
         .orElse(null);
-  }
-
-  private static boolean canRelay(Link link, String node) {
-    return !link.getPeer().id().equals(node) && link.isResponsive() && link.hearsNode(node);
   }
 
   private static boolean hasSameAddress(NodeConfig left, NodeConfig right) {

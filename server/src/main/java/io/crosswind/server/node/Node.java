@@ -110,7 +110,8 @@ public final class Node implements AutoCloseable {
                 new Operators(spoolFactory),
                 spoolFactory,
                 telemetry,
-                balancer));
+                balancer),
+            () -> config);
     closer.register(worker::close);
     var admission = new AdmissionController(telemetry, () -> config.limits());
     coordinator =

@@ -74,7 +74,7 @@ final class LinkMonitor implements LinkObserver {
     }
   }
 
-  /** If {@code isLive} is false, a link that is up keeps the state that was first measured. */
+  /** If {@code isLive} is false, a link keeps the state that was first measured. */
   synchronized List<Report> listReports(boolean isLive) {
     double nowSeconds = MonotonicClock.readSeconds();
     List<Report> reports = new ArrayList<>();
@@ -84,7 +84,7 @@ final class LinkMonitor implements LinkObserver {
         reports.add(
             new Report.LinkReport(
                 node,
-                isLive || peer.firstState == null || !state.isUp() ? state : peer.firstState,
+                isLive || peer.firstState == null ? state : peer.firstState,
                 (float) peer.estimator.getAgeSeconds(nowSeconds)));
       }
     });

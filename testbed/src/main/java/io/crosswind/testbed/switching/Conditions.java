@@ -89,7 +89,7 @@ final class Conditions {
         var statement = connection.createStatement();
         var rows =
             statement.executeQuery(
-                "SELECT pid FROM pg_stat_activity WHERE usename = '%s' AND state = 'active' AND query LIKE '%%md5%%'"
+                "SELECT pid FROM pg_stat_activity WHERE usename = '%s' AND state = 'active' AND query LIKE '%%repeat(%%'"
                     .formatted(PostgresServer.READER_USER))) {
       List<Long> processIds = new ArrayList<>();
       while (rows.next()) {

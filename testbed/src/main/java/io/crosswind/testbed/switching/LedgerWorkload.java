@@ -1,8 +1,8 @@
 package io.crosswind.testbed.switching;
 
 import com.google.common.collect.Maps;
-import io.crosswind.testbed.wan.Topology;
 import com.google.common.hash.Hashing;
+import io.crosswind.testbed.wan.Topology;
 import io.crosswind.testbed.workload.Table;
 import io.crosswind.testbed.workload.Workload;
 import java.util.List;
@@ -25,11 +25,10 @@ final class LedgerWorkload {
   static QueryRunner.Query createScanQuery(int length) {
     String template =
         """
-        SELECT a.tier, sum(length(md5(repeat(e.token, %d))) + ascii(e.token))
-        FROM events e JOIN accounts a ON a.id = e.amount GROUP BY a.tier\
+        SELECT a.tier, count(*) FROM events e JOIN accounts a ON a.id = e.amount
+        WHERE length(repeat(e.token, %d)) > 1 GROUP BY a.tier\
         """;
-    return new QueryRunner.Query(
-        template.formatted(Math.max(1, 9 * length - 9)), template.formatted(1));
+    return new QueryRunner.Query(template.formatted(4 * length - 3), template.formatted(1));
   }
 
   /** Returns a query that moves random tokens between regions, for about {@code length} seconds. */

@@ -38,7 +38,8 @@ final class ResultTable {
     String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%7s%n";
     System.out.printf(
         format,
-        Stream.of(Stream.of("Seconds"), COLUMNS.stream(), Stream.of("switches", "repeated", "limit"))
+        Stream.of(
+                Stream.of("Seconds"), COLUMNS.stream(), Stream.of("switches", "repeated", "limit"))
             .flatMap(cells -> cells)
             .toArray());
     runs.rowMap().forEach((caseName, row) -> System.out.printf(format, formatRow(caseName, row)));

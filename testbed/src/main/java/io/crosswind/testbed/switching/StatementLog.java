@@ -49,7 +49,8 @@ final class StatementLog {
             PAGE_RANGE
                 .matcher(entry)
                 .results()
-                .map(match -> match.group().replaceAll("'[^'(),]*'", " ").replaceAll("[^<>0-9, ]", ""))
+                .map(match ->
+                    match.group().replaceAll("'[^'(),]*'", " ").replaceAll("[^<>0-9, ]", ""))
                 .toList();
         ranges.addAll(matches);
       }

@@ -2,15 +2,15 @@ package io.crosswind.testbed.switching;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableMap;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
+import io.crosswind.testbed.fleet.CoreList;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.fleet.Layout;
 import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.workload.Workload;
-import com.google.common.collect.ImmutableMap;
-import io.crosswind.testbed.fleet.CoreList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

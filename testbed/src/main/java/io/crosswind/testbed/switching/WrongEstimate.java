@@ -23,15 +23,15 @@ enum WrongEstimate {
   FEW_KEYS_ARRIVE_LATE(
       """
       SELECT count(*), sum(e.amount) FROM accounts a JOIN events e ON e.account_id = a.id
-      WHERE a.id %% 10000 + length(md5(repeat(a.name, 300))) > 10030
-        AND md5(repeat(e.token, 12)) > '1' %s\
+      WHERE a.id %% 10000 + length(md5(repeat(a.name, 40))) > 10030
+        AND length(repeat(e.token, 8)) > 1 %s\
       """),
 
   /** No account passes the filter, so the long scan beside it should be cancelled. */
   EMPTY_INPUT(
       """
       SELECT count(*), sum(e.amount) FROM accounts a JOIN events e ON e.amount = a.id
-      WHERE a.id %% 10000 > 9999 AND md5(repeat(e.token, 12)) > '1' %s\
+      WHERE a.id %% 10000 > 9999 AND length(repeat(e.token, 8)) > 1 %s\
       """),
 
   /** Account 1 has a tenth of all events, and its name does not show that. */

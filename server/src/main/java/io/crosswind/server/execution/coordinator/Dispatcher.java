@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each node's assignment for one execution equal to the current plan, and notices the nodes
@@ -43,6 +44,7 @@ final class Dispatcher {
     int version;
     int reportedVersion;
     long sentNanos;
+    @Nullable String relay;
     long heardNanos = firstSentNanos;
     long clockOffsetNanos;
     boolean isLost;
@@ -138,7 +140,8 @@ final class Dispatcher {
           || silenceNanos > LOST_SILENCE_NANOS) {
         failedNodes.add(node);
       } else if ((worker.reportedVersion < worker.version || silenceNanos > POLL_SILENCE_NANOS)
-          && nowNanos - worker.sentNanos > RESEND_INTERVAL_NANOS + silenceNanos / 4) {
+          && (nowNanos - worker.sentNanos > RESEND_INTERVAL_NANOS + silenceNanos / 4
+              || hasLeftSilentRoute(node, worker))) {
         sendAssignment(node, worker);
       }
     });
@@ -173,7 +176,15 @@ final class Dispatcher {
     }
   }
 
+  /** Returns whether the last assignment was probably lost, and another route is now in use. */
+  private boolean hasLeftSilentRoute(String node, WorkerState worker) {
+    Exchange exchange = services.exchange();
+    return exchange.isLinkSilent(worker.relay == null ? node : worker.relay)
+        && !Objects.equals(worker.relay, exchange.findRelay(node, 0));
+  }
+
   private void sendAssignment(String node, WorkerState worker) {
+    worker.relay = services.exchange().findRelay(node, 0);
     worker.sentNanos = System.nanoTime();
     Assignment assignment =
         new Assignment(

@@ -18,7 +18,7 @@ final class StreamEntry {
     this.producer = producer;
     this.projection = projection;
     this.targetNode = targetNode;
-    status = new StreamStatus(id, 0, 0, false, 0);
+    status = new StreamStatus(id, 0, 0, false, 0, null);
   }
 
   /** {@code clockOffsetNanos} is the receiver's clock minus the coordinator's. */
@@ -30,7 +30,8 @@ final class StreamEntry {
               newStatus.textByteCount(),
               newStatus.wireByteCount(),
               newStatus.isComplete(),
-              newStatus.lastChunkNanos() - clockOffsetNanos);
+              newStatus.lastChunkNanos() - clockOffsetNanos,
+              newStatus.routeChange());
     }
   }
 

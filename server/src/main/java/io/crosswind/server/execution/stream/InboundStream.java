@@ -8,6 +8,7 @@ import io.crosswind.server.batch.Spool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a stream. */
 public final class InboundStream {
@@ -18,6 +19,7 @@ public final class InboundStream {
   private long wireByteCount;
   private long lastChunkNanos;
   private boolean isComplete;
+  private volatile @Nullable RouteChange routeChange;
 
   private record DecodedChunk(List<Batch> batches, boolean isLast, int wireByteCount) {}
 
@@ -32,6 +34,9 @@ public final class InboundStream {
 
   /** Accepts chunks in any order and any number of times. A failure reaches the spool's readers. */
   public void receiveChunk(StreamChunk chunk) {
+    if (routeChange == null) {
+      routeChange = chunk.routeChange();
+    }
     try {
       List<Batch> batches = chunk.batches().stream().map(BatchCodec::decodeBatch).toList();
       appendInOrder(
@@ -52,7 +57,7 @@ public final class InboundStream {
   public synchronized StreamStatus getStatus() {
     isComplete |= spool.isFinished();
     return new StreamStatus(
-        streamId, spool.getByteCount(), wireByteCount, isComplete, lastChunkNanos);
+        streamId, spool.getByteCount(), wireByteCount, isComplete, lastChunkNanos, routeChange);
   }
 
   /** Frees the rows. The status stays as it was. */

@@ -25,6 +25,7 @@ public final class OutboundStream {
   private final int streamId;
   private final String targetNode;
   private final SendWindow window;
+  private final SendWindow.Flow flow;
   private final Telemetry telemetry;
   private final CancellationToken cancellation;
   private volatile CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
@@ -35,12 +36,14 @@ public final class OutboundStream {
       int streamId,
       String targetNode,
       SendWindow window,
+      SendWindow.Link link,
       Telemetry telemetry,
       CancellationToken cancellation) {
     this.executionId = executionId;
     this.streamId = streamId;
     this.targetNode = targetNode;
     this.window = window;
+    flow = new SendWindow.Flow(link, cancellation);
     this.telemetry = telemetry;
     this.cancellation = cancellation;
   }
@@ -87,11 +90,11 @@ public final class OutboundStream {
               sequence,
               isLast,
               encodedBatches,
-              isLast ? snapshots.get() : Map.of());
+              isLast ? snapshots.get() : Map.of(),
+              null);
       telemetry.recordCompression(textByteCount, chunk.getWireByteCount());
       hasStarted = true;
-      cancellation.await(
-          window.sendChunk(chunk, sentByteCount < SHORT_STREAM_WIRE_BYTES, cancellation));
+      cancellation.await(window.sendChunk(chunk, sentByteCount < SHORT_STREAM_WIRE_BYTES, flow));
       sentByteCount += chunk.getWireByteCount();
     }
   }

@@ -31,15 +31,36 @@ final class SendWindow {
   private static final int MAX_BACKOFF_EXPONENT = 2;
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** The path to the target node. */
+  /** A route that has delivered nothing for this long has failed, even if it is fixed. */
+  private static final long ROUTE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** The paths of one stream to the target node. A null relay is the direct link. */
   interface Link {
-    void sendChunk(StreamChunk chunk);
+    void sendChunk(StreamChunk chunk, @Nullable String relay);
+
+    /** Returns whether the first hop towards {@code relay} has missed a heartbeat. */
+    boolean isSilent(@Nullable String relay);
+
+    void handleFailure();
 
     /** Returns the node that a chunk of this size would pass through now, or null. */
     @Nullable String findRelay(long byteCount);
   }
 
-  private final Link link;
+  /** One stream's part of the window. */
+  static final class Flow {
+    private final Link link;
+    private final CancellationToken cancellation;
+    private boolean hasSent;
+    private @Nullable String firstRelay;
+    private @Nullable RouteChange routeChange;
+
+    Flow(Link link, CancellationToken cancellation) {
+      this.link = link;
+      this.cancellation = cancellation;
+    }
+  }
+
   private final LongSupplier nanoClock;
   private final Map<StreamChunk.Id, PendingChunk> unacknowledged = new LinkedHashMap<>();
   private final Deque<PendingChunk> waitingShortChunks = new ArrayDeque<>();
@@ -56,29 +77,29 @@ final class SendWindow {
   private static final class PendingChunk {
     final StreamChunk chunk;
     final int byteCount;
-    final CancellationToken cancellation;
+    final Flow flow;
     final CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    long firstSentNanos;
     long sentNanos;
     int sendCount;
     @Nullable String relay;
 
-    PendingChunk(StreamChunk chunk, CancellationToken cancellation) {
+    PendingChunk(StreamChunk chunk, Flow flow) {
       this.chunk = chunk;
       byteCount = chunk.getWireByteCount();
-      this.cancellation = cancellation;
+      this.flow = flow;
     }
   }
 
-  SendWindow(Link link, LongSupplier nanoClock) {
-    this.link = link;
+  SendWindow(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     newestAcknowledgedSendNanos = nanoClock.getAsLong();
   }
 
   /** Returns a future that completes when the chunk has been sent for the first time. */
   synchronized CompletableFuture<Boolean> sendChunk(
-      StreamChunk chunk, boolean isShortStream, CancellationToken cancellation) {
-    PendingChunk pending = new PendingChunk(chunk, cancellation);
+      StreamChunk chunk, boolean isShortStream, Flow flow) {
+    PendingChunk pending = new PendingChunk(chunk, flow);
     (isShortStream ? waitingShortChunks : waitingLongChunks).add(pending);
     admitChunks();
     return pending.admission;
@@ -113,7 +134,7 @@ final class SendWindow {
     for (Iterator<PendingChunk> iterator = unacknowledged.values().iterator();
         iterator.hasNext(); ) {
       PendingChunk pending = iterator.next();
-      if (pending.cancellation.isCancelled()) {
+      if (pending.flow.cancellation.isCancelled()) {
         iterator.remove();
         unacknowledgedByteCount -= pending.byteCount;
       } else if (isOverdue(pending)) {
@@ -132,7 +153,12 @@ final class SendWindow {
     long nowNanos = nanoClock.getAsLong();
     long ageNanos = nowNanos - pending.sentNanos;
     int backoffExponent = Math.min(pending.sendCount - 1, MAX_BACKOFF_EXPONENT);
-    if (ageNanos > (REROUTE_DELAY_NANOS + minRoundTripNanos) << backoffExponent
+    Link link = pending.flow.link;
+    if (nowNanos - pending.firstSentNanos > ROUTE_TIMEOUT_NANOS) {
+      link.handleFailure();
+    }
+    if ((ageNanos > (REROUTE_DELAY_NANOS + minRoundTripNanos) << backoffExponent
+            || (pending.sendCount <= MAX_BACKOFF_EXPONENT && link.isSilent(pending.relay)))
         && !Objects.equals(pending.relay, link.findRelay(pending.byteCount))) {
       return true;
     }
@@ -163,7 +189,7 @@ final class SendWindow {
   private void admitChunks(Deque<PendingChunk> waitingChunks, long windowByteCount) {
     while (!waitingChunks.isEmpty() && unacknowledgedByteCount < windowByteCount) {
       PendingChunk pending = waitingChunks.remove();
-      if (pending.cancellation.isCancelled()) {
+      if (pending.flow.cancellation.isCancelled()) {
         continue;
       }
       if (unacknowledged.isEmpty()) {
@@ -178,8 +204,28 @@ final class SendWindow {
 
   private void transmitChunk(PendingChunk pending) {
     pending.sentNanos = nanoClock.getAsLong();
-    pending.sendCount++;
-    pending.relay = link.findRelay(pending.byteCount);
-    link.sendChunk(pending.chunk);
+    if (pending.sendCount++ == 0) {
+      pending.firstSentNanos = pending.sentNanos;
+    }
+    Flow flow = pending.flow;
+    pending.relay = flow.link.findRelay(pending.byteCount);
+    recordRoute(flow, pending);
+    flow.link.sendChunk(pending.chunk.withRouteChange(flow.routeChange), pending.relay);
+  }
+
+  /** A short last chunk may take another route for its size alone, which is no change. */
+  private void recordRoute(Flow flow, PendingChunk pending) {
+    if (!flow.hasSent) {
+      flow.hasSent = true;
+      flow.firstRelay = pending.relay;
+    } else if (flow.routeChange == null
+        && !Objects.equals(pending.relay, flow.firstRelay)
+        && (pending.sendCount > 1 || !pending.chunk.isLast())) {
+      flow.routeChange =
+          new RouteChange(
+              pending.relay,
+              minRoundTripNanos == RESEND_DELAY_NANOS ? 0 : minRoundTripNanos,
+              pending.sentNanos - unacknowledged.values().iterator().next().firstSentNanos);
+    }
   }
 }

@@ -1,20 +1,23 @@
 package io.crosswind.server.execution.stream;
 
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /** Creates outbound streams, and keeps one send window for each target node. */
 public final class StreamSender {
 
   private final Exchange exchange;
   private final Telemetry telemetry;
+  private final Supplier<ClusterConfig> config;
   private final Map<String, SendWindow> windows = new ConcurrentHashMap<>();
 
-  public StreamSender(Exchange exchange, Telemetry telemetry) {
+  public StreamSender(Exchange exchange, Telemetry telemetry, Supplier<ClusterConfig> config) {
+    this.config = config;
     this.exchange = exchange;
     this.telemetry = telemetry;
     exchange.registerHandler(
@@ -29,23 +32,16 @@ public final class StreamSender {
   public OutboundStream createStream(
       long executionId, int streamId, String targetNode, CancellationToken cancellation) {
     return new OutboundStream(
-        executionId, streamId, targetNode, getWindow(targetNode), telemetry, cancellation);
+        executionId,
+        streamId,
+        targetNode,
+        getWindow(targetNode),
+        new StreamRoute(exchange, targetNode, config.get().planner()),
+        telemetry,
+        cancellation);
   }
 
   private SendWindow getWindow(String node) {
-    return windows.computeIfAbsent(
-        node, _ -> new SendWindow(new ExchangeLink(exchange, node), System::nanoTime));
-  }
-
-  private record ExchangeLink(Exchange exchange, String node) implements SendWindow.Link {
-    @Override
-    public void sendChunk(StreamChunk chunk) {
-      exchange.send(node, chunk, Exchange.Priority.BULK);
-    }
-
-    @Override
-    public @Nullable String findRelay(long byteCount) {
-      return exchange.findRelay(node, byteCount);
-    }
+    return windows.computeIfAbsent(node, _ -> new SendWindow(System::nanoTime));
   }
 }

@@ -1,5 +1,7 @@
 package io.crosswind.server.execution.stream;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What has arrived of a stream. {@code lastChunkNanos} is the receiver's {@code System.nanoTime()}.
  */
@@ -8,4 +10,5 @@ public record StreamStatus(
     long textByteCount,
     long wireByteCount,
     boolean isComplete,
-    long lastChunkNanos) {}
+    long lastChunkNanos,
+    @Nullable RouteChange routeChange) {}

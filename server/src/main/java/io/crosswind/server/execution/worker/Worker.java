@@ -8,6 +8,7 @@ import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.stream.StreamChunk;
 import io.crosswind.server.execution.stream.StreamSender;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +40,10 @@ public final class Worker implements AutoCloseable {
           .expireAfterWrite(Duration.ofMinutes(10))
           .build();
 
-  public Worker(WorkerServices services) {
+  public Worker(WorkerServices services, Supplier<ClusterConfig> config) {
     this.services = services;
     Exchange exchange = services.exchange();
-    streamSender = new StreamSender(exchange, services.telemetry());
+    streamSender = new StreamSender(exchange, services.telemetry(), config);
     exchange.registerHandler(
         Assignment.class,
         (coordinator, assignment) ->
@@ -59,7 +61,7 @@ public final class Worker implements AutoCloseable {
     maintenance =
         new PeriodicTask(
             "worker-maintenance",
-            Duration.ofMillis(100),
+            Duration.ofMillis(50),
             () -> {
               streamSender.resendOverdueChunks();
               releaseOrphans();

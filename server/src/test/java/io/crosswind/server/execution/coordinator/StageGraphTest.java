@@ -86,7 +86,7 @@ class StageGraphTest {
     finishStage(1);
     finishStage(2);
     assertThat(graph.isNodeNeeded("eu")).isTrue();
-    graph.getStage(2).outputs.getFirst().applyStatus(new StreamStatus(0, 1, 1, true, 0), 0);
+    graph.getStage(2).outputs.getFirst().applyStatus(new StreamStatus(0, 1, 1, true, 0, null), 0);
     assertThat(graph.isNodeNeeded("eu")).isFalse();
   }
 

@@ -32,10 +32,22 @@ class ReliableStreamTest {
   private static final class RecordingLink implements SendWindow.Link {
     final List<StreamChunk> sentChunks = new ArrayList<>();
     String relay;
+    boolean isDirectLinkSilent;
+    boolean hasFailed;
 
     @Override
-    public void sendChunk(StreamChunk chunk) {
+    public void sendChunk(StreamChunk chunk, String chosenRelay) {
       sentChunks.add(chunk);
+    }
+
+    @Override
+    public boolean isSilent(String chosenRelay) {
+      return isDirectLinkSilent && chosenRelay == null;
+    }
+
+    @Override
+    public void handleFailure() {
+      hasFailed = true;
     }
 
     @Override
@@ -46,8 +58,9 @@ class ReliableStreamTest {
 
   private final RecordingLink link = new RecordingLink();
   private final AtomicLong nowNanos = new AtomicLong();
-  private final SendWindow window = new SendWindow(link, nowNanos::get);
+  private final SendWindow window = new SendWindow(nowNanos::get);
   private final CancellationToken cancellation = new CancellationToken();
+  private final SendWindow.Flow flow = new SendWindow.Flow(link, cancellation);
 
   @Property(tries = 100, seed = "7")
   void deliversEachRowOnceAndInOrderDespiteLossDuplicationAndReordering(@ForAll long seed)
@@ -66,9 +79,10 @@ class ReliableStreamTest {
       builder.flush();
       var _ =
           window.sendChunk(
-              new StreamChunk(seed, 0, sequence, sequence == chunkCount - 1, batches, Map.of()),
+              new StreamChunk(
+                  seed, 0, sequence, sequence == chunkCount - 1, batches, Map.of(), null),
               true,
-              cancellation);
+              flow);
     }
     for (int tick = 0; tick < 10_000 && !spool.isFinished(); tick++) {
       List<StreamChunk> chunks =
@@ -99,18 +113,17 @@ class ReliableStreamTest {
 
   @Test
   void admitsShortStreamWhileLongStreamWaits() {
-    assertThat(window.sendChunk(createChunk(0, 3 << 20), false, cancellation)).isDone();
-    CompletableFuture<Boolean> blocked =
-        window.sendChunk(createChunk(1, 1 << 20), false, cancellation);
+    assertThat(window.sendChunk(createChunk(0, 3 << 20), false, flow)).isDone();
+    CompletableFuture<Boolean> blocked = window.sendChunk(createChunk(1, 1 << 20), false, flow);
     assertThat(blocked).isNotDone();
-    assertThat(window.sendChunk(createChunk(2, 100), true, cancellation)).isDone();
+    assertThat(window.sendChunk(createChunk(2, 100), true, flow)).isDone();
     window.acknowledgeChunk(createChunk(0, 0).getId());
     assertThat(blocked).isDone();
   }
 
   @Test
   void resendsBulkChunkEarlyOnlyIfItsRouteChanges() {
-    var _ = window.sendChunk(createChunk(0, 1 << 20), false, cancellation);
+    var _ = window.sendChunk(createChunk(0, 1 << 20), false, flow);
     advanceClock(20);
     assertThat(link.sentChunks).hasSize(1);
     link.relay = "relay";
@@ -119,8 +132,28 @@ class ReliableStreamTest {
   }
 
   @Test
+  void resendsAtOnceThroughRelayWhenLinkIsSilentAndReportsTheChange() {
+    var _ = window.sendChunk(createChunk(0, 1 << 20), false, flow);
+    link.relay = "relay";
+    link.isDirectLinkSilent = true;
+    advanceClock(1);
+    assertThat(link.sentChunks)
+        .extracting(StreamChunk::routeChange)
+        .containsExactly(null, new RouteChange("relay", 0, TICK_NANOS));
+  }
+
+  @Test
+  void failsRouteThatDeliversNothingForTenSeconds() {
+    var _ = window.sendChunk(createChunk(0, 100), true, flow);
+    advanceClock(100);
+    assertThat(link.hasFailed).isFalse();
+    advanceClock(1);
+    assertThat(link.hasFailed).isTrue();
+  }
+
+  @Test
   void reportsStallUntilExecutionIsReleased() {
-    var _ = window.sendChunk(createChunk(0, 100), true, cancellation);
+    var _ = window.sendChunk(createChunk(0, 100), true, flow);
     advanceClock(150);
     assertThat(window.isStalled(1)).isFalse();
     advanceClock(1);
@@ -138,6 +171,6 @@ class ReliableStreamTest {
   }
 
   private static StreamChunk createChunk(int sequence, int byteCount) {
-    return new StreamChunk(1, 0, sequence, false, List.of(new byte[byteCount]), Map.of());
+    return new StreamChunk(1, 0, sequence, false, List.of(new byte[byteCount]), Map.of(), null);
   }
 }
