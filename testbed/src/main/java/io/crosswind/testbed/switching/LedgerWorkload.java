@@ -1,11 +1,14 @@
 package io.crosswind.testbed.switching;
 
-import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
+import io.crosswind.testbed.wan.Link;
+import io.crosswind.testbed.wan.LinkConditions;
 import io.crosswind.testbed.wan.Topology;
 import io.crosswind.testbed.workload.Table;
 import io.crosswind.testbed.workload.Workload;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Three tables in three regions, and one query for each kind of wrong guess. */
 final class LedgerWorkload {
@@ -45,14 +48,12 @@ final class LedgerWorkload {
   static Topology createTopology(int length) {
     Topology topology = Topology.createFiveRegions();
     double bandwidthRatio = Math.min(1, 0.6 * EVENT_COUNT / TRANSFER_ROWS_PER_SECOND / length);
-    return new Topology(
-        topology.regions(),
-        Maps.transformEntries(
-            topology.links(),
-            (link, normal) ->
-                link.crossesRegions()
-                    ? normal.withMegabitsPerSecond(normal.megabitsPerSecond() * bandwidthRatio)
-                    : normal));
+    Map<Link, LinkConditions> links = new LinkedHashMap<>(topology.links());
+    links.replaceAll((link, normal) ->
+        link.crossesRegions()
+            ? normal.withMegabitsPerSecond(normal.megabitsPerSecond() * bandwidthRatio)
+            : normal);
+    return new Topology(topology.regions(), links);
   }
 
   static Workload createWorkload() {

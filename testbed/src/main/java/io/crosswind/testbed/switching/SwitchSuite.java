@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -120,7 +121,8 @@ final class SwitchSuite implements AutoCloseable {
     if (isKnownMeasured()) {
       Run known = undisturbed;
       if (event.isPersistent()) {
-        conditions.applyEvent(event, disturbedServer.get(), 0, new CountDownLatch(0));
+        conditions.applyEvent(
+            event, Objects.requireNonNull(disturbedServer.get()), 0, new CountDownLatch(0));
         Thread.sleep(SETTLE_TIME);
         known = runQuery(event + "-known-" + runIndex, query, Disturbance.NONE);
       }
