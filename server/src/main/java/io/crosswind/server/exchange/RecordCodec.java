@@ -1,8 +1,6 @@
 package io.crosswind.server.exchange;
 
 import com.google.common.base.Defaults;
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Primitives;
 import com.google.common.reflect.TypeToken;
 import java.lang.reflect.Array;
@@ -27,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,7 @@ public final class RecordCodec {
   private static final Map<Type, Codec> CODECS = new ConcurrentHashMap<>();
 
   private interface Writer {
-    void writeValue(ByteArrayDataOutput output, Object value) throws ReflectiveOperationException;
+    void writeValue(ByteSink output, Object value) throws ReflectiveOperationException;
   }
 
   private interface Reader {
@@ -51,14 +50,35 @@ public final class RecordCodec {
   }
 
   /** A value is its header plus one as a varint, then its body. Null is the single byte 0. */
-  private record Codec(Function<Object, Integer> header, Writer writer, Reader reader) {}
+  private record Codec(ToIntFunction<Object> header, Writer writer, Reader reader) {}
+
+  /** The codecs of a value's parts. They are resolved on first use, because types are recursive. */
+  private static final class PartCodecs {
+    private final List<? extends Type> types;
+    private final @Nullable Codec[] codecs;
+
+    PartCodecs(List<? extends Type> types) {
+      this.types = types;
+      codecs = new Codec[types.size()];
+    }
+
+    Codec get(int index) {
+      Codec codec = codecs[index];
+      if (codec == null) {
+        // Threads that race here store the same immutable record.
+        codec = getCodec(types.get(index));
+        codecs[index] = codec;
+      }
+      return codec;
+    }
+  }
 
   private RecordCodec() {}
 
   public static byte[] encodeValue(Class<?> type, Object value) {
-    ByteArrayDataOutput output = ByteStreams.newDataOutput(256);
+    var output = new ByteSink();
     try {
-      writeValue(output, type, value);
+      writeValue(output, getCodec(type), value);
     } catch (ReflectiveOperationException failure) {
       throw new IllegalArgumentException("cannot encode " + type.getName(), failure);
     }
@@ -67,31 +87,33 @@ public final class RecordCodec {
 
   public static <T> T decodeValue(Class<T> type, byte[] bytes) {
     try {
-      return type.cast(Objects.requireNonNull(readValue(ByteBuffer.wrap(bytes), type)));
+      return type.cast(Objects.requireNonNull(readValue(ByteBuffer.wrap(bytes), getCodec(type))));
     } catch (ReflectiveOperationException failure) {
       throw new IllegalArgumentException("cannot decode " + type.getName(), failure);
     }
   }
 
-  private static void writeValue(ByteArrayDataOutput output, Type type, @Nullable Object value)
+  private static void writeValue(ByteSink output, Codec codec, @Nullable Object value)
       throws ReflectiveOperationException {
     if (value == null) {
-      output.write(0);
+      output.writeVarint(0);
       return;
     }
-    Codec codec = CODECS.computeIfAbsent(type, RecordCodec::createCodec);
-    writeVarint(output, codec.header().apply(value) + 1L);
+    output.writeVarint(codec.header().applyAsInt(value) + 1L);
     codec.writer().writeValue(output, value);
   }
 
-  private static @Nullable Object readValue(ByteBuffer input, Type type)
+  private static @Nullable Object readValue(ByteBuffer input, Codec codec)
       throws ReflectiveOperationException {
     int header = Math.toIntExact(readVarint(input) - 1);
-    return header < 0
-        ? null
-        : CODECS.computeIfAbsent(type, RecordCodec::createCodec).reader().readValue(input, header);
+    return header < 0 ? null : codec.reader().readValue(input, header);
   }
 
+  private static Codec getCodec(Type type) {
+    return CODECS.computeIfAbsent(type, RecordCodec::createCodec);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
   private static Codec createCodec(Type type) {
     TypeToken<?> token = TypeToken.of(type);
     Class<?> raw = Primitives.wrap(token.getRawType());
@@ -99,7 +121,8 @@ public final class RecordCodec {
       return new Codec(value -> (Boolean) value ? 1 : 0, (_, _) -> {}, (_, header) -> header == 1);
     } else if (raw.isEnum()) {
       Object[] constants = raw.getEnumConstants();
-      return new Codec(List.of(constants)::indexOf, (_, _) -> {}, (_, header) -> constants[header]);
+      return new Codec(
+          value -> ((Enum<?>) value).ordinal(), (_, _) -> {}, (_, header) -> constants[header]);
     } else if (raw == Long.class) {
       return createIntegerCodec(value -> value);
     } else if (raw == Integer.class) {
@@ -111,17 +134,17 @@ public final class RecordCodec {
     } else if (raw == Double.class) {
       return new Codec(
           _ -> 0,
-          (output, value) -> output.writeDouble((Double) value),
+          (output, value) -> output.reserveBytes(Double.BYTES).putDouble((Double) value),
           (input, _) -> input.getDouble());
     } else if (raw == Float.class) {
       return new Codec(
           _ -> 0,
-          (output, value) -> output.writeFloat((Float) value),
+          (output, value) -> output.reserveBytes(Float.BYTES).putFloat((Float) value),
           (input, _) -> input.getFloat());
     } else if (raw == byte[].class) {
       return new Codec(
           Array::getLength,
-          (output, value) -> output.write((byte[]) value),
+          (output, value) -> output.writeBytes((byte[]) value),
           RecordCodec::readBytes);
     } else if (raw == String.class) {
       return createTextCodec(text -> text);
@@ -142,7 +165,7 @@ public final class RecordCodec {
         _ -> 0,
         (output, value) -> {
           long number = ((Number) value).longValue();
-          writeVarint(output, (number << 1) ^ (number >> 63));
+          output.writeVarint((number << 1) ^ (number >> 63));
         },
         (input, _) -> {
           long zigzag = readVarint(input);
@@ -155,8 +178,8 @@ public final class RecordCodec {
         _ -> 0,
         (output, value) -> {
           byte[] bytes = value.toString().getBytes(StandardCharsets.UTF_8);
-          writeVarint(output, bytes.length);
-          output.write(bytes);
+          output.writeVarint(bytes.length);
+          output.writeBytes(bytes);
         },
         (input, _) -> {
           byte[] bytes = readBytes(input, Math.toIntExact(readVarint(input)));
@@ -168,10 +191,11 @@ public final class RecordCodec {
     RecordComponent[] components = token.getRawType().getRecordComponents();
     Class<?>[] classes = Stream.of(components).map(RecordComponent::getType).toArray(Class[]::new);
     List<Method> accessors = Stream.of(components).map(RecordComponent::getAccessor).toList();
-    List<Type> types =
-        Stream.of(components)
-            .map(part -> token.resolveType(part.getGenericType()).getType())
-            .toList();
+    var codecs =
+        new PartCodecs(
+            Stream.of(components)
+                .map(part -> token.resolveType(part.getGenericType()).getType())
+                .toList());
     Constructor<?> constructor =
         Stream.of(token.getRawType().getDeclaredConstructors())
             .filter(candidate -> Arrays.equals(candidate.getParameterTypes(), classes))
@@ -183,7 +207,7 @@ public final class RecordCodec {
         _ -> classes.length,
         (output, value) -> {
           for (int index = 0; index < classes.length; index++) {
-            writeValue(output, types.get(index), accessors.get(index).invoke(value));
+            writeValue(output, codecs.get(index), accessors.get(index).invoke(value));
           }
         },
         (input, componentCount) -> {
@@ -191,7 +215,7 @@ public final class RecordCodec {
           for (int index = 0; index < Math.max(componentCount, classes.length); index++) {
             values[index] =
                 index < componentCount
-                    ? readValue(input, types.get(index))
+                    ? readValue(input, codecs.get(index))
                     : Defaults.defaultValue(classes[index]);
           }
           return constructor.newInstance(values);
@@ -200,7 +224,8 @@ public final class RecordCodec {
 
   private static Codec createSealedCodec(Class<?> type) {
     Class<?>[] subtypes = type.getPermittedSubclasses();
-    Function<Object, Integer> subtypeFinder =
+    var codecs = new PartCodecs(List.of(subtypes));
+    ToIntFunction<Object> subtypeFinder =
         value -> {
           int index = 0;
           while (!subtypes[index].isInstance(value)) {
@@ -210,8 +235,8 @@ public final class RecordCodec {
         };
     return new Codec(
         subtypeFinder,
-        (output, value) -> writeValue(output, subtypes[subtypeFinder.apply(value)], value),
-        (input, index) -> Objects.requireNonNull(readValue(input, subtypes[index])));
+        (output, value) -> writeValue(output, codecs.get(subtypeFinder.applyAsInt(value)), value),
+        (input, index) -> Objects.requireNonNull(readValue(input, codecs.get(index))));
   }
 
   private static Codec createContainerCodec(TypeToken<?> token) {
@@ -246,20 +271,21 @@ public final class RecordCodec {
       List<Type> itemTypes,
       Function<Object, Collection<?>> flattener,
       Function<List<@Nullable Object>, Object> builder) {
+    var codecs = new PartCodecs(itemTypes);
     return new Codec(
         _ -> 0,
         (output, value) -> {
           Object[] items = flattener.apply(value).toArray();
-          writeVarint(output, items.length);
+          output.writeVarint(items.length);
           for (int index = 0; index < items.length; index++) {
-            writeValue(output, itemTypes.get(index % itemTypes.size()), items[index]);
+            writeValue(output, codecs.get(index % itemTypes.size()), items[index]);
           }
         },
         (input, _) -> {
           long itemCount = readVarint(input);
           List<@Nullable Object> items = new ArrayList<>();
           for (int index = 0; index < itemCount; index++) {
-            items.add(readValue(input, itemTypes.get(index % itemTypes.size())));
+            items.add(readValue(input, codecs.get(index % itemTypes.size())));
           }
           return builder.apply(items);
         });
@@ -292,14 +318,6 @@ public final class RecordCodec {
     byte[] bytes = new byte[byteCount];
     input.get(bytes);
     return bytes;
-  }
-
-  private static void writeVarint(ByteArrayDataOutput output, long value) {
-    long remainder = value;
-    for (; (remainder & ~0x7FL) != 0; remainder >>>= 7) {
-      output.write((int) (remainder & 0x7F) | 0x80);
-    }
-    output.write((int) remainder);
   }
 
   private static long readVarint(ByteBuffer input) {

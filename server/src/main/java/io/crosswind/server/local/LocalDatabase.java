@@ -82,6 +82,7 @@ public final class LocalDatabase implements AutoCloseable {
     final ReaderRoles readerRoles;
     volatile LogicalSchema schema;
     volatile LocalResolver resolver;
+    volatile AnalysisCache analyses;
 
     Instance(LocalServer server, Catalog catalog, Map<String, String> views, String timeZone) {
       this.server = server;
@@ -91,12 +92,14 @@ public final class LocalDatabase implements AutoCloseable {
       readerRoles = new ReaderRoles(server);
       schema = installer.installSchema(catalog, views);
       resolver = new LocalResolver(server, functions, typeNames);
+      analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
 
     void changeSchema(Catalog catalog, Map<String, String> views) {
       readerRoles.clearRoles();
       schema = installer.installSchema(catalog, views);
       resolver = new LocalResolver(server, functions, typeNames);
+      analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
   }
 
@@ -168,7 +171,7 @@ public final class LocalDatabase implements AutoCloseable {
       String sql, List<Integer> parameterTypeOids, SessionSettings settings, String user) {
     AnalyzedQuery query =
         readSchema(current ->
-            current.analyzer.analyzeQuery(sql, parameterTypeOids, settings, current.schema));
+            current.analyses.analyzeQuery(sql, parameterTypeOids, settings, current.schema));
     return new AnalyzedQuery(
         sql,
         CanonicalText.substituteUser(query.canonicalSql(), user),

@@ -28,6 +28,12 @@ final class LocalSettings {
         .withCaching();
   }
 
+  /** Returns the command after which constants print in a form that parses back to their value. */
+  static Command createCanonicalOutputCommand() {
+    return createCommand(
+        Map.of("search_path", "pg_catalog", "DateStyle", "ISO", "extra_float_digits", "1"));
+  }
+
   /** Returns the command that prepares a transaction for running canonical SQL. */
   static Command createReadOnlyCommand(Map<String, String> parameters) {
     Map<String, String> readOnlyParameters = new HashMap<>(parameters);

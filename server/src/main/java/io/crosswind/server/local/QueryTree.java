@@ -52,15 +52,7 @@ record QueryTree(String nodeText, String canonicalSql) {
                 Command.of("BEGIN"),
                 LocalSettings.createCommand(settings),
                 Command.of(definition),
-                // Constants must print in a form that parses back to the same value.
-                LocalSettings.createCommand(
-                    Map.of(
-                        "search_path",
-                        "pg_catalog",
-                        "DateStyle",
-                        "ISO",
-                        "extra_float_digits",
-                        "1")),
+                LocalSettings.createCanonicalOutputCommand(),
                 Command.of(
                         "SELECT prosqlbody, pg_get_function_sqlbody(oid) FROM pg_proc"
                             + " WHERE proname = $1",

@@ -7,6 +7,7 @@
  *
  * <p>Thread safety: public classes are thread-safe.
  *
- * <p>Dependencies: {@code batch}, {@code postgres}, {@code query} and the planner's values.
+ * <p>Dependencies: {@code batch}, {@code lexer}, {@code postgres}, {@code query} and the planner's
+ * values.
  */
 package io.crosswind.server.local;

@@ -1,6 +1,8 @@
 package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.security.User;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.crosswind.server.session;
 
+import io.crosswind.server.lexer.SqlFragment;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a client. Only the private PostgreSQL parses the text of a query. */

@@ -1,7 +1,10 @@
 package io.crosswind.server.session;
 
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.session.SqlToken.Kind;
+import io.crosswind.server.lexer.SqlFragment;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.lexer.SqlToken.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

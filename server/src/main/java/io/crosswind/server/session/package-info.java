@@ -9,6 +9,7 @@
  * <p>Thread safety: a session is confined to its connection's thread, except for cancellation. The
  * dispatcher is thread-safe.
  *
- * <p>Dependencies: {@code query}, {@code local}, {@code security} and {@code telemetry}.
+ * <p>Dependencies: {@code lexer}, {@code query}, {@code local}, {@code security} and {@code
+ * telemetry}.
  */
 package io.crosswind.server.session;

@@ -1,4 +1,4 @@
-package io.crosswind.server.session;
+package io.crosswind.server.lexer;
 
 /**
  * A token of a client's SQL text.
@@ -7,8 +7,8 @@ package io.crosswind.server.session;
  * @param start the index of the first character
  * @param end the index after the last character
  */
-record SqlToken(Kind kind, String value, int start, int end) {
-  enum Kind {
+public record SqlToken(Kind kind, String value, int start, int end) {
+  public enum Kind {
     WORD,
     QUOTED_IDENTIFIER,
     STRING,
@@ -17,16 +17,16 @@ record SqlToken(Kind kind, String value, int start, int end) {
   }
 
   /** Returns whether this is the keyword or symbol {@code text}, which is in lower case. */
-  boolean matches(String text) {
+  public boolean matches(String text) {
     return (kind == Kind.WORD || kind == Kind.SYMBOL) && value.equals(text);
   }
 
-  boolean isIdentifier() {
+  public boolean isIdentifier() {
     return kind == Kind.WORD || kind == Kind.QUOTED_IDENTIFIER;
   }
 
   /** Returns the change in parenthesis depth that this token causes. */
-  int getDepthChange() {
+  public int getDepthChange() {
     if (matches("(")) {
       return 1;
     }

@@ -1,9 +1,10 @@
-package io.crosswind.server.session;
+package io.crosswind.server.lexer;
 
 import com.google.common.base.Ascii;
-import io.crosswind.server.session.SqlToken.Kind;
+import io.crosswind.server.lexer.SqlToken.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +13,11 @@ import org.jspecify.annotations.Nullable;
  * Finds the token boundaries of a client's SQL text by PostgreSQL's rules, with {@code
  * standard_conforming_strings} on. Each operator character is a token of its own.
  */
-final class SqlLexer {
+public final class SqlLexer {
   private static final Pattern DOLLAR_QUOTE =
       Pattern.compile("\\$(?:[A-Za-z_\\P{ASCII}][\\w\\P{ASCII}]*+)?\\$");
-  private static final Pattern WORD = Pattern.compile("[A-Za-z_\\P{ASCII}][\\w$\\P{ASCII}]*+");
   private static final Pattern NUMBER =
       Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?");
-  private static final Pattern BLANK = Pattern.compile("[ \\t\\n\\r\\f]++|--[^\\n\\r]*+");
   private static final Pattern ESCAPE =
       Pattern.compile(
           "''|\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|u(\\p{XDigit}{4})|(.))", Pattern.DOTALL);
@@ -28,13 +27,13 @@ final class SqlLexer {
   private final Matcher matcher;
   private int index;
 
-  SqlLexer(SqlFragment text) {
+  public SqlLexer(SqlFragment text) {
     this.text = text;
     sql = text.sql();
-    matcher = BLANK.matcher(sql);
+    matcher = NUMBER.matcher(sql);
   }
 
-  static List<SqlToken> tokenizeSql(String sql) {
+  public static List<SqlToken> tokenizeSql(String sql) {
     var lexer = new SqlLexer(new SqlFragment(sql, 0));
     List<SqlToken> tokens = new ArrayList<>();
     for (SqlToken token = lexer.readToken(); token != null; token = lexer.readToken()) {
@@ -44,7 +43,7 @@ final class SqlLexer {
   }
 
   /** Returns the next token, or null at the end of the text. */
-  @Nullable SqlToken readToken() {
+  public @Nullable SqlToken readToken() {
     skipBlanks();
     if (index == sql.length()) {
       return null;
@@ -72,10 +71,11 @@ final class SqlLexer {
       index = bodyEnd + delimiter.length();
       return new SqlToken(Kind.STRING, body, start, index);
     }
-    if (consumePattern(WORD)) {
-      return new SqlToken(Kind.WORD, Ascii.toLowerCase(matcher.group()), start, index);
+    if (isWordStart(first)) {
+      skipWhile(next -> isWordStart(next) || isDigit(next) || next == '$');
+      return new SqlToken(Kind.WORD, Ascii.toLowerCase(sql.substring(start, index)), start, index);
     }
-    if (consumePattern(NUMBER)) {
+    if ((isDigit(first) || first == '.') && consumePattern(NUMBER)) {
       return new SqlToken(Kind.NUMBER, matcher.group(), start, index);
     }
     index++;
@@ -84,12 +84,33 @@ final class SqlLexer {
 
   private void skipBlanks() {
     while (true) {
+      skipWhile(
+          next -> next == ' ' || next == '\t' || next == '\n' || next == '\r' || next == '\f');
       if (sql.startsWith("/*", index)) {
         skipBlockComment();
-      } else if (!consumePattern(BLANK)) {
+      } else if (sql.startsWith("--", index)) {
+        skipWhile(next -> next != '\n' && next != '\r');
+      } else {
         return;
       }
     }
+  }
+
+  private void skipWhile(IntPredicate isSkipped) {
+    while (index < sql.length() && isSkipped.test(sql.charAt(index))) {
+      index++;
+    }
+  }
+
+  private static boolean isWordStart(int character) {
+    return (character >= 'a' && character <= 'z')
+        || (character >= 'A' && character <= 'Z')
+        || character == '_'
+        || character > Ascii.MAX;
+  }
+
+  private static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
   }
 
   private void skipBlockComment() {

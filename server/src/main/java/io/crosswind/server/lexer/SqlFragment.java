@@ -1,4 +1,4 @@
-package io.crosswind.server.session;
+package io.crosswind.server.lexer;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -11,7 +11,7 @@ import io.crosswind.planner.error.SqlState;
  */
 public record SqlFragment(String sql, int characterOffset) {
   /** Returns {@code failure} with its position relative to the client's message. */
-  QueryException relocateError(QueryException failure) {
+  public QueryException relocateError(QueryException failure) {
     QueryError error = failure.getError();
     if (error.position() == 0) {
       return failure;
@@ -20,13 +20,13 @@ public record SqlFragment(String sql, int characterOffset) {
   }
 
   /** Returns a syntax error at the UTF-16 index {@code index} of this text. */
-  QueryException createSyntaxError(String message, int index) {
+  public QueryException createSyntaxError(String message, int index) {
     int position = characterOffset + sql.codePointCount(0, index) + 1;
     return new QueryException(
         copyWithPosition(QueryError.of(SqlState.SYNTAX_ERROR, message), position));
   }
 
-  SqlFragment getSubstring(int start, int end) {
+  public SqlFragment getSubstring(int start, int end) {
     return new SqlFragment(
         sql.substring(start, end), characterOffset + sql.codePointCount(0, start));
   }

@@ -1,0 +1,202 @@
+package io.crosswind.server.local;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.lexer.QueryShape;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Analyzes a {@link QueryShape} once, and then only converts each query's literals. It lasts for
+ * one version of the logical schema. Grants are checked outside, for every query.
+ *
+ * <p>A template is PostgreSQL's analysis of the shape, so it holds for all values. It is used only
+ * if it reproduces the full analysis of one query, which shows that each parameter has the type
+ * that its literal had. Errors are never cached. See journal/local-analysis.md.
+ */
+final class AnalysisCache {
+  private static final int MAX_SQL_LENGTH = 50_000;
+  private static final int MAX_CACHED_CHARACTER_COUNT = 8 << 20;
+  private static final int ENTRY_OVERHEAD_CHARACTER_COUNT = 500;
+
+  /** The values of these types depend on the date, the search path or the roles. */
+  private static final Pattern CONTEXT_DEPENDENT_TYPE =
+      Pattern.compile(
+          "\\b(time(\\(\\d\\))? with time zone"
+              + "|reg(class|proc|procedure|oper|operator|type|collation|namespace|role))\\b");
+
+  private static final Pattern RELATIVE_TIME =
+      Pattern.compile("(?i)(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])");
+
+  private final QueryAnalyzer analyzer;
+  private final LiteralConverter converter;
+  private final Cache<Key, Entry> entries =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
+          .weigher(AnalysisCache::countCharacters)
+          .executor(Runnable::run)
+          .build();
+
+  private record Key(String sql, List<Integer> parameterTypeOids, SessionSettings settings) {}
+
+  private sealed interface Entry {}
+
+  /** A shape gets a template at its second query, so that a single query is analyzed only once. */
+  private enum State implements Entry {
+    SEEN_ONCE,
+    NO_TEMPLATE
+  }
+
+  /** Literal {@code literalIndexes[i]} stands between {@code texts[i]} and {@code texts[i + 1]}. */
+  private record Template(AnalyzedQuery query, List<String> texts, List<Integer> literalIndexes)
+      implements Entry {}
+
+  AnalysisCache(QueryAnalyzer analyzer, LiteralConverter converter) {
+    this.analyzer = analyzer;
+    this.converter = converter;
+  }
+
+  /** Returns what {@link QueryAnalyzer#analyzeQuery} would. */
+  AnalyzedQuery analyzeQuery(
+      String sql, List<Integer> parameterTypeOids, SessionSettings settings, LogicalSchema schema) {
+    QueryShape shape = findShape(sql, parameterTypeOids).orElse(null);
+    if (shape == null) {
+      return analyzer.analyzeQuery(sql, parameterTypeOids, settings, schema);
+    }
+    var key = new Key(shape.sql(), shape.parameterTypeOids(), settings);
+    if (entries.getIfPresent(key) instanceof Template template) {
+      Optional<AnalyzedQuery> query = fillTemplate(template, shape, sql, settings, schema);
+      if (query.isPresent()) {
+        Metrics.counter("crosswind.analyses", "cached", "true").increment();
+        return query.get();
+      }
+    }
+    Metrics.counter("crosswind.analyses", "cached", "false").increment();
+    AnalyzedQuery query = analyzer.analyzeQuery(sql, parameterTypeOids, settings, schema);
+    if (entries.asMap().putIfAbsent(key, State.SEEN_ONCE) == State.SEEN_ONCE
+        && entries.asMap().replace(key, State.SEEN_ONCE, State.NO_TEMPLATE)) {
+      createTemplate(shape, query, settings, schema)
+          .ifPresent(template -> entries.put(key, template));
+    }
+    return query;
+  }
+
+  private static Optional<QueryShape> findShape(String sql, List<Integer> parameterTypeOids) {
+    try {
+      return sql.length() > MAX_SQL_LENGTH || sql.indexOf('\0') >= 0
+          ? Optional.empty()
+          : QueryShape.create(sql, parameterTypeOids);
+    } catch (QueryException _) {
+      return Optional.empty(); // PostgreSQL reports the syntax error.
+    }
+  }
+
+  private Optional<Template> createTemplate(
+      QueryShape shape, AnalyzedQuery expected, SessionSettings settings, LogicalSchema schema) {
+    if (expected.tables().isEmpty()
+        || mayHaveRelativeTime(shape.sql())
+        || hasContextDependentType(expected)) {
+      return Optional.empty();
+    }
+    AnalyzedQuery query;
+    try {
+      query = analyzer.analyzeQuery(shape.sql(), shape.parameterTypeOids(), settings, schema);
+    } catch (QueryException _) {
+      return Optional.empty(); // For example, GROUP BY repeats an expression with a literal.
+    }
+    List<String> texts = new ArrayList<>();
+    List<Integer> literalIndexes = new ArrayList<>();
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(query.canonicalSql());
+    int copiedIndex = 0;
+    for (int index = 0; index < tokens.size(); index++) {
+      if (tokens.get(index).matches("$")) {
+        SqlToken number = tokens.get(index + 1);
+        int literalIndex = Integer.parseInt(number.value()) - shape.countClientParameters() - 1;
+        if (literalIndex >= 0) {
+          texts.add(query.canonicalSql().substring(copiedIndex, tokens.get(index).start()));
+          literalIndexes.add(literalIndex);
+          copiedIndex = number.end();
+        }
+      }
+    }
+    texts.add(query.canonicalSql().substring(copiedIndex));
+    return Optional.of(new Template(query, texts, literalIndexes))
+        .filter(template ->
+            fillTemplate(template, shape, expected.sql(), settings, schema)
+                .equals(Optional.of(expected)));
+  }
+
+  /** Returns empty if a literal is not a valid value of its type. */
+  private Optional<AnalyzedQuery> fillTemplate(
+      Template template,
+      QueryShape shape,
+      String sql,
+      SessionSettings settings,
+      LogicalSchema schema) {
+    AnalyzedQuery query = template.query();
+    int clientCount = shape.countClientParameters();
+    int totalCount = query.parameterTypeOids().size();
+    return converter
+        .convertLiterals(
+            shape.literals(),
+            query.parameterTypeOids().subList(clientCount, totalCount),
+            query.parameterTypes().subList(clientCount, totalCount),
+            settings)
+        .map(constants -> {
+          var canonicalSql = new StringBuilder(template.texts().getFirst());
+          for (int index = 0; index < template.literalIndexes().size(); index++) {
+            canonicalSql.append(constants.get(template.literalIndexes().get(index)));
+            canonicalSql.append(template.texts().get(index + 1));
+          }
+          return new AnalyzedQuery(
+              sql,
+              canonicalSql.toString(),
+              query.columns(),
+              query.parameterTypeOids().subList(0, clientCount),
+              query.parameterTypes().subList(0, clientCount),
+              query.tables(),
+              schema.catalog());
+        });
+  }
+
+  /** Returns whether a string in {@code sql} may spell a value such as {@code 'today'}. */
+  private static boolean mayHaveRelativeTime(String sql) {
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
+    for (int index = 1; index < tokens.size(); index++) {
+      SqlToken previous = tokens.get(index - 1);
+      SqlToken token = tokens.get(index);
+      // A continued or Unicode string may hide the word, and so may escapes in an array or row.
+      if (token.kind() == SqlToken.Kind.STRING
+          && (previous.kind() == SqlToken.Kind.STRING
+              || previous.matches("&")
+              || token.value().indexOf('\\') >= 0
+              || RELATIVE_TIME.matcher(token.value().replace("\"", "")).find())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasContextDependentType(AnalyzedQuery query) {
+    return Stream.concat(
+            Stream.of(query.canonicalSql()),
+            query.catalog().userTypes().stream().map(UserType::definition))
+        .anyMatch(CONTEXT_DEPENDENT_TYPE.asPredicate());
+  }
+
+  private static int countCharacters(Key key, Entry entry) {
+    return ENTRY_OVERHEAD_CHARACTER_COUNT
+        + key.sql().length()
+        + (entry instanceof Template template ? 3 * template.query().canonicalSql().length() : 0);
+  }
+}
