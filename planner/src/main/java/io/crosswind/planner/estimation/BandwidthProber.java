@@ -10,6 +10,9 @@ import java.util.Optional;
  * rate estimate up to the link's rate before a query needs it. Later probes are small. Their budget
  * follows the link's real traffic, so an unused link costs almost nothing, and part of it is saved
  * for the moment when something hints at a change.
+ *
+ * <p>A link in use also carries a sentinel each second: the smallest message that a tenfold drop
+ * delays measurably. A late sentinel is a hint.
  */
 public final class BandwidthProber {
   private static final int MIN_PROBE_BYTE_COUNT = 14 << 10;
@@ -20,11 +23,17 @@ public final class BandwidthProber {
   private static final int SLOW_LINK_PROBE_BYTE_COUNT = 4200;
 
   private static final double IDLE_BUDGET_BYTES_PER_SECOND = 120;
-  private static final double DEGRADED_BUDGET_BYTES_PER_SECOND = 3000;
+  private static final double ACTIVE_BUDGET_BYTES_PER_SECOND = 3000;
   private static final double TRAFFIC_BUDGET_FRACTION = 0.2;
   private static final double MAX_LINK_FRACTION = 0.003;
   private static final double BUDGET_CAPACITY = 5 * MIN_PROBE_BYTE_COUNT;
   private static final double MIN_INTERVAL_SECONDS = 1;
+  private static final double SENTINEL_INTERVAL_SECONDS = 0.8;
+  private static final int MAX_SENTINEL_BYTE_COUNT = 12 << 10;
+
+  /** A sentinel takes this many times the timing noise at the estimated rate. */
+  private static final double SENTINEL_NOISE_FRACTION = 0.36;
+
   private static final double PROBE_TIMEOUT_SECONDS = 10;
 
   /** The search ends with a probe that occupies the link for this long. */
@@ -40,6 +49,9 @@ public final class BandwidthProber {
   private final double repeatDelaySeconds;
   private final TokenBucket budget = new TokenBucket(BUDGET_CAPACITY);
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
+  private final RecentTraffic traffic = new RecentTraffic();
+  private double lastSentinelSeconds = Double.NEGATIVE_INFINITY;
+  private int unackedProbeByteCount;
   private double lastRestartSeconds = Double.NEGATIVE_INFINITY;
   private int searchByteCount = MIN_PROBE_BYTE_COUNT;
   private double repeatSeconds = Double.POSITIVE_INFINITY;
@@ -63,10 +75,18 @@ public final class BandwidthProber {
     if (!state.isUp()) {
       searchByteCount = MIN_PROBE_BYTE_COUNT;
     }
+    if (unackedProbeByteCount > 0 && link.getLastTransferSeconds() > lastProbeSeconds) {
+      // The last sender state may still include the probe and the sentinel before it.
+      link.finishProbe(nowSeconds, unackedProbeByteCount + MAX_SENTINEL_BYTE_COUNT);
+      unackedProbeByteCount = 0;
+    }
     boolean isAwaitingAck =
         link.getLastAckSeconds() < lastProbeSeconds
             && nowSeconds - lastProbeSeconds < PROBE_TIMEOUT_SECONDS;
-    if (!state.isUp() || !link.hasSettledRoundTrip() || !link.isIdle() || isAwaitingAck) {
+    if (!state.isUp()
+        || !link.hasSettledRoundTrip()
+        || !link.isIdle(searchByteCount > 0 ? 0 : MAX_SENTINEL_BYTE_COUNT)
+        || isAwaitingAck) {
       return Optional.empty();
     }
     if (nowSeconds > repeatSeconds) {
@@ -85,7 +105,12 @@ public final class BandwidthProber {
     if (byteCount > 0) {
       lastProbeSeconds = nowSeconds;
       handledHintCount = link.getHintCount();
+      unackedProbeByteCount = searchByteCount > 0 ? 0 : byteCount;
       creditedByteCount += byteCount;
+    } else if (isSentinelDue(nowSeconds, state)) {
+      lastSentinelSeconds = nowSeconds;
+      creditedByteCount += computeSentinelByteCount(state);
+      return Optional.of(new Probe(computeSentinelByteCount(state), false));
     }
     // A restart costs no bytes, and lets the next real transfer discover a recovery too.
     boolean restartsRateSearch =
@@ -110,12 +135,41 @@ public final class BandwidthProber {
   private double refillBudget(double nowSeconds, LinkState state) {
     double trafficByteCount = Math.max(0, link.getDeliveredByteCount() - creditedByteCount);
     creditedByteCount += trafficByteCount;
+    traffic.addBytes(nowSeconds, trafficByteCount);
     budget.addTokens(TRAFFIC_BUDGET_FRACTION * trafficByteCount);
     return budget.refillTokens(
         nowSeconds,
         Math.min(
             MAX_LINK_FRACTION * state.bytesPerSecond(),
-            link.isDegraded() ? DEGRADED_BUDGET_BYTES_PER_SECOND : IDLE_BUDGET_BYTES_PER_SECOND));
+            link.isDegraded() || traffic.isLinkInUse(nowSeconds)
+                ? ACTIVE_BUDGET_BYTES_PER_SECOND
+                : IDLE_BUDGET_BYTES_PER_SECOND));
+  }
+
+  private boolean isSentinelDue(double nowSeconds, LinkState state) {
+    double lastSampleSeconds =
+        Math.max(
+            lastSentinelSeconds,
+            Math.max(lastProbeSeconds, link.getLastTransferSeconds() - state.roundTripSeconds()));
+    return nowSeconds - lastSampleSeconds >= SENTINEL_INTERVAL_SECONDS
+        && needsSentinels(nowSeconds, state);
+  }
+
+  private boolean needsSentinels(double nowSeconds, LinkState state) {
+    double byteCount = computeSentinelByteCount(state);
+    return traffic.isLinkInUse(nowSeconds)
+        && !link.isDegraded()
+        && byteCount / SENTINEL_INTERVAL_SECONDS <= MAX_LINK_FRACTION * state.bytesPerSecond()
+        // On a fast or noisy link even the largest sentinel would show nothing.
+        && byteCount * 10 / state.bytesPerSecond() > 2.5 * link.getNoiseSeconds();
+  }
+
+  private int computeSentinelByteCount(LinkState state) {
+    return (int)
+        Math.clamp(
+            SENTINEL_NOISE_FRACTION * link.getNoiseSeconds() * state.bytesPerSecond(),
+            SLOW_LINK_PROBE_BYTE_COUNT,
+            MAX_SENTINEL_BYTE_COUNT);
   }
 
   /** The search is not charged to the budget: it grows only while the link proves to be faster. */
@@ -151,7 +205,8 @@ public final class BandwidthProber {
         link.getHintCount() > handledHintCount
             && nowSeconds - lastProbeSeconds > byteCount / maxBytesPerSecond;
     boolean isDue =
-        idleSeconds > Math.max(MIN_INTERVAL_SECONDS, byteCount / maxBytesPerSecond)
+        !needsSentinels(nowSeconds, state)
+            && idleSeconds > Math.max(MIN_INTERVAL_SECONDS, byteCount / maxBytesPerSecond)
             && (balance > BUDGET_CAPACITY / 2 + Math.min(byteCount, MIN_PROBE_BYTE_COUNT)
                 || (link.isDegraded() && balance > 0));
     if (isDue || ((isHinted || link.isStepSuspected()) && balance > 0)) {

@@ -175,6 +175,37 @@ public final class LinkEstimator {
     flushDeliveries(nowSeconds);
   }
 
+  /**
+   * Records that padding within TCP's initial window took {@code delaySeconds} at the bottleneck.
+   * Such a probe cannot measure a fast link, so one that clearly beats the estimate restores the
+   * link's normal rate.
+   */
+  public void recordPadding(double nowSeconds, double byteCount, double delaySeconds) {
+    double expectedSeconds = byteCount / getBytesPerSecond();
+    double bytesPerSecond = getBytesPerSecond();
+    if (delaySeconds > 3 * getNoiseSeconds()) {
+      bytesPerSecond =
+          Math.abs(Math.log(delaySeconds / expectedSeconds)) > Math.log(2)
+              ? byteCount / delaySeconds
+              : byteCount / Math.sqrt(delaySeconds * expectedSeconds);
+    } else if (delaySeconds < expectedSeconds / 2 && isSlowerThanAssumed()) {
+      bytesPerSecond = Math.max(peakBytesPerSecond, LinkState.UNMEASURED.bytesPerSecond());
+    }
+    if (bytesPerSecond != getBytesPerSecond()) {
+      changeCount += Math.abs(Math.log(bytesPerSecond / getBytesPerSecond())) > Math.log(2) ? 1 : 0;
+      logBandwidth.reset(
+          nowSeconds, Math.log(bytesPerSecond), MAX_LOG_DEVIATION * MAX_LOG_DEVIATION);
+    }
+  }
+
+  /** Evaluates a probe at its acknowledgement, which is earlier than the next sender state. */
+  void finishProbe(double nowSeconds, double byteCount) {
+    if (unackedByteCount <= byteCount) {
+      unackedByteCount = 0;
+      flushDeliveries(nowSeconds);
+    }
+  }
+
   /** Records the segments sent and retransmitted since the last call. */
   public void recordSegments(double nowSeconds, double sentCount, double retransmittedCount) {
     double decay =
@@ -246,14 +277,19 @@ public final class LinkEstimator {
     return getBytesPerSecond() < DEGRADED_FRACTION * peakBytesPerSecond;
   }
 
+  /** Returns whether the link is well below the rate that is assumed before any measurement. */
+  boolean isSlowerThanAssumed() {
+    return getBytesPerSecond() < DEGRADED_FRACTION * LinkState.UNMEASURED.bytesPerSecond();
+  }
+
   /** Returns the uncertainty of one acknowledgement's time. */
   double getNoiseSeconds() {
     return Math.max(MIN_TIMING_NOISE_SECONDS, 1.5 * jitters.computeQuantile(0.5, 0));
   }
 
-  /** Returns whether every acknowledgement so far has been evaluated and none is outstanding. */
-  boolean isIdle() {
-    return unackedByteCount == 0 && pendingByteCount == 0;
+  /** Returns whether every acknowledgement has been evaluated and few bytes are outstanding. */
+  boolean isIdle(double maxUnackedByteCount) {
+    return unackedByteCount <= maxUnackedByteCount && pendingByteCount == 0;
   }
 
   boolean isStepSuspected() {

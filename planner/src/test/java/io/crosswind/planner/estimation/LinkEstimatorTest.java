@@ -119,6 +119,33 @@ class LinkEstimatorTest {
         .isCloseTo(bytesPerSecond, withinPercentage(30));
   }
 
+  @Test
+  void findsDropOfLinkInUseWithinTwoSecondsWithoutATransfer() {
+    var prober = new BandwidthProber(link, 1);
+    runProbes(prober, 60, 1e7);
+    transfer(200_000, 0.02);
+    assertThat(runProbes(prober, 5, 1e7) / 5).isBetween(1e3, 0.002 * 1e7);
+    runProbes(prober, 1.6, 1e6);
+    assertThat(getBytesPerSecond()).isLessThan(2e6);
+  }
+
+  /** Returns the bytes of the probes that were sent. */
+  private double runProbes(BandwidthProber prober, double seconds, double bytesPerSecond) {
+    double sentByteCount = 0;
+    for (double endSeconds = nowSeconds + seconds; nowSeconds < endSeconds; nowSeconds += 0.05) {
+      link.recordSenderState(nowSeconds, 0, 0, 1e7);
+      int byteCount =
+          prober.chooseProbe(nowSeconds).map(BandwidthProber.Probe::byteCount).orElse(0);
+      if (byteCount > 0) {
+        double elapsedSeconds = ROUND_TRIP_SECONDS + byteCount / bytesPerSecond;
+        nowSeconds += elapsedSeconds;
+        sentByteCount += byteCount;
+        link.recordDelivery(nowSeconds, byteCount, elapsedSeconds);
+      }
+    }
+    return sentByteCount;
+  }
+
   private void recordRoundTrips(double seconds, int count) {
     for (int index = 0; index < count; index++) {
       nowSeconds += 0.4;

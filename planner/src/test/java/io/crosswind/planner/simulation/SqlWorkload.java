@@ -38,7 +38,7 @@ final class SqlWorkload {
       List.of(
           createTable("customers", 1, 200_000, "id 200000, team 2000, segment 8"),
           createTable("products", 1, 20_000, "id 20000, category 1000"),
-          createTable("invoices", 1, 3_000_000, "customer_id 200000, total 9000, week 1000"),
+          createTable("invoices", 1, 20_000_000, "customer_id 200000, total 9000, week 1000"),
           createTable(
               "orders",
               5,

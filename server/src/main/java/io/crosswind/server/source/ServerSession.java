@@ -48,7 +48,7 @@ public interface ServerSession extends AutoCloseable {
   /** Runs {@code action} on a connection that counts as one running statement. */
   <T> T readSchema(Function<SchemaReader, T> action, CancellationToken cancellation);
 
-  ProbeSample probeLoad(int clockReadCount);
+  ProbeSample probeLoad(int clockReadCount, int paddingByteCount);
 
   /** Returns the end of this primary's log. */
   String readLogPosition();

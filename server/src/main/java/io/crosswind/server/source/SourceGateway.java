@@ -102,11 +102,18 @@ public final class SourceGateway implements AutoCloseable {
     return servers.values().stream().map(OwnedServer::getActivity).toList();
   }
 
-  /** Measures load outside the slots. The server's clock is read {@code clockReadCount} times. */
-  public ProbeSample probeServer(String serverName, int clockReadCount) {
+  /**
+   * Measures load outside the slots. The server's clock is read {@code clockReadCount} times, and
+   * its answer is padded with {@code paddingByteCount} bytes.
+   */
+  public ProbeSample probeServer(String serverName, int clockReadCount, int paddingByteCount) {
     OwnedServer server = getServer(serverName);
     return nameSourceInErrors(
-        server, () -> server.awaitSession(new CancellationToken()).probeLoad(clockReadCount));
+        server,
+        () ->
+            server
+                .awaitSession(new CancellationToken())
+                .probeLoad(clockReadCount, paddingByteCount));
   }
 
   /** Sets how many statements may keep the server busy at once, within its connection limit. */

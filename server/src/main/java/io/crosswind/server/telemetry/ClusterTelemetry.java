@@ -226,7 +226,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
             .filter(node -> !node.equals(localNode))
             .toList();
     links.pollLinks(peers);
-    sites.pollServers();
+    sites.pollServers(isCpuSaturated());
     boolean isLive = config.get().planner().liveCosts();
     long localChangeCount = isLive ? links.getChangeCount() + sites.getChangeCount() : 0;
     List<Report> reports = new ArrayList<>(links.listReports(isLive));

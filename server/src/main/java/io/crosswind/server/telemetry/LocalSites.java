@@ -1,5 +1,8 @@
 package io.crosswind.server.telemetry;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.SiteMonitor;
@@ -7,16 +10,15 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.HerdRemedy;
+import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.source.ServerActivity;
 import io.crosswind.server.source.SourceGateway;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** The sites that this node measures: itself and the servers whose gateway it is. */
 final class LocalSites {
@@ -26,7 +28,7 @@ final class LocalSites {
   private final Consumer<WorkModel.ShapeEstimate> onWorkLearned;
   private final NodeMonitor node;
   private final Map<String, ServerMonitor> servers = new ConcurrentHashMap<>();
-  private volatile Map<String, String> regionsByServer = Map.of();
+  private final Map<String, RegionPath> pathsByRegion = new ConcurrentHashMap<>();
 
   LocalSites(
       Supplier<ClusterConfig> config,
@@ -43,36 +45,24 @@ final class LocalSites {
   StageTracker trackStage(Stage stage) {
     return switch (stage.site()) {
       case Site.Node _ -> node.trackStage(stage);
-      case Site.Server site ->
-          getServer(site.server())
-              .trackStage(
-                  stage,
-                  (byteCount, seconds) ->
-                      forEachServerOnPath(
-                          site.server(), monitor -> monitor.recordTransfer(byteCount, seconds)));
+      case Site.Server site -> getServer(site.server()).trackStage(stage);
     };
   }
 
-  void pollServers() {
-    Map<String, String> regions = new HashMap<>();
-    config.get().listServers().forEach(server -> regions.put(server.name(), server.region()));
-    List<ServerActivity> activities = gateway.listOwnedServers();
-    regions
-        .keySet()
-        .retainAll(activities.stream().map(ServerActivity::server).collect(Collectors.toSet()));
-    regionsByServer = regions;
-    Map<String, Long> countsByRegion =
-        regions.values().stream()
-            .collect(Collectors.groupingBy(region -> region, Collectors.counting()));
-    for (ServerActivity activity : activities) {
-      getServer(activity.server())
-          .takeSaturatedTransfer(activity.saturatedTransfer())
-          .ifPresent(transfer ->
-              forEachServerOnPath(
-                  activity.server(), monitor -> monitor.recordSaturatedTransfer(transfer)));
-      getServer(activity.server())
-          .pollServer(activity, countsByRegion.getOrDefault(regions.get(activity.server()), 1L));
+  void pollServers(boolean isCpuSaturated) {
+    Map<String, ServerActivity> activities =
+        Maps.uniqueIndex(gateway.listOwnedServers(), ServerActivity::server);
+    Multiset<String> serverRegions = HashMultiset.create();
+    Multiset<String> statementRegions = HashMultiset.create();
+    for (ServerConfig server : config.get().listServers()) {
+      ServerActivity activity = activities.get(server.name());
+      serverRegions.add(server.region());
+      statementRegions.add(server.region(), activity == null ? 0 : activity.runningCount());
     }
+    pathsByRegion.forEach((region, path) ->
+        path.recordActivity(
+            serverRegions.count(region), statementRegions.count(region), isCpuSaturated));
+    activities.forEach((server, activity) -> getServer(server).pollServer(activity));
   }
 
   void pollNode() {
@@ -101,18 +91,21 @@ final class LocalSites {
     return servers.values().stream().mapToLong(ServerMonitor::getChangeCount).sum();
   }
 
-  private void forEachServerOnPath(String fromServer, Consumer<ServerMonitor> action) {
-    Map<String, String> regions = regionsByServer;
-    regions.forEach((server, region) -> {
-      if (region.equals(regions.get(fromServer))) {
-        action.accept(getServer(server));
-      }
-    });
+  private RegionPath getPath(String server) {
+    String region =
+        config.get().listServers().stream()
+            .filter(each -> each.name().equals(server))
+            .map(ServerConfig::region)
+            .findFirst()
+            .orElse("");
+    return pathsByRegion.computeIfAbsent(region, _ -> new RegionPath());
   }
 
   private ServerMonitor getServer(String server) {
     return servers.computeIfAbsent(
         server,
-        _ -> new ServerMonitor(server, gateway, new SiteMonitor(1, workModel, onWorkLearned)));
+        _ ->
+            new ServerMonitor(
+                server, gateway, new SiteMonitor(1, workModel, onWorkLearned), getPath(server)));
   }
 }

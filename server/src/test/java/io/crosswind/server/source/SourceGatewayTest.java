@@ -424,10 +424,10 @@ class SourceGatewayTest {
         PostgresConnection other = server.openConnection("postgres")) {
       assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("100");
       other.executeScript("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-      ProbeSample sample = gateway.gateway.probeServer("s", 1000);
+      ProbeSample sample = gateway.gateway.probeServer("s", 1000, 0);
       assertThat(sample.busyBackendCount()).isEqualTo(1);
       assertThat(sample.cpuSeconds()).isPositive().isLessThanOrEqualTo(sample.elapsedSeconds());
-      assertThat(gateway.gateway.probeServer("s", 0).elapsedSeconds()).isZero();
+      assertThat(gateway.gateway.probeServer("s", 0, 11_000).elapsedSeconds()).isZero();
     }
   }
 

@@ -20,14 +20,6 @@ public final class BackgroundClient implements AutoCloseable {
   static final String CPU_BOUND_SQL =
       "SELECT count(*) FROM (SELECT generate_series(1, 1500000)) AS series";
 
-  /** Reads 1 MB at a random offset of the largest table. */
-  static final String IO_BOUND_SQL =
-      """
-      SELECT length(pg_read_binary_file(pg_relation_filepath(oid),
-                    (random() * least(relpages, 130000))::bigint * 8192, 1 << 20))
-      FROM (SELECT oid, relpages FROM pg_class ORDER BY relpages DESC LIMIT 1) AS largest\
-      """;
-
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
 
   private final AtomicLong successCount = new AtomicLong();

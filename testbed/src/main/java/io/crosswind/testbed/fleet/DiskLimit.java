@@ -20,12 +20,16 @@ final class DiskLimit {
   private static final String EVICTION_SCRIPT =
       """
       sync --file-system "$0"
-      mapfile -t files < <(find "$0" -type f -size +4M)
+      mapfile -t files < <(find "$0" "$1" -type f -size +4M)
       while sleep 1; do
         for file in "${files[@]}"; do dd if="$file" iflag=nocache count=0 status=none; done
       done\
       """;
 
+  /** Much more than the servers read between two evictions. */
+  private static final int LOAD_FILE_MEGABYTES = 512;
+
+  private final Path loadFile;
   private final Path cgroup;
 
   DiskLimit(FleetContext context, String serverName, Path dataDirectory, DiskSpec spec) {
@@ -47,11 +51,32 @@ final class DiskLimit {
       throw new TestbedException(
           "cannot throttle block device %s in %s".formatted(device, cgroup), e);
     }
+    loadFile = scope.getDirectory().resolve("disk-load");
+    if (!Files.exists(loadFile)) {
+      Commands.runCommand(
+          "dd",
+          "if=/dev/zero",
+          "of=" + loadFile,
+          "bs=1M",
+          "count=" + LOAD_FILE_MEGABYTES,
+          "oflag=direct");
+    }
     scope.startProcess(
         serverName + "-eviction",
-        List.of("bash", "-c", EVICTION_SCRIPT, dataDirectory.resolve("base").toString()),
+        List.of(
+            "bash",
+            "-c",
+            EVICTION_SCRIPT,
+            dataDirectory.resolve("base").toString(),
+            loadFile.toString()),
         Map.of(),
         context.getLogFile(serverName));
+  }
+
+  /** Returns a statement that reads 1 MB from the disk. */
+  String getLoadSql() {
+    return "SELECT length(pg_read_binary_file('%s', floor(random() * %d)::bigint << 20, 1 << 20))"
+        .formatted(loadFile, LOAD_FILE_MEGABYTES);
   }
 
   /** Limits a process and its current descendants. Later descendants inherit the limit. */

@@ -186,9 +186,9 @@ public final class PostgresServer {
     checkArgument(factor >= 1 && factor <= 50, "slowdown must be 1 to 50, got %s", factor);
     slowdownClients.forEach(BackgroundClient::close);
     slowdownClients.clear();
-    boolean isIoBound = diskLimit != null;
-    String sql = isIoBound ? BackgroundClient.IO_BOUND_SQL : BackgroundClient.CPU_BOUND_SQL;
-    double busyClientCount = factor == 1 ? 0 : factor * (isIoBound ? 1 : Math.max(1, cpuShare)) - 1;
+    String sql = diskLimit != null ? diskLimit.getLoadSql() : BackgroundClient.CPU_BOUND_SQL;
+    double busyClientCount =
+        factor == 1 ? 0 : factor * (diskLimit != null ? 1 : Math.max(1, cpuShare)) - 1;
     for (double remaining = busyClientCount; remaining > 0; remaining--) {
       slowdownClients.add(BackgroundClient.startBusyClient(this, sql, Math.min(1, remaining)));
     }

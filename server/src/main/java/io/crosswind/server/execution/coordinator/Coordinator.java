@@ -217,6 +217,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
       throw countRefusal(failure);
     }
     QueryEstimate estimate = estimateQuery(query, isStored);
+    services.telemetry().recordStart(estimate);
     QueryReport report =
         new QueryReport(
             QueryIds.createId(now),

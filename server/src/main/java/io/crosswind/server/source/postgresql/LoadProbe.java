@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 final class LoadProbe {
   private static final String SQL =
       """
-      SELECT b, e, c, date_part('epoch', clock_timestamp() - statement_timestamp()) AS s, x
+      SELECT b, e, c, date_part('epoch', clock_timestamp() - statement_timestamp()) AS s, x,
+             repeat('0', $2::int) AS p
       FROM (SELECT count(backend_xmin) FILTER (WHERE NOT is_own) AS b,
                    count(leader_pid) FILTER (WHERE is_own)
                      - count(wait_event) FILTER (WHERE is_own AND state = 'active') AS x
@@ -26,10 +27,13 @@ final class LoadProbe {
 
   private LoadProbe() {}
 
-  static CompletableFuture<ProbeSample> sendProbe(ControlConnection control, int clockReadCount) {
+  static CompletableFuture<ProbeSample> sendProbe(
+      ControlConnection control, int clockReadCount, int paddingByteCount) {
     long startNanos = System.nanoTime();
     return control
-        .submitCommand(Command.of(SQL, Integer.toString(clockReadCount)).withCaching())
+        .submitCommand(
+            Command.of(SQL, Integer.toString(clockReadCount), Integer.toString(paddingByteCount))
+                .withCaching())
         .thenApply(result -> {
           CommandResult.Row row = result.getFirstRow();
           double roundTripSeconds =

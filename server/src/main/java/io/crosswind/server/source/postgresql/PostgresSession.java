@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class PostgresSession implements ServerSession {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long KEEPALIVE_NANOS = Duration.ofSeconds(15).toNanos();
   private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** From this limit on, there is a second control connection, and one is left for a takeover. */
@@ -116,9 +117,12 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
-  public ProbeSample probeLoad(int clockReadCount) {
-    ProbeSample sample = sessionToken.await(LoadProbe.sendProbe(monitorControl, clockReadCount));
-    recordRoundTrip(sample.roundTripSeconds());
+  public ProbeSample probeLoad(int clockReadCount, int paddingByteCount) {
+    ProbeSample sample =
+        sessionToken.await(LoadProbe.sendProbe(monitorControl, clockReadCount, paddingByteCount));
+    if (paddingByteCount == 0) {
+      recordRoundTrip(sample.roundTripSeconds());
+    }
     return sample;
   }
 
@@ -230,7 +234,8 @@ final class PostgresSession implements ServerSession {
     while (!sessionToken.isCancelled()) {
       statementMonitor.sampleStatements(roundTripSeconds);
       for (ControlConnection control : controls) {
-        if (control.getIdleNanos() > HEARTBEAT_NANOS) {
+        if (control.getIdleNanos()
+            > (control.equals(monitorControl) ? HEARTBEAT_NANOS : KEEPALIVE_NANOS)) {
           var _ = control.sendHeartbeat().thenAccept(this::recordRoundTrip);
         }
       }

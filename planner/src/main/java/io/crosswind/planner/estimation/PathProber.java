@@ -1,0 +1,109 @@
+package io.crosswind.planner.estimation;
+
+import io.crosswind.planner.cost.LinkState;
+import java.util.OptionalDouble;
+
+/**
+ * Plans the probes on the WAN path from one region's servers to a gateway elsewhere. Only a server
+ * can send on that path, so a bandwidth probe is a census with a padded answer.
+ */
+public final class PathProber {
+  /** Fits TCP's initial window, so the padding needs no further round trip. */
+  private static final int PADDING_BYTE_COUNT = 11_000;
+
+  /** Enough on a slow link, and fits a window that losses have reduced. */
+  private static final int SMALL_PADDING_BYTE_COUNT = 3_500;
+
+  private static final double MAX_SLOW_BYTES_PER_SECOND = 400_000;
+  private static final double PADDING_INTERVAL_SECONDS = 0.9;
+  private static final double PADDING_LINK_FRACTION = 0.001;
+
+  /** The bytes of one census in one direction, with TCP headers and acknowledgements. */
+  private static final double CENSUS_BYTE_COUNT = 300;
+
+  private static final double CENSUS_LINK_FRACTION = 0.003;
+
+  /** Nothing measures an unused path, so its probes must fit a congested link. */
+  private static final double UNUSED_BYTES_PER_SECOND = 250_000;
+
+  private static final double MIN_WAN_ROUND_TRIP_SECONDS = 0.01;
+
+  /** A delay near a round trip is more likely a retransmission or a small window than the link. */
+  private static final double MAX_DELAY_FRACTION = 0.8;
+
+  private static final double MIN_LATE_SECONDS = 0.004;
+
+  private final TokenBucket budget = new TokenBucket(5 * PADDING_BYTE_COUNT);
+  private final RecentTraffic traffic = new RecentTraffic();
+  private double lastPaddingSeconds = Double.NEGATIVE_INFINITY;
+  private double unconfirmedSecondsPerByte = Double.NaN;
+  private boolean isConfirmationDue;
+  private boolean isWindowSmall;
+
+  public void recordResult(double nowSeconds, double byteCount) {
+    traffic.addBytes(nowSeconds, byteCount);
+  }
+
+  /** Returns the least interval between the censuses of each of the region's servers. */
+  public double computeCensusIntervalSeconds(double nowSeconds, LinkState path, int serverCount) {
+    // On a local path a low estimate means a busy gateway, which must not stop the probes.
+    if (path.roundTripSeconds() < MIN_WAN_ROUND_TRIP_SECONDS) {
+      return 0;
+    }
+    double bytesPerSecond =
+        traffic.isLinkInUse(nowSeconds)
+            ? path.bytesPerSecond()
+            : Math.min(path.bytesPerSecond(), UNUSED_BYTES_PER_SECOND);
+    return serverCount * CENSUS_BYTE_COUNT / (CENSUS_LINK_FRACTION * bytesPerSecond);
+  }
+
+  /** Returns the padding of a census that is sent now, or 0 if none is due. */
+  public int choosePadding(double nowSeconds, LinkEstimator estimator) {
+    LinkState path = estimator.getState(nowSeconds);
+    double balance = budget.refillTokens(nowSeconds, PADDING_LINK_FRACTION * path.bytesPerSecond());
+    boolean isDue =
+        isConfirmationDue
+            || (nowSeconds - lastPaddingSeconds >= PADDING_INTERVAL_SECONDS
+                && balance > 0
+                && (traffic.isLinkInUse(nowSeconds) || estimator.isSlowerThanAssumed()));
+    if (!isDue
+        || !estimator.hasSettledRoundTrip()
+        || path.roundTripSeconds() < MIN_WAN_ROUND_TRIP_SECONDS) {
+      return 0;
+    }
+    int byteCount =
+        isWindowSmall || path.bytesPerSecond() < MAX_SLOW_BYTES_PER_SECOND
+            ? SMALL_PADDING_BYTE_COUNT
+            : PADDING_BYTE_COUNT;
+    isConfirmationDue = false;
+    lastPaddingSeconds = nowSeconds;
+    budget.spendTokens(byteCount);
+    return byteCount;
+  }
+
+  /**
+   * Returns the time that the padding took at the bottleneck, if this probe shows it. A busy server
+   * or gateway also delays an answer, so an unexpected delay counts only once the next probe has it
+   * too.
+   */
+  public OptionalDouble evaluateProbe(int byteCount, double elapsedSeconds, LinkState path) {
+    double delaySeconds = Math.max(0, elapsedSeconds - path.roundTripSeconds());
+    boolean wasWindowSmall = isWindowSmall;
+    isWindowSmall = delaySeconds > MAX_DELAY_FRACTION * path.roundTripSeconds();
+    if (isWindowSmall) {
+      isConfirmationDue = !wasWindowSmall;
+      return OptionalDouble.empty();
+    }
+    double previousSeconds = unconfirmedSecondsPerByte * byteCount;
+    unconfirmedSecondsPerByte = Double.NaN;
+    if (!Double.isNaN(previousSeconds)) {
+      return OptionalDouble.of(Math.min(delaySeconds, previousSeconds));
+    }
+    if (delaySeconds > MIN_LATE_SECONDS + 1.5 * byteCount / path.bytesPerSecond()) {
+      unconfirmedSecondsPerByte = delaySeconds / byteCount;
+      isConfirmationDue = true;
+      return OptionalDouble.empty();
+    }
+    return OptionalDouble.of(delaySeconds);
+  }
+}
