@@ -7,7 +7,12 @@ package io.crosswind.server.source;
  * Not thread-safe.
  */
 final class DrainRateMeter {
-  private static final double MEMORY_SAMPLE_COUNT = 24;
+  /**
+   * The memory is at least as long as the queue. The rate is multiplied by the queue's length, so a
+   * shorter memory would turn its noise into swings of the predicted wait.
+   */
+  private static final double MIN_MEMORY_SAMPLE_COUNT = 24;
+
   private static final double MEMORY_SECONDS = 5;
   private static final double MIN_SAMPLE_COUNT = 6;
 
@@ -48,7 +53,7 @@ final class DrainRateMeter {
   /**
    * Ignores a statement during which the queue was empty, because the server may have had slack.
    */
-  void recordCompletion(Reading start, double idleSeconds) {
+  void recordCompletion(Reading start, double idleSeconds, int queuedCount) {
     if (start.queueGeneration() != queueGeneration) {
       return;
     }
@@ -57,7 +62,7 @@ final class DrainRateMeter {
       sample = Math.min(sample, MAX_OUTLIER_FACTOR * getDrainSlowdown());
     }
     double weight = Math.min(idleSeconds, MAX_SAMPLE_WEIGHT);
-    decaySamples(1 - 1 / MEMORY_SAMPLE_COUNT);
+    decaySamples(1 - 1 / Math.max(MIN_MEMORY_SAMPLE_COUNT, queuedCount));
     sampleCount++;
     weightSum += weight;
     weightedSampleSum += weight * sample;

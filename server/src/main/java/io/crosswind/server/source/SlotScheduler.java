@@ -187,7 +187,8 @@ final class SlotScheduler {
     advanceClock();
     if (runningSlots.remove(slot)) {
       if (slot.isFinished) {
-        drainRate.recordCompletion(requireNonNull(slot.startReading), slot.idleSeconds);
+        drainRate.recordCompletion(
+            requireNonNull(slot.startReading), slot.idleSeconds, queuedCount);
         getTransferBudget(slot.isExpectedLong()).recordCompletion(clock.getAsLong());
       }
       user.runningCount--;

@@ -3,6 +3,8 @@ package io.crosswind.testbed.client;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.testbed.client.QueryOutcome.Failed;
 import io.crosswind.testbed.client.QueryOutcome.Timing;
+import io.crosswind.testbed.process.Parallel;
+import io.crosswind.testbed.process.TestbedException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.jdbc.PgResultSet;
 
@@ -69,12 +72,29 @@ public final class JdbcClient implements QueryClient, AutoCloseable {
     }
   }
 
+  /**
+   * Fills the pool up to {@code connectionCount}, so that later queries do not time a handshake.
+   */
+  public void openIdleConnections(int connectionCount) {
+    Parallel.runForEach(
+        IntStream.range(idleConnections.size(), connectionCount).boxed().toList(),
+        _ -> {
+          try {
+            idleConnections.push(openConnection());
+          } catch (SQLException e) {
+            throw new TestbedException("cannot open an idle connection", e);
+          }
+        });
+  }
+
   private Connection acquireConnection() throws SQLException {
     Connection connection = idleConnections.poll();
-    if (connection == null) {
-      connection = connector.openConnection();
-      connection.setNetworkTimeout(Runnable::run, (int) timeout.plus(CANCEL_TIMEOUT).toMillis());
-    }
+    return connection == null ? openConnection() : connection;
+  }
+
+  private Connection openConnection() throws SQLException {
+    Connection connection = connector.openConnection();
+    connection.setNetworkTimeout(Runnable::run, (int) timeout.plus(CANCEL_TIMEOUT).toMillis());
     return connection;
   }
 

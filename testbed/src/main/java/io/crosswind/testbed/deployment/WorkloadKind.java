@@ -2,6 +2,7 @@ package io.crosswind.testbed.deployment;
 
 import io.crosswind.testbed.wan.Topology;
 import io.crosswind.testbed.workload.ArchiveWorkload;
+import io.crosswind.testbed.workload.DashboardWorkload;
 import io.crosswind.testbed.workload.FreightWorkload;
 import io.crosswind.testbed.workload.MeteringWorkload;
 import io.crosswind.testbed.workload.SqlLogicTestWorkload;
@@ -14,6 +15,7 @@ import java.util.List;
 public enum WorkloadKind {
   FREIGHT,
   METERING,
+  DASHBOARD,
   ARCHIVE,
   TPCH,
   TPCDS,
@@ -30,6 +32,7 @@ public enum WorkloadKind {
       case TPCDS -> TpcdsWorkload.createWorkload(regions, sourceCount, scale);
       case SQLLOGICTEST -> SqlLogicTestWorkload.createWorkload(regions, sourceCount, scale);
       case METERING -> MeteringWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);
+      case DASHBOARD -> DashboardWorkload.createWorkload(regions, scale);
       case TPCH -> TpchWorkload.createWorkload(regions, sourceCount, scale);
     };
   }

@@ -7,10 +7,12 @@ import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadOptions;
 import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.workload.DashboardWorkload;
 import io.crosswind.testbed.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -32,10 +34,16 @@ public final class ExperimentCommand implements Callable<Integer> {
     OVERHEAD,
     REGRET,
     HERDING,
-    OVERLOAD
+    OVERLOAD,
+    BURST,
+    NODE_LOSS,
+    FAIRNESS,
+    CLEANUP,
+    SOURCE_IMPACT
   }
 
   private static final int TRACKING_STEP_COUNT = 4;
+  private static final int BURST_COUNT = 5;
 
   @Mixin private DeploymentOptions deploymentOptions = new DeploymentOptions();
   @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions(/* defaultScale= */ 0.2);
@@ -49,11 +57,19 @@ public final class ExperimentCommand implements Callable<Integer> {
   @Option(names = "--layout", description = "${COMPLETION-CANDIDATES}")
   private Layout layout = Layout.REGIONAL;
 
-  @Option(names = "--rate", description = "Queries per hour in STEADY, SHIFTING and TRACKING.")
+  @Option(
+      names = "--rate",
+      description = "Queries per hour in STEADY, SHIFTING, TRACKING and SOURCE_IMPACT.")
   private double queriesPerHour = 30_000;
 
   @Option(names = "--multiple", split = ",", description = "Multiples of the capacity in OVERLOAD.")
   private List<Integer> multiples = List.of(2, 5, 10);
+
+  @Option(
+      names = "--policy",
+      split = ",",
+      description = "Sets of remedies that HERDING compares: ${COMPLETION-CANDIDATES}")
+  private List<HerdingExperiment.Policy> policies = List.of(HerdingExperiment.Policy.ALL);
 
   @Option(names = "--duration-s", description = "Length of each run.")
   private int durationSeconds = 250;
@@ -70,18 +86,21 @@ public final class ExperimentCommand implements Callable<Integer> {
         queriesPerHour > 0 && durationSeconds >= 10,
         "--rate must be positive and --duration-s at least 10");
     Workload workload = workloadOptions.createWorkload();
+    checkArgument(
+        workload.name().equals(DashboardWorkload.NAME)
+            || Collections.disjoint(experiments, List.of(Experiment.FAIRNESS, Experiment.CLEANUP)),
+        "FAIRNESS and CLEANUP need --workload dashboard");
     try (Deployment deployment =
         deploymentOptions.startDeployment(
             workload, /* simulatesWan= */ true, outputDirectory.resolve("logs"))) {
-      deployment.fleet().startCluster(deployment.createClusterSpec(layout));
-      try (var session = new Session(deployment)) {
+      try (var session = new Session(deployment, deployment.createClusterSpec(layout))) {
         runExperiments(session);
       }
     }
     return 0;
   }
 
-  private void runExperiments(Session session) throws IOException {
+  private void runExperiments(Session session) throws IOException, SQLException {
     if (experiments.contains(Experiment.UNSEEN)) {
       AccuracyExperiment.measureUnseenTemplates(session, outputDirectory);
     }
@@ -96,7 +115,19 @@ public final class ExperimentCommand implements Callable<Integer> {
             new TrackingExperiment(session, queriesPerHour).measureSteps(TRACKING_STEP_COUNT);
         case OVERHEAD -> new OverheadExperiment(session).measureOverhead();
         case REGRET -> new RegretExperiment(session).measureRegret();
-        case HERDING -> new HerdingExperiment(session).measureShares(durationSeconds);
+        case HERDING ->
+            new HerdingExperiment(session, durationSeconds)
+                .comparePolicies(policies, outputDirectory.resolve("herding.svg"));
+        case BURST -> new BurstExperiment(session).measureBursts(BURST_COUNT);
+        case NODE_LOSS -> new NodeLossExperiment(session).measureNodeLoss();
+        case FAIRNESS -> new FairnessExperiment(session, durationSeconds).measureFairness();
+        case CLEANUP -> {
+          try (var cleanup = new CleanupExperiment(session)) {
+            cleanup.measureCleanup();
+          }
+        }
+        case SOURCE_IMPACT ->
+            new SourceImpactExperiment(session, durationSeconds, queriesPerHour).measureImpact();
         case OVERLOAD ->
             new OverloadExperiment(session).measureOverload(durationSeconds, multiples);
       }

@@ -1,75 +1,140 @@
 package io.crosswind.testbed.experiment;
 
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.crosswind.testbed.benchmark.Disturbance;
 import io.crosswind.testbed.benchmark.DisturbancePlayer;
-import io.crosswind.testbed.process.Parallel;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Keeps 200 queries in flight from all nodes on the most used source with a replica, slows its
- * primary four times halfway through, and prints the primary's share of each second's queries.
+ * Keeps 200 queries in flight from all nodes, slows the primary of the most used source four times
+ * halfway through, and plots which server answered the queries that were submitted in each second.
  */
-record HerdingExperiment(Session session) {
+record HerdingExperiment(Session session, int seconds) {
   private static final int CLIENT_COUNT = 200;
   private static final int SETTLING_SECONDS = 3;
 
-  void measureShares(int seconds) {
-    String source = findMostUsedSource();
+  /** Clients go on for this long after the last measured second, so that the queues stay full. */
+  private static final int TAIL_SECONDS = 6;
+
+  /** The remedies that are on. */
+  enum Policy {
+    GREEDY("Greedy, on a view up to 2 s old"),
+    RANDOM_TIES("Old view, random ties", "random_ties"),
+    LATE_BINDING("Old view, late binding", "late_binding"),
+    LIVE_BACKLOG("Live backlog, random ties", "live_backlog", "random_ties"),
+    DRAIN_RATE(
+        "Live backlog, random ties, drain rate", "live_backlog", "random_ties", "drain_rate"),
+    ALL("All remedies", "live_backlog", "random_ties", "drain_rate", "late_binding");
+
+    private final String title;
+    private final ImmutableList<String> remedies;
+
+    Policy(String title, String... remedies) {
+      this.title = title;
+      this.remedies = ImmutableList.copyOf(remedies);
+    }
+  }
+
+  void comparePolicies(List<Policy> policies, Path plotFile) throws IOException {
+    String source =
+        Collections.max(
+                session.measureWork(session.warmUp(3)).entrySet(), Map.Entry.comparingByValue())
+            .getKey();
+    var plot = new SharePlot(seconds, seconds / 2);
+    for (Policy policy : policies) {
+      session.configurePlanner(Map.of("herd_remedies", policy.remedies));
+      System.out.println(policy.title);
+      measureShares(source, policy, plot);
+    }
+    session.configurePlanner(Map.of());
+    plot.writeFile(plotFile);
+    System.out.println("plot: " + plotFile);
+  }
+
+  private void measureShares(String source, Policy policy, SharePlot plot) {
     double startSeconds = session.readSeconds();
+    int stepSecond = seconds / 2;
     List<Session.Execution> executions;
     var slowdown =
-        new Disturbance(seconds / 2.0, seconds, new Disturbance.SourceSlowdown(source, 4));
+        new Disturbance(
+            stepSecond, seconds + TAIL_SECONDS, new Disturbance.SourceSlowdown(source, 4));
     try (var _ = new DisturbancePlayer(session.getFleet(), List.of(slowdown))) {
       executions =
           session.runClosedLoop(
-              session.getFleet().getNodes(), CLIENT_COUNT, seconds, session::drawQuery);
+              session.getFleet().getNodes(),
+              CLIENT_COUNT,
+              seconds + TAIL_SECONDS,
+              session::drawQuery);
     }
-    List<Session.Execution> answered =
-        executions.stream().filter(execution -> execution.findTiming() != null).toList();
-    int[] primaryCounts = new int[seconds + 1];
-    int[] totalCounts = new int[seconds + 1];
-    // A report comes from its coordinator, which may be a WAN round trip away.
-    var reports = new ConcurrentHashMap<Session.Execution, JsonNode>();
-    Parallel.runForEach(
-        Lists.partition(answered, 1 + answered.size() / 50),
-        group ->
-            group.forEach(execution -> reports.put(execution, session.fetchReport(execution))));
-    for (Session.Execution execution : answered) {
-      int second = Math.min(seconds, (int) (execution.startSeconds() - startSeconds));
-      for (JsonNode snapshot : requireNonNull(reports.get(execution)).path("snapshots")) {
-        if (snapshot.path("source").asText().equals(source)) {
-          totalCounts[second]++;
-          primaryCounts[second] += snapshot.path("server").asText().equals(source) ? 1 : 0;
-        }
-      }
-    }
-    List<Long> percents =
-        IntStream.range(0, seconds)
-            .mapToObj(second ->
-                Math.round(100.0 * primaryCounts[second] / Math.max(1, totalCounts[second])))
-            .toList();
+    Map<Session.Execution, JsonNode> reports = session.fetchReports(executions);
+    Map<String, List<Long>> percentsByServer = computeShares(reports, source, startSeconds);
+    List<Long> percents = percentsByServer.getOrDefault(source, Collections.nCopies(seconds, 0L));
+    double p99Seconds = computePercentile(99, reports.keySet(), Session.Execution::seconds);
+    double endSeconds = startSeconds + seconds;
+    double goodput =
+        (double) reports.keySet().stream().filter(each -> each.getEndSeconds() < endSeconds).count()
+            / seconds;
     System.out.printf(
-        "%d of %d queries answered, %.0f/s, p50 %.2f s, p99 %.2f s%nshare of %s each second: %s%n",
-        answered.size(),
+        "  %d of %d queries answered, %.1f/s, p50 %.2f s, p99 %.2f s, %.2f switches per query%n"
+            + "  share of %s each second: %s%n",
+        reports.size(),
         executions.size(),
-        (double) answered.size() / seconds,
-        computePercentile(50, answered, Session.Execution::seconds),
-        computePercentile(99, answered, Session.Execution::seconds),
+        goodput,
+        computePercentile(50, reports.keySet(), Session.Execution::seconds),
+        p99Seconds,
+        reports.values().stream()
+            .mapToInt(report -> report.path("plan_switches").asInt())
+            .average()
+            .orElse(0),
         source,
         percents);
-    printSpread("before the slowdown", percents.subList(SETTLING_SECONDS, seconds / 2));
-    printSpread("from 3 s after it", percents.subList(seconds / 2 + SETTLING_SECONDS, seconds));
+    // A query that is submitted shortly before the slowdown is still queued when it begins.
+    int firstAffectedSecond =
+        (int) (stepSecond - computePercentile(50, reports.keySet(), Session.Execution::seconds));
+    printSpread(
+        "before the slowdown",
+        percents.subList(SETTLING_SECONDS, Math.max(SETTLING_SECONDS, firstAffectedSecond)));
+    printSpread("from 3 s after it", percents.subList(stepSecond + SETTLING_SECONDS, seconds));
+    plot.addPanel(
+        "%s: %.0f queries/s, p99 %.1f s".formatted(policy.title, goodput, p99Seconds),
+        percentsByServer);
+  }
+
+  private Map<String, List<Long>> computeShares(
+      Map<Session.Execution, JsonNode> reports, String source, double startSeconds) {
+    List<TreeMultiset<String>> serversBySecond =
+        Stream.generate(TreeMultiset::<String>create).limit(seconds).toList();
+    reports.forEach((execution, report) -> {
+      int second = (int) (execution.startSeconds() - startSeconds);
+      for (JsonNode snapshot : report.path("snapshots")) {
+        if (second < seconds && snapshot.path("source").asText().equals(source)) {
+          serversBySecond.get(second).add(snapshot.path("server").asText());
+        }
+      }
+    });
+    Map<String, List<Long>> percentsByServer = new TreeMap<>();
+    for (Multiset<String> usedServers : serversBySecond) {
+      for (String name : usedServers.elementSet()) {
+        percentsByServer.computeIfAbsent(
+            name,
+            _ ->
+                serversBySecond.stream()
+                    .map(each -> Math.round(100.0 * each.count(name) / Math.max(1, each.size())))
+                    .toList());
+      }
+    }
+    return percentsByServer;
   }
 
   private static void printSpread(String label, List<Long> percents) {
@@ -81,21 +146,5 @@ record HerdingExperiment(Session session) {
         percents.stream().filter(percent -> Math.abs(percent - median) <= 10).count(),
         percents.size(),
         computePercentile(100, percents, percent -> Math.abs(percent - median)));
-  }
-
-  private String findMostUsedSource() {
-    Map<String, Double> millisBySource = new HashMap<>();
-    for (Session.Execution execution : session.warmUp(3)) {
-      if (execution.findTiming() != null) {
-        for (JsonNode stage : session.fetchReport(execution).path("stages")) {
-          millisBySource.merge(
-              stage.path("site").asText(), stage.path("source_ms").asDouble(), Double::sum);
-        }
-      }
-    }
-    return Collections.max(
-            session.getWorkload().sources(),
-            Comparator.comparingDouble(source -> millisBySource.getOrDefault(source.name(), 0.0)))
-        .name();
   }
 }

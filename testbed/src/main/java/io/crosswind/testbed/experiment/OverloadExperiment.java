@@ -37,6 +37,8 @@ record OverloadExperiment(Session session) {
             seconds);
     System.out.printf(
         "capacity %.1f queries/s; median latency %.3f s without load%n", capacity, normalSeconds);
+    // Each accepted query holds a connection while it waits.
+    session.openConnections((int) (1.5 * capacity * MAX_QUEUE_MILLIS / 1000 / nodes.size()));
     for (int multiple : multiples) {
       Trace trace = session.generateTrace(Scenario.STEADY, seconds, 3600 * capacity * multiple);
       startSeconds = session.readSeconds();
@@ -128,8 +130,7 @@ record OverloadExperiment(Session session) {
     return (double)
             executions.stream()
                 .filter(execution -> execution.findTiming() != null)
-                .mapToDouble(
-                    execution -> execution.startSeconds() + execution.seconds() - startSeconds)
+                .mapToDouble(execution -> execution.getEndSeconds() - startSeconds)
                 .filter(endSeconds -> endSeconds > seconds / 3 && endSeconds <= seconds)
                 .count()
         / (seconds * 2 / 3);

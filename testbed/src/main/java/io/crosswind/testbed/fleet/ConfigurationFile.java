@@ -15,6 +15,11 @@ public final class ConfigurationFile {
 
   private ConfigurationFile() {}
 
+  /** Replaces the file of a running cluster, whose nodes apply it within a few seconds. */
+  public static void rewriteFile(Fleet fleet, ClusterSpec cluster) {
+    writeFile(fleet.getConfigurationFile(), fleet, cluster, fleet.getNodes());
+  }
+
   static void writeFile(Path file, Fleet fleet, ClusterSpec cluster, List<CrosswindNode> nodes) {
     writeFile(
         file,

@@ -1,0 +1,49 @@
+package io.crosswind.testbed.experiment;
+
+import io.crosswind.testbed.fleet.PostgresServer;
+import io.crosswind.testbed.process.TestbedException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Watches {@code pg_stat_activity} of some servers for Crosswind's sessions. */
+final class SourceActivity implements AutoCloseable {
+  /** Probes and schema checks, which belong to no query, end within the minimum age. */
+  private static final String COUNT_SQL =
+      """
+      SELECT count(*) FROM pg_stat_activity
+      WHERE usename = '%s' AND xact_start < clock_timestamp() - interval '100 ms'\
+      """
+          .formatted(PostgresServer.READER_USER);
+
+  private final List<Connection> connections = new ArrayList<>();
+
+  SourceActivity(List<PostgresServer> servers) throws SQLException {
+    for (PostgresServer server : servers) {
+      connections.add(server.openAdminConnection());
+    }
+  }
+
+  /** Returns the number of statements and transactions that are older than 100 ms. */
+  int countTransactions() {
+    int transactionCount = 0;
+    for (Connection connection : connections) {
+      try (var statement = connection.createStatement();
+          var rows = statement.executeQuery(COUNT_SQL)) {
+        rows.next();
+        transactionCount += rows.getInt(1);
+      } catch (SQLException failure) {
+        throw new TestbedException("cannot read pg_stat_activity", failure);
+      }
+    }
+    return transactionCount;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (Connection connection : connections) {
+      connection.close();
+    }
+  }
+}
