@@ -151,4 +151,13 @@ final class Blocks {
         ? OptionalLong.empty()
         : OptionalLong.of(value);
   }
+
+  /** Returns the count plus the offset of {@code limit}, if both are constants. */
+  static OptionalLong countLeadingRows(Query.Limit limit) {
+    OptionalLong count = readCount(limit.count());
+    OptionalLong offset = limit.offset() == null ? OptionalLong.of(0) : readCount(limit.offset());
+    return count.isPresent() && offset.isPresent()
+        ? OptionalLong.of(count.getAsLong() + offset.getAsLong())
+        : OptionalLong.empty();
+  }
 }

@@ -3,7 +3,6 @@ package io.crosswind.planner.optimizer;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
-import io.crosswind.planner.sql.Expression.Column;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.FromEntry.Table;
@@ -13,11 +12,8 @@ import io.crosswind.planner.sql.Query.SetOperation;
 import io.crosswind.planner.sql.Query.With;
 import io.crosswind.planner.sql.Trees;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /**
  * Gives each reader of a WITH query its own copy, so that its filters and keys reach the tables.
@@ -60,7 +56,8 @@ final class CommonTableCopier {
           && !Blocks.hasGuardedReader(
               result, new FromEntry.CommonTableReference(table.name()), context.types)) {
         copiedEntryCount += entryCount;
-        result = Blocks.replaceReferences(result, table, () -> renameEntries(table.query()));
+        result =
+            Blocks.replaceReferences(result, table, () -> context.renameEntries(table.query()));
       }
     }
     return result;
@@ -124,31 +121,5 @@ final class CommonTableCopier {
           !context.types.isByteComparable(context.types.getType(call.arguments().getFirst()));
       default -> true;
     };
-  }
-
-  private Query renameEntries(Query query) {
-    Map<String, String> newAliases = new HashMap<>();
-    Expressions.listEntries(query)
-        .forEach(
-            entry -> newAliases.put(entry.alias(), context.aliases.createAlias(entry.alias())));
-    UnaryOperator<FromEntry> renamer =
-        entry ->
-            new FromEntry(
-                newAliases.getOrDefault(entry.alias(), entry.alias()),
-                entry.relation(),
-                entry.columnNames(),
-                entry.joinType(),
-                entry.on());
-    Query renamed =
-        Trees.rewriteBlocks(
-            Trees.rewrite(
-                query,
-                node ->
-                    node instanceof Column(var alias, var name)
-                        ? new Column(newAliases.getOrDefault(alias, alias), name)
-                        : node),
-            select -> select.withFrom(Trees.mapList(select.from(), renamer)));
-    context.types.defineEntries(renamed);
-    return renamed;
   }
 }

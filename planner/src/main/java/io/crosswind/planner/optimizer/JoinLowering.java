@@ -1,9 +1,7 @@
 package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.plan.Operation.JoinType;
-import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
-import io.crosswind.planner.sql.Expression.Cast;
 import io.crosswind.planner.sql.Expression.Column;
 import io.crosswind.planner.sql.Expression.Not;
 import io.crosswind.planner.sql.Expression.Operator;
@@ -172,9 +170,10 @@ final class JoinLowering {
   private Optional<List<Column>> findKeyPair(Expression conjunct, FromEntry entry) {
     if (conjunct instanceof Operator(var symbol, var left, var right)
         && symbol.equals("=")
-        && removeLosslessCast(left) instanceof Column first
-        && removeLosslessCast(right) instanceof Column second
-        && hasByteEquality(context.types.getType(first), context.types.getType(second))) {
+        && ByteEquality.removeLosslessCast(context.types, left) instanceof Column first
+        && ByteEquality.removeLosslessCast(context.types, right) instanceof Column second
+        && ByteEquality.hasByteEquality(
+            context.types, context.types.getType(first), context.types.getType(second))) {
       return Stream.of(List.of(first, second), List.of(second, first))
           .filter(pair ->
               joinedAliases.contains(pair.getFirst().relation())
@@ -182,30 +181,6 @@ final class JoinLowering {
           .findFirst();
     }
     return Optional.empty();
-  }
-
-  private Expression removeLosslessCast(Expression expression) {
-    if (expression instanceof Cast(Column column, var type)) {
-      ValueType columnType = context.types.getType(column);
-      if ((type.equals("text") && isUnpaddedText(columnType))
-          || Types.isWiderInteger(type, columnType.name())) {
-        return column;
-      }
-    }
-    return expression;
-  }
-
-  private boolean hasByteEquality(ValueType first, ValueType second) {
-    return context.types.isByteComparable(first)
-        && context.types.isByteComparable(second)
-        && Objects.equals(first.collation(), second.collation())
-        && (first.name().equals(second.name())
-            || (Types.isInteger(first.name()) && Types.isInteger(second.name()))
-            || (isUnpaddedText(first) && isUnpaddedText(second)));
-  }
-
-  private static boolean isUnpaddedText(ValueType type) {
-    return Set.of("text", "character varying").contains(Types.getBaseName(type));
   }
 
   /** A node applies no reductions. */

@@ -81,6 +81,9 @@ final class PartitionSelector {
 
   /** Returns the filter with the fewest keys among those that {@code step} applies, if it helps. */
   static @Nullable PartitionFilter findSelectiveFilter(Step step) {
+    if (step.filtering() != null) {
+      return null;
+    }
     PartitionFilter best = null;
     double bestKeyCount = MAX_KEYS_PER_PARTITION * step.getFragment().sources().size();
     for (PartitionFilter filter : step.vertex().partitionFilters()) {

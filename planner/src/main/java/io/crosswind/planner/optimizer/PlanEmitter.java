@@ -80,7 +80,7 @@ final class PlanEmitter {
             new Plan(List.copyOf(stages.values()), result),
             root,
             coordinator,
-            keys -> createInput(InputUse.ofKeys(keys), false, List.of()));
+            keys -> createInput(InputUse.ofKeys(List.of(keys)), false, List.of()));
   }
 
   /** A node step that only one other reads, on the same node, is a subquery of that one. */
@@ -145,11 +145,23 @@ final class PlanEmitter {
     }
     List<Long> producerIds = stageIdsByStep.get(step.key());
     if (producerIds == null) {
-      producerIds =
-          step.getFragment().isAtSources() ? emitSourceStages(step) : List.of(emitNodeStage(step));
+      producerIds = emitStages(step);
       stageIdsByStep.put(step.key(), producerIds);
     }
     return new Input(producerIds, use.projection(), use.types(), isRequired, lookupColumns);
+  }
+
+  private List<Long> emitStages(Step step) {
+    Step.Filtering filtering = step.filtering();
+    if (filtering == null) {
+      return step.getFragment().isAtSources()
+          ? emitSourceStages(step)
+          : List.of(emitNodeStage(step));
+    }
+    return new GatewayFilterEmitter(stages, step, filtering)
+        .emitFilters(
+            createInput(InputUse.ofAllColumns(filtering.scan()), false, List.of()),
+            createInput(InputUse.ofKeys(filtering.filter().listKeys(step)), false, List.of()));
   }
 
   private List<Long> emitSourceStages(Step step) {
@@ -363,7 +375,7 @@ final class PlanEmitter {
     return stage.id();
   }
 
-  private static Work scaleWork(Work work, double factor) {
+  static Work scaleWork(Work work, double factor) {
     return factor == 1
         ? work
         : new Work(

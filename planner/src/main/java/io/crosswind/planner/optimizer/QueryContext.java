@@ -8,10 +8,12 @@ import io.crosswind.planner.sql.AliasGenerator;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.Column;
+import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.FromEntry.Derived;
 import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.Select;
+import io.crosswind.planner.sql.Trees;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** What all planning steps of one query share. Confined to one thread at a time. */
@@ -159,6 +162,32 @@ final class QueryContext {
     FromEntry entry = FromEntry.of(aliases.createAlias("derived"), new Derived(query), names);
     types.defineEntry(entry);
     return entry;
+  }
+
+  /** Returns a copy of {@code query} whose entries have new aliases. */
+  Query renameEntries(Query query) {
+    Map<String, String> newAliases = new HashMap<>();
+    Expressions.listEntries(query)
+        .forEach(entry -> newAliases.put(entry.alias(), aliases.createAlias(entry.alias())));
+    UnaryOperator<FromEntry> renamer =
+        entry ->
+            new FromEntry(
+                newAliases.getOrDefault(entry.alias(), entry.alias()),
+                entry.relation(),
+                entry.columnNames(),
+                entry.joinType(),
+                entry.on());
+    Query renamed =
+        Trees.rewriteBlocks(
+            Trees.rewrite(
+                query,
+                node ->
+                    node instanceof Column(var alias, var name)
+                        ? new Column(newAliases.getOrDefault(alias, alias), name)
+                        : node),
+            select -> select.withFrom(Trees.mapList(select.from(), renamer)));
+    types.defineEntries(renamed);
+    return renamed;
   }
 
   /** Returns {@code SELECT * FROM (query)}. */

@@ -1,5 +1,7 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
@@ -8,14 +10,18 @@ import io.crosswind.planner.sql.FromEntry.SystemTable;
 import io.crosswind.planner.sql.FromEntry.Table;
 import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.SqlParser;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /** The entry point of planning. */
 public final class QueryPlanner {
+  /** Less than this crosses a link in a fraction of the round trip that a late fetch adds. */
+  private static final double MIN_LATE_FETCH_BYTES = 1e6;
+
   private QueryPlanner() {}
 
   /**
@@ -26,29 +32,53 @@ public final class QueryPlanner {
   public static PlanSpace createPlanSpace(PlanningRequest request) {
     QueryContext context = new QueryContext(request);
     Query query = bindQuery(context);
-    PlanSpace shared = createPlanSpace(context, query);
-    if (Expressions.listEntries(query).stream()
-        .noneMatch(entry -> entry.relation() instanceof CommonTableReference)) {
-      return shared;
+    PlanSpace space = createPlanSpace(context, query);
+    if (context.isEnabled(Rewrite.LATE_FETCH) && context.isEnabled(Rewrite.SEMI_JOIN_REDUCTION)) {
+      space =
+          addAlternative(
+              context,
+              space,
+              (newContext, bound) ->
+                  new LateFetcher(newContext)
+                      .deferWideColumns(new BlockSimplifier(newContext).simplifyQuery(bound)),
+              QueryPlanner::readsManyBytes);
     }
-    QueryContext copyContext = new QueryContext(request);
-    return new CommonTableCopier(copyContext)
-        .copyCommonTables(bindQuery(copyContext))
-        .map(copied ->
-            combinePlanSpaces(shared, createPlanSpace(copyContext, copied), context.isRandom()))
-        .orElse(shared);
+    if (Expressions.listEntries(query).stream()
+        .anyMatch(entry -> entry.relation() instanceof CommonTableReference)) {
+      space =
+          addAlternative(
+              context,
+              space,
+              (newContext, bound) -> new CommonTableCopier(newContext).copyCommonTables(bound),
+              _ -> true);
+    }
+    return space;
   }
 
-  private static PlanSpace combinePlanSpaces(PlanSpace first, PlanSpace second, boolean isRandom) {
-    return (costModel, progress, random) ->
-        isRandom
-            ? (random.nextBoolean() ? first : second).choosePlan(costModel, progress, random)
-            : Collections.min(
-                List.of(
-                    first.choosePlan(costModel, progress, random),
-                    second.choosePlan(costModel, progress, random)),
-                Comparator.comparingDouble(
-                    plan -> costModel.predictPlan(plan, progress).objectiveSeconds()));
+  /** A context holds decisions about its query's aliases, so {@code rewriter} gets a new one. */
+  private static PlanSpace addAlternative(
+      QueryContext context,
+      PlanSpace space,
+      BiFunction<QueryContext, Query, Optional<Query>> rewriter,
+      Predicate<Plan> canImprove) {
+    return new AlternativePlanSpace(
+        space,
+        () -> {
+          QueryContext newContext = new QueryContext(context.request);
+          return rewriter
+              .apply(newContext, bindQuery(newContext))
+              .map(rewritten -> createPlanSpace(newContext, rewritten));
+        },
+        canImprove,
+        context.isRandom());
+  }
+
+  private static boolean readsManyBytes(Plan plan) {
+    return plan.stages().stream()
+            .filter(stage -> stage.site() instanceof Site.Server)
+            .mapToDouble(stage -> stage.work().expected().byteCount())
+            .sum()
+        > MIN_LATE_FETCH_BYTES;
   }
 
   private static Query bindQuery(QueryContext context) {

@@ -15,7 +15,9 @@ public enum Rewrite {
   JOIN_SHIPPING,
   TOP_N_PUSHDOWN,
   JAVA_OPERATORS,
-  CHUNKING;
+  CHUNKING,
+  GATEWAY_FILTER,
+  LATE_FETCH;
 
   public String getOptionName() {
     return name().toLowerCase(Locale.ROOT);

@@ -138,7 +138,7 @@ final class SourceStagePrinter extends StagePrinter {
   }
 
   private int addKeyInput(KeyFilter filter, Step.Keys keys, String type) {
-    InputUse use = InputUse.ofKeys(keys);
+    InputUse use = InputUse.ofKeys(List.of(keys));
     int index = addInput(new InputUse(use.step(), use.projection(), List.of(ValueType.of(type))));
     keyInputIndexes.put(filter, index);
     printedKeyInputs.add(index);

@@ -18,12 +18,14 @@ abstract class StagePrinter extends SqlPrinter {
       return new InputUse(step, Projection.ofAllColumns(types.size()), types);
     }
 
-    static InputUse ofKeys(Step.Keys keys) {
-      int index = keys.columnIndex();
+    /** All of {@code keys} must be columns of one step. */
+    static InputUse ofKeys(List<Step.Keys> keys) {
+      Step step = keys.getFirst().step();
+      List<Integer> indexes = keys.stream().map(Step.Keys::columnIndex).toList();
       return new InputUse(
-          keys.step(),
-          new Projection(List.of(index), true),
-          List.of(keys.step().getFragment().types().get(index)));
+          step,
+          new Projection(indexes, true),
+          indexes.stream().map(step.getFragment().types()::get).toList());
     }
 
     boolean isSameAs(InputUse other) {

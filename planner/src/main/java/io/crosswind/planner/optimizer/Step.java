@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fragment as one plan computes it: with its reductions, its sites and its predicted times.
@@ -17,6 +18,7 @@ import java.util.Set;
  * @param rows of all its partitions together
  * @param prior for the largest partition, from statistics alone
  * @param expected for the largest partition
+ * @param filtering null unless the step is a filter at the gateways
  * @param costSeconds what it adds to a plan's objective besides the critical path
  */
 record Step(
@@ -29,7 +31,11 @@ record Step(
     Work prior,
     Work expected,
     List<Location> locations,
-    double costSeconds) {
+    double costSeconds,
+    @Nullable Filtering filtering) {
+  /** The gateways apply {@code filter} to the output of {@code scan}, which lacks its keys. */
+  record Filtering(Step scan, GatewayFilter filter) {}
+
   record Keys(Step step, int columnIndex) {
     RowEstimate.ValueEstimate getValues() {
       return step.rows().columns().get(columnIndex);
@@ -73,17 +79,61 @@ record Step(
 
   Step withWork(RowEstimate newRows, Work newPrior, Work newExpected) {
     return new Step(
-        key, shape, vertex, inputs, keys, newRows, newPrior, newExpected, locations, costSeconds);
+        key,
+        shape,
+        vertex,
+        inputs,
+        keys,
+        newRows,
+        newPrior,
+        newExpected,
+        locations,
+        costSeconds,
+        filtering);
   }
 
   Step withLocations(List<Location> newLocations, double newCostSeconds) {
     return new Step(
-        key, shape, vertex, inputs, keys, rows, prior, expected, newLocations, newCostSeconds);
+        key,
+        shape,
+        vertex,
+        inputs,
+        keys,
+        rows,
+        prior,
+        expected,
+        newLocations,
+        newCostSeconds,
+        filtering);
   }
 
   Step withoutKeys() {
     return new Step(
-        key, shape, vertex, inputs, Map.of(), rows, prior, expected, locations, costSeconds);
+        key,
+        shape,
+        vertex,
+        inputs,
+        Map.of(),
+        rows,
+        prior,
+        expected,
+        locations,
+        costSeconds,
+        filtering);
+  }
+
+  double getFinishSeconds() {
+    double seconds = 0;
+    for (Location location : locations) {
+      seconds = Math.max(seconds, location.finishSeconds());
+    }
+    return seconds;
+  }
+
+  /** Returns the learned work that statistics do not explain. */
+  double computeExcessSeconds() {
+    return Observations.computeExcessSeconds(prior, expected)
+        + (filtering == null ? 0 : filtering.scan().computeExcessSeconds());
   }
 
   Fragment getFragment() {
@@ -105,6 +155,9 @@ record Step(
     if (!steps.containsKey(key)) {
       inputs.values().forEach(input -> input.collectSteps(steps));
       keys.values().forEach(each -> each.step().collectSteps(steps));
+      if (filtering != null) {
+        filtering.scan().collectSteps(steps);
+      }
       steps.put(key, this);
     }
   }

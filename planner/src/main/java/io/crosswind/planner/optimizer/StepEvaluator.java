@@ -46,6 +46,9 @@ final class StepEvaluator {
 
   private static final double MESSAGE_BYTES = 500;
 
+  /** A source step that is shorter than this cannot repay the stages of a gateway filter. */
+  private static final double MIN_GATEWAY_FILTER_SECONDS = 0.005;
+
   final Map<String, Site.Server> servers;
 
   private final QueryContext context;
@@ -93,7 +96,7 @@ final class StepEvaluator {
     double excessSeconds = 0;
     for (Step step : planSteps) {
       objective += step.costSeconds();
-      excessSeconds += Observations.computeExcessSeconds(step.prior(), step.expected());
+      excessSeconds += step.computeExcessSeconds();
     }
     // A shape that has never run looks cheap only because its true cost has not been learned.
     return objective + Math.max(0, observations.getExcessSeconds() - excessSeconds);
@@ -104,24 +107,144 @@ final class StepEvaluator {
       return result[id];
     }
     FragmentGraph.Vertex vertex = graph.vertices.get(id);
+    for (int inputId : vertex.fragment().inputIds()) {
+      evaluateStep(graph, inputId, reducers, result);
+    }
+    for (long mask = reducers[id]; mask != 0; mask &= mask - 1) {
+      evaluateStep(graph, Long.numberOfTrailingZeros(mask), reducers, result);
+    }
+    result[id] = getStep(graph, vertex, reducers[id], result);
+    return result[id];
+  }
+
+  /** {@code known} has the steps of the fragment's inputs and of its {@code reducers}. */
+  private Step getStep(
+      FragmentGraph graph, FragmentGraph.Vertex vertex, long reducers, Step[] known) {
     long key = vertex.textHash();
     for (int inputId : vertex.fragment().inputIds()) {
-      key = FragmentGraph.mixHashes(key, evaluateStep(graph, inputId, reducers, result).key());
+      key = FragmentGraph.mixHashes(key, known[inputId].key());
     }
     long keysHash = 0;
-    for (long mask = reducers[id]; mask != 0; mask &= mask - 1) {
-      keysHash += evaluateStep(graph, Long.numberOfTrailingZeros(mask), reducers, result).key();
+    for (long mask = reducers; mask != 0; mask &= mask - 1) {
+      keysHash += known[Long.numberOfTrailingZeros(mask)].key();
     }
     key = FragmentGraph.mixHashes(key, keysHash);
     // A cached step of another graph has the same rows but numbers its inputs differently.
     long cacheKey = FragmentGraph.mixHashes(key, System.identityHashCode(vertex));
     Step step = steps.get(cacheKey);
     if (step == null) {
-      step = createStep(graph, vertex, key, reducers[id], result);
+      step =
+          chooseFilterSite(graph, createStep(graph, vertex, key, reducers, known), reducers, known);
       steps.put(cacheKey, step);
     }
-    result[id] = step;
     return step;
+  }
+
+  /** Returns {@code step}, or a cheaper one whose largest key set the gateways apply. */
+  private Step chooseFilterSite(FragmentGraph graph, Step step, long reducers, Step[] known) {
+    boolean isWorthTrying =
+        reducers != 0
+            && (siteRandom != null
+                || (step.expected().idleSeconds() > MIN_GATEWAY_FILTER_SECONDS
+                    && PartitionSelector.findSelectiveFilter(step) == null));
+    GatewayFilter exact =
+        isWorthTrying ? GatewayFilter.findFilter(context, step).orElse(null) : null;
+    if (exact == null) {
+      return step;
+    }
+    int reducerId = graph.getKeyColumn(exact.getFirstKeySourceId()).fragmentId();
+    Step scan = getStep(graph, step.vertex(), reducers & ~(1L << reducerId), known);
+    Map<Integer, Step.Keys> keys = new LinkedHashMap<>(step.keys());
+    keys.keySet()
+        .removeIf(id ->
+            graph.getKeyColumn(id).fragmentId() == reducerId
+                && !exact.columnsByKeySource().containsKey(id));
+    RowEstimate estimate =
+        estimator.estimateQuery(
+            step.getFragment().body(), new StepInputs(context, step.inputs(), keys), 1);
+    List<Step> options =
+        List.of(
+            step,
+            createFilterStep(step, keys, estimate, new Step.Filtering(scan, exact)),
+            createFilterStep(step, keys, estimate, new Step.Filtering(scan, exact.asBloom())));
+    return siteRandom != null
+        ? options.get(siteRandom.nextInt(options.size()))
+        : Collections.min(
+            options,
+            Comparator.comparingDouble(each -> each.getFinishSeconds() + each.costSeconds()));
+  }
+
+  /** {@code exactRows} is the estimate for one partition after all of {@code keys}. */
+  private Step createFilterStep(
+      Step step, Map<Integer, Step.Keys> keys, RowEstimate exactRows, Step.Filtering filtering) {
+    GatewayFilter filter = filtering.filter();
+    Work scanned = filtering.scan().prior();
+    double falseRowCount =
+        filter.isBloom() ? GatewayFilter.BLOOM_FALSE_POSITIVE_RATE * scanned.rowCount() : 0;
+    RowEstimate rows = exactRows.scaleRows(1 + falseRowCount / exactRows.rowCount());
+    Work prior =
+        new Work(
+            rows.rowCount(),
+            rows.rowCount() * rows.getRowWidth(),
+            WorkFormulas.estimateOperatorSeconds(
+                filter.isBloom() ? 0 : filter.countKeys(step),
+                scanned.rowCount(),
+                rows.rowCount(),
+                rows.columns().size()));
+    int variant = filter.isBloom() ? 2 : 1;
+    return placeAtGateways(
+        correctWork(
+            new Step(
+                FragmentGraph.mixHashes(step.key() + variant, filtering.scan().key()),
+                FragmentGraph.mixHashes(step.shape() + variant, filtering.scan().shape()),
+                step.vertex(),
+                step.inputs(),
+                keys,
+                rows,
+                prior,
+                prior,
+                List.of(),
+                0,
+                filtering),
+            prior),
+        filtering);
+  }
+
+  private Step placeAtGateways(Step step, Step.Filtering filtering) {
+    GatewayFilter filter = filtering.filter();
+    Step keyStep = filter.getKeyStep(step);
+    double keyByteCount = filter.computeSentByteCount(step);
+    double buildSeconds =
+        filter.isBloom()
+            ? WorkFormulas.STATEMENT_SECONDS
+                + WorkFormulas.estimateOperatorSeconds(0, keyStep.rows().rowCount(), 0, 0)
+            : 0;
+    double costSeconds = filtering.scan().costSeconds() + WORK_WEIGHT * buildSeconds;
+    List<Step.Location> locations = new ArrayList<>();
+    for (Step.Location scanned : filtering.scan().locations()) {
+      Site site = new Site.Node(scanned.node(), 0);
+      List<DispatchedStage> dispatched = observations.listStages(step.key(), site);
+      double runSeconds =
+          WorkFormulas.STATEMENT_SECONDS + costModel.predictStageSeconds(site, step.expected(), 0);
+      double remaining =
+          dispatched.isEmpty() ? 1 : Observations.computeRemainingFraction(dispatched, runSeconds);
+      double startSeconds =
+          Math.max(
+              scanned.finishSeconds(),
+              buildSeconds + predictArrival(keyStep, keyByteCount, scanned.node()));
+      locations.add(
+          new Step.Location(
+              scanned.node(),
+              scanned.share(),
+              scanned.nodeShare(),
+              remaining == 0 ? 0 : startSeconds + remaining * runSeconds,
+              Observations.listDeliveredNodes(dispatched)));
+      costSeconds +=
+          remaining
+              * (LINK_WEIGHT * predictLinkSeconds(keyStep, keyByteCount, scanned.node())
+                  + WORK_WEIGHT * runSeconds);
+    }
+    return finishStep(step, locations, costSeconds);
   }
 
   private Step createStep(
@@ -157,7 +280,8 @@ final class StepEvaluator {
                     estimate.rowCount(), estimate.columns().size());
     Work prior =
         new Work(estimate.rowCount(), estimate.rowCount() * estimate.getRowWidth(), seconds);
-    Step step = new Step(key, shape, vertex, inputs, keys, estimate, prior, prior, List.of(), 0);
+    Step step =
+        new Step(key, shape, vertex, inputs, keys, estimate, prior, prior, List.of(), 0, null);
     if (fragment.isAtSources()) {
       return placeAtSources(correctWork(step, prior));
     }

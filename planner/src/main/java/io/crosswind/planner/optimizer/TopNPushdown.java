@@ -118,13 +118,11 @@ final class TopNPushdown {
     if (limit == null) {
       return Optional.empty();
     }
-    OptionalLong count = Blocks.readCount(limit.count());
-    OptionalLong offset =
-        limit.offset() == null ? OptionalLong.of(0) : Blocks.readCount(limit.offset());
-    if (count.isEmpty() || offset.isEmpty()) {
+    OptionalLong leadingRowCount = Blocks.countLeadingRows(limit);
+    if (leadingRowCount.isEmpty()) {
       return Optional.empty();
     }
-    long rowCount = count.getAsLong() + offset.getAsLong();
+    long rowCount = leadingRowCount.getAsLong();
     if (block.where().isEmpty()) {
       return Optional.of(body ->
           body.withOrder(block.orderBy(), new Limit(createCount(rowCount), null, limit.hasTies())));

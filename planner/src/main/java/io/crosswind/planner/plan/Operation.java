@@ -57,6 +57,15 @@ public sealed interface Operation {
   /** Groups input 0. The output has the group columns, then one column for each call. */
   record Aggregate(List<Integer> groupColumns, List<AggregateCall> calls) implements Operation {}
 
+  /**
+   * A Bloom filter of the rows of input 0 that have no NULL, as one opaque value. There is no row
+   * if there is no key.
+   */
+  record BloomBuild() implements Operation {}
+
+  /** The rows of input 0 whose {@code keyColumns} may be in one of the Bloom filters of input 1. */
+  record BloomProbe(List<Integer> keyColumns) implements Operation {}
+
   /** All but {@code INNER} preserve input 0. {@code ANTI} is NOT EXISTS. */
   enum JoinType {
     INNER,

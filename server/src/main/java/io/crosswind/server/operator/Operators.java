@@ -63,6 +63,18 @@ public final class Operators {
             .aggregateRows(inputs.getFirst(), 0);
         builder.flush();
       }
+      case Operation.BloomBuild _ -> {
+        var builder = new BatchBuilder(1, cancellableOutput);
+        BloomFilterOperator.buildFilter(
+            context, inputs.getFirst(), definitions.getFirst().types().size(), builder);
+        builder.flush();
+      }
+      case Operation.BloomProbe probe -> {
+        var builder = new BatchBuilder(definitions.getFirst().types().size(), cancellableOutput);
+        BloomFilterOperator.filterRows(
+            context, inputs.get(0), probe.keyColumns(), inputs.get(1), builder);
+        builder.flush();
+      }
       case Operation.PartitionUnion union -> unitePartitions(union, inputs, cancellableOutput);
       case Operation.SourceSql _, Operation.LocalSql _ ->
           throw new IllegalArgumentException("not a Java operator: " + operation);

@@ -112,6 +112,44 @@ class PlanChoiceTest {
   }
 
   @Test
+  void fetchesWideColumnsAfterTheFirstRowsAreKnown() {
+    String sql =
+        "SELECT n.body FROM notes n JOIN notes s ON s.key = n.score WHERE n.topic = 5 ORDER BY s.score LIMIT 10";
+    assertThat(formatSourceSql(createPlan(sql, Set.of(), 1))).contains("n_2.key");
+    assertThat(formatSourceSql(createPlan(sql, Set.of("late_fetch"), 1))).doesNotContain("n_2");
+  }
+
+  @Test
+  void fetchesWideColumnsAtOnceIfEachSourceSendsFewRows() {
+    assertThat(
+            formatSourceSql(
+                createPlan("SELECT body FROM notes ORDER BY score LIMIT 3", Set.of(), 1)))
+        .doesNotContain("ANY");
+  }
+
+  @Test
+  void sendsABloomFilterInsteadOfManyWideKeys() {
+    String sql =
+        "SELECT n.score FROM tokens t JOIN notes n ON n.token = t.token WHERE t.kind = 1 AND n.topic = 5";
+    assertThat(createPlan(sql, Set.of(), 1).stages())
+        .anyMatch(stage ->
+            stage.operation() instanceof Operation.BloomProbe && stage.site().node().equals("far"));
+    assertThat(createPlan(sql, Set.of("gateway_filter"), 1).stages())
+        .noneMatch(stage -> stage.operation() instanceof Operation.BloomProbe);
+  }
+
+  @Test
+  void filtersAtTheGatewayWhileTheKeysAreOnTheirWay() {
+    String sql =
+        "SELECT n.key FROM bills b JOIN notes n ON n.score = b.item WHERE b.amount = 1 AND n.topic = 5";
+    assertThat(createPlan(sql, Set.of(), 1).stages())
+        .anyMatch(stage ->
+            stage.operation() instanceof Operation.HashJoin join
+                && join.type() == Operation.JoinType.SEMI
+                && stage.site().node().equals("far"));
+  }
+
+  @Test
   void choosesNearReplicaUnlessItIsBusy() {
     String sql = "SELECT sum(amount) FROM bills";
     assertThat(listSites(createPlan(sql, Set.of(), 1))).containsExactly("replica");

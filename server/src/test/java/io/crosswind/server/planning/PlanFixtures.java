@@ -29,6 +29,8 @@ final class PlanFixtures {
   private static final Map<String, String> NODES_BY_SOURCE =
       Map.of("crm", "home", "near", "home", "far1", "far", "far2", "far", "billing", "far");
 
+  private static final Map<String, Integer> TEXT_WIDTHS = Map.of("body", 2_000, "token", 36);
+
   private PlanFixtures() {}
 
   static Catalog createCatalog() {
@@ -51,6 +53,16 @@ final class PlanFixtures {
                 4_000_000,
                 "sale_id bigint 2000000, shop text 1, quantity integer 9"),
             createTable(
+                "notes",
+                shops,
+                2_000_000,
+                "key bigint 2000000, shop text 1, token uuid 100000, topic integer 50, score integer 9000, body text 100000"),
+            createTable(
+                "tokens",
+                List.of("crm"),
+                100_000,
+                "token uuid 100000, kind integer 5, owner integer 1000"),
+            createTable(
                 "bills",
                 List.of("billing"),
                 1_000_000,
@@ -67,7 +79,10 @@ final class PlanFixtures {
         Map.of());
   }
 
-  /** Each column is "name type distinct_count". Columns whose name ends in "id" are indexed. */
+  /**
+   * Each column is "name type distinct_count". Columns whose name ends in "id" are indexed, "key"
+   * is the primary key of a heap table, and "body" is wide.
+   */
   private static LogicalTable createTable(
       String name, List<String> sources, int rowCount, String definitions) {
     List<Column> columns = new ArrayList<>();
@@ -79,11 +94,18 @@ final class PlanFixtures {
       statistics.put(
           parts.get(0),
           new ColumnStatistics(
-              0, Double.parseDouble(parts.get(2)), 6, List.of(), List.of(), List.of(), 0));
+              0,
+              Double.parseDouble(parts.get(2)),
+              TEXT_WIDTHS.getOrDefault(parts.get(0), 6),
+              List.of(),
+              List.of(),
+              List.of(),
+              0));
       if (parts.get(0).endsWith("id")) {
         indexes.add(new SourceTable.Index(List.of(parts.get(0)), false));
       }
     }
+    boolean hasKey = statistics.containsKey("key");
     TableName tableName = new TableName("public", name);
     List<LogicalTable.Partition> partitions =
         sources.stream()
@@ -92,9 +114,9 @@ final class PlanFixtures {
                     source,
                     tableName,
                     columns,
-                    List.of(),
+                    hasKey ? List.of("key") : List.of(),
                     indexes,
-                    false,
+                    hasKey,
                     rowCount,
                     rowCount / 100,
                     statistics))

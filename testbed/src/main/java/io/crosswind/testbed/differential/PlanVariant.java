@@ -26,7 +26,9 @@ enum PlanVariant {
           "join_shipping",
           "top_n_pushdown",
           "java_operators",
-          "chunking");
+          "chunking",
+          "gateway_filter",
+          "late_fetch");
 
   Map<String, String> createSettings(Choices choices) {
     String seed = Integer.toString(choices.drawInt(1, 1_000_000));
