@@ -7,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The state that Raft replicates: the queries within the retention time, and the gateways. */
@@ -70,6 +71,8 @@ final class ClusterState implements ReplicatedState {
       case Command.AdvanceClock advance -> Command.Result.of(advanceClock(advance));
       case Command.AssignGateways assign -> Command.Result.of(assignGateways(assign.table()));
       case Command.Barrier _ -> Command.Result.of(true);
+      case Command.Batch(List<Command> commands) ->
+          new Command.Result(true, null, commands.stream().map(this::executeCommand).toList());
     };
   }
 
@@ -120,7 +123,7 @@ final class ClusterState implements ReplicatedState {
     LoggedQuery earlier = queries.findByKey(save.query()).orElse(null);
     if (earlier != null) {
       queries.putQuery(earlier.markResubmitted());
-      return new Command.Result(false, earlier.expandQuery());
+      return new Command.Result(false, earlier.expandQuery(), List.of());
     }
     queries.putQuery(LoggedQuery.create(save.query(), save.incarnation(), clockMillis));
     return Command.Result.of(true);
@@ -160,10 +163,16 @@ final class ClusterState implements ReplicatedState {
           .getReport()
           .equals(Reports.replaceContent(report, saved.getReport().sql(), List.of()));
     }
-    QueryReport complete = Reports.replaceContent(report, saved.getReport().sql(), report.stages());
-    queries.putQuery(
-        LoggedQuery.create(
-            saved.summary().withReport(complete, finish.resultNodes()), 0, clockMillis));
+    SavedQuery summary =
+        saved
+            .summary()
+            .withReport(
+                Reports.replaceContent(report, saved.getReport().sql(), List.of()),
+                finish.resultNodes());
+    byte[] compressedStages =
+        Objects.requireNonNullElseGet(
+            finish.compressedStages(), () -> LoggedQuery.compressStages(report.stages()));
+    queries.putQuery(new LoggedQuery(summary, compressedStages, 0, false, clockMillis));
     return true;
   }
 

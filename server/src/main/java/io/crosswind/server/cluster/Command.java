@@ -12,8 +12,21 @@ sealed interface Command {
   /** Retracts a save whose outcome the client was not told. {@code query} has a failed report. */
   record Abandon(SavedQuery query) implements Command {}
 
-  /** {@code report} omits the SQL, which the save holds. */
-  record Finish(QueryReport report, List<String> resultNodes) implements Command {}
+  /**
+   * {@code report} omits the SQL, which the save holds.
+   *
+   * @param compressedStages null if {@code report} has the stages, as in entries of earlier builds
+   */
+  record Finish(QueryReport report, List<String> resultNodes, byte @Nullable [] compressedStages)
+      implements Command {
+    /** Compresses the stages once, which keeps the entry small and spares each voter that work. */
+    static Finish create(QueryReport report, List<String> resultNodes) {
+      return new Finish(
+          Reports.replaceContent(report, "", List.of()),
+          resultNodes,
+          LoggedQuery.compressStages(Reports.shrinkStages(report.stages())));
+    }
+  }
 
   /** Gives an unfinished query to another process, unless {@code attempt} was already given. */
   record Claim(String id, int attempt, String node, long incarnation) implements Command {}
@@ -33,10 +46,18 @@ sealed interface Command {
    */
   record Barrier(long nonce) implements Command {}
 
-  /** {@code earlierQuery} is the query that already has a save's idempotency key. */
-  record Result(boolean isAccepted, @Nullable SavedQuery earlierQuery) {
+  /** Applies independent commands in order. */
+  record Batch(List<Command> commands) implements Command {}
+
+  /**
+   * The outcome of a command.
+   *
+   * @param earlierQuery the query that already has a save's idempotency key
+   * @param batchResults the result of each command of a batch
+   */
+  record Result(boolean isAccepted, @Nullable SavedQuery earlierQuery, List<Result> batchResults) {
     static Result of(boolean isAccepted) {
-      return new Result(isAccepted, null);
+      return new Result(isAccepted, null, List.of());
     }
   }
 }

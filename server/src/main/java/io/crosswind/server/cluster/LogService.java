@@ -82,8 +82,10 @@ final class LogService {
     if (membership.getIncarnation(sender) != commit.incarnation()) {
       throw createRefusal("the leader has not yet heard from node " + sender);
     }
-    if (commit.command() instanceof Command.Save) {
-      saveListener.accept(sender);
+    if (commit.command() instanceof Command.Batch(List<Command> commands)) {
+      commands.stream()
+          .filter(Command.Save.class::isInstance)
+          .forEach(_ -> saveListener.accept(sender));
     }
     return commitCommand(commit.command());
   }

@@ -20,6 +20,8 @@ record LoggedQuery(
     long ownerIncarnation,
     boolean isResubmitted,
     long finishedClockMillis) {
+  private static final byte[] NO_STAGES = compressStages(List.of());
+
   private record Stages(List<StageReport> stages) {}
 
   static LoggedQuery create(SavedQuery query, long ownerIncarnation, long clockMillis) {
@@ -27,10 +29,14 @@ record LoggedQuery(
     return new LoggedQuery(
         query.withReport(
             Reports.replaceContent(report, report.sql(), List.of()), query.resultNodes()),
-        Zstd.compress(RecordCodec.encodeValue(Stages.class, new Stages(report.stages())), 1),
+        report.stages().isEmpty() ? NO_STAGES : compressStages(report.stages()),
         ownerIncarnation,
         false,
         clockMillis);
+  }
+
+  static byte[] compressStages(List<StageReport> stages) {
+    return Zstd.compress(RecordCodec.encodeValue(Stages.class, new Stages(stages)), 1);
   }
 
   QueryReport getReport() {

@@ -44,6 +44,8 @@ final class ReplicatedQueryLog implements QueryLog {
   private final Exchange exchange;
   private final GossipMembership membership;
   private final ClusterState localState;
+  private final CommandBatcher batcher =
+      new CommandBatcher(batch -> commitCommand(batch, CALL_TIMEOUT, createElectionWait()));
   private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
   private final Map<String, CompletableFuture<SavedQuery>> unfinishedSaves =
       new ConcurrentHashMap<>();
@@ -199,8 +201,7 @@ final class ReplicatedQueryLog implements QueryLog {
   private SavedQuery commitSave(SavedQuery query) {
     try {
       Command save = new Command.Save(query, getLocalIncarnation());
-      return Objects.requireNonNullElse(
-          commitCommand(save, CALL_TIMEOUT, createElectionWait()).earlierQuery(), query);
+      return Objects.requireNonNullElse(batcher.commitCommand(save).earlierQuery(), query);
     } catch (QueryException failure) {
       if (isRetryable(failure)) {
         QueryReport report = query.report();
@@ -223,7 +224,7 @@ final class ReplicatedQueryLog implements QueryLog {
       if (save != null && saved == null) {
         return false;
       }
-      Command finish = new Command.Finish(Reports.shrinkFinalReport(report), resultNodes);
+      Command finish = Command.Finish.create(report, resultNodes);
       boolean isAccepted = commitUntilClosed(finish).isAccepted();
       if (isAccepted && saved != null && saved.isStored()) {
         finishedQueries.put(report.id(), saved.withReport(report, resultNodes));
@@ -251,7 +252,7 @@ final class ReplicatedQueryLog implements QueryLog {
   /** While many such commands are overdue, new saves are refused, so that the backlog shrinks. */
   private Command.Result commitUntilClosed(Command command) {
     try {
-      return commitCommand(command, CALL_TIMEOUT, createElectionWait());
+      return batcher.commitCommand(command);
     } catch (QueryException failure) {
       overdueCommandCount.incrementAndGet();
       try {

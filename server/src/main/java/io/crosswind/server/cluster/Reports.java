@@ -55,15 +55,15 @@ final class Reports {
         report.switches());
   }
 
-  /** Returns the report without its SQL, and with stages cut so that it fits in one log entry. */
-  static QueryReport shrinkFinalReport(QueryReport report) {
-    List<StageReport> stages = report.stages().stream().limit(MAX_STAGE_COUNT).toList();
+  /** Returns the stages, cut so that they fit in one log entry. */
+  static List<StageReport> shrinkStages(List<StageReport> allStages) {
+    List<StageReport> stages = allStages.stream().limit(MAX_STAGE_COUNT).toList();
     if (stages.stream().mapToLong(stage -> stage.sql().length()).sum()
         > MAX_STAGE_SQL_CHARACTER_COUNT) {
       int maxLength = MAX_STAGE_SQL_CHARACTER_COUNT / stages.size();
       stages = stages.stream().map(stage -> truncateSql(stage, maxLength)).toList();
     }
-    return replaceContent(report, "", stages);
+    return stages;
   }
 
   private static StageReport truncateSql(StageReport stage, int maxLength) {

@@ -102,7 +102,7 @@ class ClusterStateTest {
     state.executeCommand(new Command.Save(createQuery("q0", "n0", "key"), 7));
     state.executeCommand(new Command.AdvanceClock(5_000, 1_000));
     state.executeCommand(
-        new Command.Finish(createReport("q0", "n0", 1, QueryState.SUCCEEDED), List.of()));
+        new Command.Finish(createReport("q0", "n0", 1, QueryState.SUCCEEDED), List.of(), null));
 
     state.executeCommand(new Command.AdvanceClock(6_000, 1_000));
     assertThat(state.findQuery("q0")).isPresent();
@@ -162,7 +162,7 @@ class ClusterStateTest {
       case 2 -> createAbandon(id, key);
       case 3 -> new Command.Claim(id, attempt, "n1", 8);
       default ->
-          new Command.Finish(
+          Command.Finish.create(
               createReport(
                   id,
                   "n0",

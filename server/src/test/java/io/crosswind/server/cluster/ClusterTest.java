@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,7 +80,10 @@ class ClusterTest {
       cluster.startNode("n1");
       cluster.stopNode("n2");
       cluster.awaitQuorum();
-      saveQueries(cluster, "after", 50);
+      for (int index = 0; index < 50; index++) {
+        // Concurrent saves would share a log entry.
+        saveQueries(cluster, "after" + index + "-", 1);
+      }
       GossipMembership witness = (GossipMembership) cluster.getNode("n3").cluster().getMembership();
       await().atMost(TIMEOUT).until(() -> witness.getHighestCommittedIndex() > 50);
 
@@ -98,7 +102,7 @@ class ClusterTest {
           .hasMessageContaining("no quorum");
       cluster.startNode("n0");
       cluster.awaitQuorum();
-      assertThat(cluster.getLog("n1").findQuery("after49")).isPresent();
+      assertThat(cluster.getLog("n1").findQuery("after49-0")).isPresent();
     }
   }
 
@@ -109,6 +113,7 @@ class ClusterTest {
       // Enough entries and bytes for a snapshot, and for the first log segment to be deleted.
       for (int round = 0; round < 22; round++) {
         saveQueries(cluster, round + "-".repeat(600), 500);
+        appendBarriers(cluster, 500);
       }
       cluster.stopNode("n2");
       cluster.eraseDisk("n2");
@@ -222,6 +227,15 @@ class ClusterTest {
         .pollDelay(Duration.ZERO)
         .ignoreException(CompletionException.class)
         .untilAsserted(() -> trySaveQueries(cluster, idPrefix, count));
+  }
+
+  /** Saves share log entries, but each search for an unknown ID commits one of its own. */
+  private static void appendBarriers(TestCluster cluster, int count) {
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < count; index++) {
+        executor.execute(() -> cluster.getLog("n0").findQuery("unknown"));
+      }
+    }
   }
 
   private static void trySaveQueries(TestCluster cluster, String idPrefix, int count) {

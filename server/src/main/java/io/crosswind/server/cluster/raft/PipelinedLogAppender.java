@@ -96,7 +96,7 @@ final class PipelinedLogAppender extends LogAppenderBase {
       for (var reply = replies.poll(); reply != null; reply = replies.poll()) {
         handleReply(reply);
       }
-      SnapshotInfo snapshot = shouldInstallSnapshot();
+      SnapshotInfo snapshot = mayNeedSnapshot() ? shouldInstallSnapshot() : null;
       long heartbeatDelayMillis =
           HEARTBEAT_INTERVAL_MILLIS - getFollower().getLastRpcSendTime().elapsedTimeMs();
       if (snapshot != null) {
@@ -109,6 +109,14 @@ final class PipelinedLogAppender extends LogAppenderBase {
         var _ = wakeups.tryAcquire(heartbeatDelayMillis, TimeUnit.MILLISECONDS);
       }
     }
+  }
+
+  /** Ratis's own check lists the snapshot directory each time, as long as that is empty. */
+  private boolean mayNeedSnapshot() {
+    long startIndex = getRaftLog().getStartIndex();
+    return startIndex < 0
+        || getFollower().getNextIndex() <= startIndex
+        || getLeaderState().isFollowerBootstrapping(getFollower());
   }
 
   private boolean isWindowOpen() {

@@ -1,0 +1,101 @@
+package io.crosswind.server.cluster;
+
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.exchange.RecordCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Commits this node's commands in groups, so that a burst costs the voters few log entries. The
+ * pause between two batches grows with the batches in flight: it is zero for an idle node, and a
+ * slow leader gets fewer and larger entries instead of a longer queue. See journal/scale-bursts.md.
+ */
+final class CommandBatcher {
+  /** Below the size at which an append to a follower is no longer pipelined. */
+  static final int MAX_BATCH_BYTE_COUNT = 40 << 10;
+
+  private static final long PAUSE_NANOS_PER_BATCH_IN_FLIGHT = 500_000;
+  private static final int MAX_UNPAUSED_BATCH_COUNT = 4;
+
+  private record PendingCommand(
+      Command command, int byteCount, CompletableFuture<Command.Result> result) {}
+
+  private final Function<Command.Batch, Command.Result> committer;
+  private final Deque<PendingCommand> pendingCommands = new ArrayDeque<>();
+  private int inFlightBatchCount;
+  private long lastSendNanos = System.nanoTime();
+  private boolean isPaused;
+
+  /** {@code committer} blocks until a batch is applied, or throws. */
+  CommandBatcher(Function<Command.Batch, Command.Result> committer) {
+    this.committer = committer;
+  }
+
+  /** Blocks until {@code command} is applied, or throws what the commit of its batch threw. */
+  Command.Result commitCommand(Command command) {
+    var pending =
+        new PendingCommand(
+            command,
+            RecordCodec.encodeValue(Command.class, command).length,
+            new CompletableFuture<>());
+    synchronized (this) {
+      pendingCommands.add(pending);
+      if (!isPaused) {
+        sendBatches();
+      }
+    }
+    return new CancellationToken().await(pending.result());
+  }
+
+  private synchronized void sendBatches() {
+    long pauseNanos =
+        (inFlightBatchCount - MAX_UNPAUSED_BATCH_COUNT) * PAUSE_NANOS_PER_BATCH_IN_FLIGHT
+            - (System.nanoTime() - lastSendNanos);
+    isPaused = pauseNanos > 0;
+    if (isPaused) {
+      CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(this::sendBatches);
+      return;
+    }
+    lastSendNanos = System.nanoTime();
+    while (!pendingCommands.isEmpty()) {
+      List<PendingCommand> batch = removeBatch();
+      inFlightBatchCount++;
+      Thread.startVirtualThread(() -> commitBatch(batch));
+    }
+  }
+
+  private List<PendingCommand> removeBatch() {
+    List<PendingCommand> batch = new ArrayList<>();
+    int byteCount = 0;
+    do {
+      batch.add(pendingCommands.remove());
+      byteCount += batch.getLast().byteCount();
+    } while (!pendingCommands.isEmpty()
+        && byteCount + pendingCommands.element().byteCount() <= MAX_BATCH_BYTE_COUNT);
+    return batch;
+  }
+
+  private void commitBatch(List<PendingCommand> batch) {
+    try {
+      List<Command.Result> results =
+          committer
+              .apply(new Command.Batch(batch.stream().map(PendingCommand::command).toList()))
+              .batchResults();
+      for (int index = 0; index < batch.size(); index++) {
+        batch.get(index).result().complete(results.get(index));
+      }
+    } catch (RuntimeException failure) {
+      batch.forEach(pending -> pending.result().completeExceptionally(failure));
+    } finally {
+      synchronized (this) {
+        inFlightBatchCount--;
+      }
+    }
+  }
+}
