@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An unlinked file of encoded batches, created at the first write. Thread-safe. */
 final class SpillFile implements AutoCloseable {
-  private static final int COMPRESSION_LEVEL = 0;
+  /** Compression takes three times the CPU, so it starts when spill files take this fraction. */
+  private static final double MAX_UNCOMPRESSED_BUDGET_FRACTION = 0.05;
 
   private final Path directory;
   private final ByteBudget diskBudget;
@@ -30,7 +31,10 @@ final class SpillFile implements AutoCloseable {
   }
 
   Extent writeBatch(Batch batch) {
-    var buffer = ByteBuffer.wrap(BatchCodec.encodeBatch(batch, COMPRESSION_LEVEL));
+    boolean isCompressed =
+        diskBudget.getUsedByteCount()
+            > MAX_UNCOMPRESSED_BUDGET_FRACTION * (double) diskBudget.getMaxByteCount();
+    var buffer = ByteBuffer.wrap(BatchCodec.encodeBatch(batch, isCompressed ? 1 : 0));
     Extent extent = allocateExtent(buffer.remaining());
     try {
       while (buffer.hasRemaining()) {

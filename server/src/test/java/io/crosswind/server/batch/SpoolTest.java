@@ -8,6 +8,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -63,6 +64,20 @@ class SpoolTest {
     var wait = CompletableFuture.runAsync(() -> spool.awaitFinished(cancellation));
     cancellation.cancel(QueryError.of(SqlState.QUERY_CANCELED, "cancelled by test"));
     assertThatThrownBy(wait::join).hasMessageContaining("cancelled by test");
+  }
+
+  @Test
+  void compressesResultThatExceedsDiskBudget() {
+    List<Batch> batches =
+        Collections.nCopies(
+            100, BatchBuilder.createBatches(1, List.of(List.of("note ".repeat(4_000)))).getFirst());
+    try (Spool spool = new SpoolFactory(directory, 0, 1_000_000).createSpool()) {
+      batches.forEach(spool::append);
+      spool.finish();
+      assertThat(spool.getByteCount()).isGreaterThan(1_000_000);
+      assertThat(TestBatches.readRows(spool.openReader(cancellation)))
+          .isEqualTo(TestBatches.listRows(batches));
+    }
   }
 
   @Test

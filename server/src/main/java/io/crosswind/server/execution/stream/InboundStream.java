@@ -8,20 +8,27 @@ import io.crosswind.server.batch.Spool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a stream. */
 public final class InboundStream {
+  /** Chunks this close to the next one are decoded in parallel. Later ones wait compressed. */
+  private static final int MAX_DECODE_AHEAD_COUNT = 8;
+
   private final int streamId;
   private final Spool spool;
-  private final Map<Integer, DecodedChunk> earlyChunks = new HashMap<>();
-  private int nextSequence;
+
+  /** Also the lock that orders appends, which {@link #getStatus} does not wait for. */
+  private final Map<Integer, EarlyChunk> earlyChunks = new HashMap<>();
+
+  private volatile int nextSequence;
   private long wireByteCount;
   private long lastChunkNanos;
   private boolean isComplete;
   private volatile @Nullable RouteChange routeChange;
 
-  private record DecodedChunk(List<Batch> batches, boolean isLast, int wireByteCount) {}
+  private record EarlyChunk(StreamChunk chunk, @Nullable List<Batch> decodedBatches) {}
 
   public InboundStream(int streamId, Spool spool) {
     this.streamId = streamId;
@@ -38,9 +45,8 @@ public final class InboundStream {
       routeChange = chunk.routeChange();
     }
     try {
-      List<Batch> batches = chunk.batches().stream().map(BatchCodec::decodeBatch).toList();
-      appendInOrder(
-          chunk.sequence(), new DecodedChunk(batches, chunk.isLast(), chunk.getWireByteCount()));
+      boolean isNeededSoon = chunk.sequence() < nextSequence + MAX_DECODE_AHEAD_COUNT;
+      appendInOrder(new EarlyChunk(chunk, isNeededSoon ? decodeBatches(chunk) : null));
     } catch (RuntimeException | OutOfMemoryError failure) {
       spool.fail(QueryError.fromThrowable(failure));
     }
@@ -66,21 +72,32 @@ public final class InboundStream {
     spool.close();
   }
 
-  private synchronized void appendInOrder(int sequence, DecodedChunk chunk) {
-    if (sequence < nextSequence) {
-      return;
-    }
-    earlyChunks.put(sequence, chunk);
-    for (DecodedChunk next = earlyChunks.remove(nextSequence);
-        next != null;
-        next = earlyChunks.remove(nextSequence)) {
-      nextSequence++;
-      wireByteCount += next.wireByteCount();
-      lastChunkNanos = System.nanoTime();
-      next.batches().forEach(spool::append);
-      if (next.isLast()) {
-        spool.finish();
+  private void appendInOrder(EarlyChunk received) {
+    synchronized (earlyChunks) {
+      if (received.chunk().sequence() >= nextSequence) {
+        earlyChunks.put(received.chunk().sequence(), received);
+      }
+      for (EarlyChunk next = earlyChunks.remove(nextSequence);
+          next != null;
+          next = earlyChunks.remove(nextSequence)) {
+        StreamChunk chunk = next.chunk();
+        recordArrival(chunk);
+        Objects.requireNonNullElseGet(next.decodedBatches(), () -> decodeBatches(chunk))
+            .forEach(spool::append);
+        if (chunk.isLast()) {
+          spool.finish();
+        }
       }
     }
+  }
+
+  private synchronized void recordArrival(StreamChunk chunk) {
+    nextSequence = chunk.sequence() + 1;
+    wireByteCount += chunk.getWireByteCount();
+    lastChunkNanos = System.nanoTime();
+  }
+
+  private static List<Batch> decodeBatches(StreamChunk chunk) {
+    return chunk.batches().stream().map(BatchCodec::decodeBatch).toList();
   }
 }

@@ -150,10 +150,11 @@ public final class Worker implements AutoCloseable {
 
   private void receiveChunk(String sender, StreamChunk chunk) {
     WorkerExecution execution = findOrCreateExecution(chunk.executionId());
-    services.exchange().send(sender, chunk.getId(), Exchange.Priority.CONTROL);
     if (execution != null) {
       execution.receiveChunk(chunk);
     }
+    // Acknowledging last limits the sender to the rate at which this node decodes and spools.
+    services.exchange().send(sender, chunk.getId(), Exchange.Priority.CONTROL);
   }
 
   private @Nullable WorkerExecution findOrCreateExecution(long executionId) {

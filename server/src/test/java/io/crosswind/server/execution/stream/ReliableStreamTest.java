@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Connects a send window to an inbound stream through a link that loses and reorders. */
 class ReliableStreamTest {
@@ -109,6 +110,16 @@ class ReliableStreamTest {
         .isEqualTo(IntStream.range(0, chunkCount).mapToObj(Integer::toString).toList());
     stream.close();
     Files.delete(spillDirectory);
+  }
+
+  @Test
+  void defersDecodingOfChunksFarBehindAGap(@TempDir Path directory) {
+    Spool spool = new SpoolFactory(directory, 1 << 20, 0).createSpool();
+    var stream = new InboundStream(0, spool);
+    List<byte[]> undecodableBatches = List.of(new byte[1]);
+    stream.receiveChunk(new StreamChunk(0, 0, 100, false, undecodableBatches, Map.of(), null));
+    stream.receiveChunk(new StreamChunk(0, 0, 0, true, List.of(), Map.of(), null));
+    assertThat(spool.isFinished()).isTrue();
   }
 
   @Test
