@@ -36,6 +36,9 @@ final class ScanChunks {
   /** Shorter stages lose more to the exported snapshot than they can gain. */
   private static final double MIN_SCAN_SECONDS = 0.4;
 
+  /** A scan is split only if the work that each chunk repeats adds at most this fraction. */
+  private static final double MAX_REPEATED_WORK_FRACTION = 0.3;
+
   /** Earlier versions read the whole table for each range. */
   private static final int MIN_MAJOR_VERSION = 14;
 
@@ -85,7 +88,34 @@ final class ScanChunks {
     return Math.max(step.prior().idleSeconds(), step.expected().idleSeconds()) >= MIN_SCAN_SECONDS
         && step.prior().idleSeconds() >= scanSeconds
         && model.accessSeconds >= scanSeconds
-        && !hasIndexedKeyFilter(step, model);
+        && !hasIndexedKeyFilter(step, model)
+        && estimateRepeatedSeconds(step, model)
+            <= MAX_REPEATED_WORK_FRACTION * step.prior().idleSeconds();
+  }
+
+  /** Each chunk parses and hashes all parameters, and returns its own row for each group. */
+  private static double estimateRepeatedSeconds(Step step, TableModel model) {
+    int chunkCount = Math.max(1, countChunks(model.table, step.getFragment().sources().size()));
+    double parameterSeconds = 0;
+    for (Step input : step.inputs().values()) {
+      parameterSeconds +=
+          estimateParameterSeconds(input.rows().rowCount(), input.rows().columns().size());
+    }
+    for (Step.Keys keys : step.listSentKeys()) {
+      parameterSeconds += estimateParameterSeconds(keys.getValues().distinctCount(), 1);
+    }
+    double groupCount = step.getFragment().isPartialAggregate() ? step.prior().rowCount() : 0;
+    double repeatedGroupCount =
+        Math.max(
+            0, Math.min(groupCount * chunkCount, model.rowCount * model.selectivity) - groupCount);
+    return (chunkCount - 1) * parameterSeconds
+        + WorkFormulas.estimateAggregateSeconds(0, repeatedGroupCount, 0)
+        + WorkFormulas.estimateOutputSeconds(repeatedGroupCount, step.rows().columns().size());
+  }
+
+  private static double estimateParameterSeconds(double rowCount, int columnCount) {
+    return WorkFormulas.estimateInputSeconds(rowCount, columnCount)
+        + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0);
   }
 
   /** Returns the body of a fragment for which {@link #listRangeConditions} is not empty. */
@@ -126,14 +156,17 @@ final class ScanChunks {
   }
 
   private static List<String> listBoundaries(SourceTable partition, int sourceCount) {
-    int chunkCount =
-        (int)
-            Math.min(
-                partition.pageCount() / MIN_CHUNK_PAGE_COUNT,
-                Math.clamp(MAX_FRAGMENT_STAGE_COUNT / sourceCount, 1, MAX_CHUNK_COUNT));
+    int chunkCount = countChunks(partition, sourceCount);
     return IntStream.range(1, chunkCount)
         .mapToObj(index -> "(" + partition.pageCount() * index / chunkCount + ",0)")
         .toList();
+  }
+
+  private static int countChunks(SourceTable partition, int sourceCount) {
+    return (int)
+        Math.min(
+            partition.pageCount() / MIN_CHUNK_PAGE_COUNT,
+            Math.clamp(MAX_FRAGMENT_STAGE_COUNT / sourceCount, 1, MAX_CHUNK_COUNT));
   }
 
   /** Random plans split inside the first page, so that the smallest tables have chunks. */

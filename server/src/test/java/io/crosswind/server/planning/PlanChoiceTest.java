@@ -89,6 +89,16 @@ class PlanChoiceTest {
   }
 
   @Test
+  void splitsLongScanUnlessEachChunkWouldRepeatMostGroups() {
+    String sqlPattern = "SELECT %s, count(*) FROM visits GROUP BY 1";
+    assertThat(formatSourceSql(createPlan(sqlPattern.formatted("page"), Set.of(), 1)))
+        .contains("ctid");
+    assertThat(formatSourceSql(createPlan(sqlPattern.formatted("visitor"), Set.of(), 1)))
+        .contains("GROUP BY")
+        .doesNotContain("ctid");
+  }
+
+  @Test
   void skipsPartitionsThatConstantsExclude() {
     assertThat(
             listSites(

@@ -63,6 +63,11 @@ final class PlanFixtures {
                 100_000,
                 "token uuid 100000, kind integer 5, owner integer 1000"),
             createTable(
+                "visits",
+                shops,
+                50_000_000,
+                "key bigint 50000000, shop text 1, visitor integer 1000000, page integer 9"),
+            createTable(
                 "bills",
                 List.of("billing"),
                 1_000_000,
