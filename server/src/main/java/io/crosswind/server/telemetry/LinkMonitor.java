@@ -7,12 +7,14 @@ import io.crosswind.planner.estimation.Report;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.LinkCounters;
 import io.crosswind.server.exchange.LinkObserver;
+import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,6 +104,7 @@ final class LinkMonitor implements LinkObserver {
     if (probe.byteCount() > 0) {
       byte[] padding = new byte[probe.byteCount()];
       ThreadLocalRandom.current().nextBytes(padding);
+      Metrics.counter("crosswind.link.probe.bytes", "peer", node).increment(padding.length);
       exchange.sendDirect(node, new BandwidthProbe(padding), Exchange.Priority.BULK);
     }
   }
@@ -113,6 +116,8 @@ final class LinkMonitor implements LinkObserver {
     LinkCounters previous = peer.counters;
     if (!counters.equals(previous)) {
       peer.counters = counters;
+      countSentBytes(node, "control", previous, counters, LinkCounters::controlByteCount);
+      countSentBytes(node, "bulk", previous, counters, LinkCounters::bulkByteCount);
       recordCounters(nowSeconds, peer.estimator, previous == null ? counters : previous, counters);
     }
 
@@ -120,6 +125,19 @@ final class LinkMonitor implements LinkObserver {
       peer.firstState = peer.estimator.getState(nowSeconds);
     }
     return peer.prober.chooseProbe(nowSeconds);
+  }
+
+  private static void countSentBytes(
+      String node,
+      String kind,
+      @Nullable LinkCounters previous,
+      LinkCounters counters,
+      ToLongFunction<LinkCounters> total) {
+    if (previous != null && previous.isConnected() && counters.isConnected()) {
+      Metrics.counter("crosswind.link.sent.bytes", "peer", node, "kind", kind)
+          .increment(
+              (double) Math.max(0, total.applyAsLong(counters) - total.applyAsLong(previous)));
+    }
   }
 
   private static void recordCounters(

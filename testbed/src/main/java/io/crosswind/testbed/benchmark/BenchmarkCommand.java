@@ -64,6 +64,14 @@ public final class BenchmarkCommand implements Callable<Integer> {
           "Measure the running cluster of these nodes. Only the reference is started here.")
   private List<String> nodeAddresses = List.of();
 
+  @Option(names = "--users", description = "With --node: the number of distinct user names.")
+  private int userCount = 1;
+
+  @Option(
+      names = "--connections",
+      description = "With --node: connections that stay open and are used in turn.")
+  private int connectionCount = 1;
+
   @Option(names = "--serial-count", description = "Queries per template in the serial scenario.")
   private int serialQueryCount = 5;
 
@@ -114,7 +122,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
         try (Engine engine =
                 nodeAddresses.isEmpty()
                     ? spec.startEngine(deployment)
-                    : new ExternalEngine(nodeAddresses);
+                    : new ExternalEngine(nodeAddresses, userCount, connectionCount);
             var benchmark =
                 new EngineBenchmark(deployment, spec.getLabel(), engine, checker, parameters)) {
           int warmupCount = benchmark.warmUp(Duration.ofSeconds(warmupSeconds));

@@ -1,8 +1,8 @@
 package io.crosswind.testbed.benchmark;
 
 import com.google.common.collect.Iterators;
-import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.client.QueryOutcome;
+import io.crosswind.testbed.client.RotatingClient;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.engine.Engine;
 import io.crosswind.testbed.workload.Query;
@@ -26,7 +26,7 @@ final class EngineBenchmark implements AutoCloseable {
   private final Engine engine;
   private final ReferenceChecker checker;
   private final TraceGenerator.Parameters parameters;
-  private final JdbcClient client;
+  private final RotatingClient client;
   private final TraceRunner runner;
   private final SplittableRandom warmupRandom = new SplittableRandom(WARMUP_SEED);
   private final Iterator<QueryTemplate> warmupTemplates;
@@ -44,8 +44,8 @@ final class EngineBenchmark implements AutoCloseable {
     this.checker = checker;
     this.parameters = parameters;
     client =
-        new JdbcClient(
-            engine::openConnection,
+        new RotatingClient(
+            engine.listConnectors(),
             engine.getMaxConnectionCount(),
             Duration.ofSeconds(QueryRecord.TIMEOUT_SECONDS));
     runner = new TraceRunner(deployment.fleet(), engine, client);

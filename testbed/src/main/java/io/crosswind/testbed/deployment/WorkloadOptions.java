@@ -24,12 +24,14 @@ public final class WorkloadOptions {
     scale = defaultScale;
   }
 
-  /** Returns the workload with the selected templates, of which at least one has a weight. */
+  /** Fails if the workload has templates and none with a weight is selected. */
   public Workload createWorkload() {
-    Workload workload =
-        workloadKind.createWorkload(sourceCount, scale).selectTemplates(templatePattern);
+    Workload all = workloadKind.createWorkload(sourceCount, scale);
+    Workload workload = all.selectTemplates(templatePattern);
     checkArgument(
-        !workload.listWeightedTemplates().isEmpty(), "no template matches %s", templatePattern);
+        all.templates().isEmpty() || !workload.listWeightedTemplates().isEmpty(),
+        "no template matches %s",
+        templatePattern);
     return workload;
   }
 

@@ -1,28 +1,44 @@
 package io.crosswind.testbed.engine;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.net.HostAndPort;
+import io.crosswind.testbed.client.JdbcClient;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
-/** A Crosswind cluster that is already running. Clients connect to the given nodes in turn. */
+/** A Crosswind cluster that is already running. */
 public final class ExternalEngine implements Engine {
   private static final int MAX_CONNECTION_COUNT = 4_000;
 
   private final List<HostAndPort> addresses;
-  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final int userCount;
+  private final int poolCount;
 
-  public ExternalEngine(List<String> addressTexts) {
+  /** The pools are spread evenly over the nodes and over {@code userCount} user names. */
+  public ExternalEngine(List<String> addressTexts, int userCount, int poolCount) {
+    checkArgument(userCount >= 1, "the user count must be at least 1, got %s", userCount);
+    this.userCount = userCount;
+    this.poolCount = Math.max(poolCount, Math.max(userCount, addressTexts.size()));
     addresses = addressTexts.stream().map(HostAndPort::fromString).toList();
   }
 
   @Override
   public Connection openConnection() throws SQLException {
-    HostAndPort address = addresses.get(connectionCount.getAndIncrement() % addresses.size());
-    return DriverManager.getConnection(
-        "jdbc:postgresql://%s/crosswind?user=analyst&sslmode=disable".formatted(address));
+    return listConnectors().getFirst().openConnection();
+  }
+
+  @Override
+  public List<JdbcClient.Connector> listConnectors() {
+    return IntStream.range(0, poolCount)
+        .mapToObj(index ->
+            "jdbc:postgresql://%s/crosswind?user=analyst_%d&sslmode=disable"
+                .formatted(addresses.get(index % addresses.size()), index % userCount))
+        .<JdbcClient.Connector>map(url -> () -> DriverManager.getConnection(url))
+        .toList();
   }
 
   @Override

@@ -49,7 +49,7 @@ public final class ArchiveCommand implements Callable<Integer> {
     var data = new ArchiveWorkload(scale);
     var random = new SplittableRandom(seed);
     int problemCount = 0;
-    try (var engine = new ExternalEngine(List.of(nodeAddress));
+    try (var engine = new ExternalEngine(List.of(nodeAddress), 1, 1);
         var client =
             new JdbcClient(engine::openConnection, 1, Duration.ofSeconds(timeoutSeconds))) {
       for (int instance = 0; instance < instanceCount; instance++) {

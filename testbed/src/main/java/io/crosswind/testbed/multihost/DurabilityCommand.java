@@ -11,6 +11,7 @@ import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
+import io.crosswind.testbed.deployment.WorkloadOptions;
 import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.workload.Workload;
 import java.io.IOException;
@@ -65,7 +66,7 @@ public final class DurabilityCommand implements Callable<Integer> {
   private record Submission(
       double arrivalSeconds, String sql, String id, Reading reading, double latencySeconds) {}
 
-  @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions();
+  @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions(1);
 
   @Option(
       names = "--node",

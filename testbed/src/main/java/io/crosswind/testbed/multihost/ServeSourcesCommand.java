@@ -9,6 +9,7 @@ import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.benchmark.TraceGenerator;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
+import io.crosswind.testbed.deployment.WorkloadOptions;
 import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.workload.Workload;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Option;
 public final class ServeSourcesCommand implements Callable<Integer> {
   private static final Duration DISTURBANCE_DURATION = Duration.ofDays(1);
 
-  @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions();
+  @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions(1);
   @Mixin private SourceHosts sourceHosts = new SourceHosts();
 
   @Option(names = "--host", required = true, description = "This machine's name in --source-host.")

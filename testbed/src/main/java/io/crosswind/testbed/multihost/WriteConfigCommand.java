@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import io.crosswind.testbed.deployment.Deployment;
+import io.crosswind.testbed.deployment.WorkloadOptions;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.ConfigurationFile;
 import io.crosswind.testbed.fleet.Layout;
@@ -29,7 +30,7 @@ public final class WriteConfigCommand implements Callable<Integer> {
   private static final int HTTP_PORT = 8439;
   private static final int CLUSTER_PORT = 9439;
 
-  @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions();
+  @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions(1);
   @Mixin private SourceHosts sourceHosts = new SourceHosts();
 
   @Option(
