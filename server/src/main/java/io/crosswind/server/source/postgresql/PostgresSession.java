@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class PostgresSession implements ServerSession {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long KEEPALIVE_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** The server ends a control connection that is idle for the silence timeout. */
+  private static final long KEEPALIVE_NANOS = Connector.SILENCE_TIMEOUT.toNanos() / 2;
+
   private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** From this limit on, there is a second control connection, and one is left for a takeover. */
