@@ -8,4 +8,5 @@ import io.crosswind.planner.plan.Plan;
  *
  * @param reason the expected and the observed value that caused the search
  */
-public record PlanSwitch(Plan plan, Prediction prediction, String reason, double gainSeconds) {}
+public record PlanSwitch(
+    SwitchKind kind, Plan plan, Prediction prediction, String reason, double gainSeconds) {}

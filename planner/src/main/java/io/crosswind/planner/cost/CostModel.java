@@ -26,6 +26,9 @@ public interface CostModel {
   /** Returns the time to run a stage at {@code site} now, with its queue and its round trips. */
   double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount);
 
+  /** Returns how many times faster long work ends at {@code site} in {@code partCount} stages. */
+  double predictSpeedup(Site site, int partCount);
+
   /**
    * Returns the one-way time to move {@code byteCount} bytes of uncompressed text between nodes.
    */

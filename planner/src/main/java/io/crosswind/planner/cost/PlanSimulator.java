@@ -119,7 +119,9 @@ final class PlanSimulator {
         dispatched == null
             ? stage.work().expected()
             : RemainingWork.estimateWork(
-                stage.work().expected(), simulated.progress, estimatePastSlowdown(stage.site()));
+                stage.work().expected(),
+                simulated.progress,
+                RemainingWork.getAttainedSeconds(model, stage.site(), simulated.progress));
     if (simulated.progress.state() == StageProgress.State.WAITING) {
       for (Input input : stage.inputs()) {
         connectInput(input, simulated, stage.site().node());
@@ -145,12 +147,6 @@ final class PlanSimulator {
     int producerCount =
         stage.inputs().stream().skip(1).mapToInt(input -> input.producerIds().size()).sum();
     return (int) (producerCount * (1 - Math.pow(0.5, 1 / Math.max(1, keyCount))));
-  }
-
-  /** Returns the slowdown of a stage that has been running next to the site's current stages. */
-  private double estimatePastSlowdown(Site site) {
-    LoadState load = model.getLoad(site);
-    return load.computeSlowdown(Math.min(load.slotCount(), load.backlog().countStages()));
   }
 
   private double getDispatchSeconds(String node) {

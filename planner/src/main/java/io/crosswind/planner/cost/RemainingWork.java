@@ -1,5 +1,6 @@
 package io.crosswind.planner.cost;
 
+import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 
@@ -20,20 +21,29 @@ public final class RemainingWork {
   }
 
   /**
-   * Returns the total output and the remaining idle seconds of a stage.
-   *
-   * @param slowdown the elapsed seconds per idle second that the stage has experienced
+   * Returns the idle seconds of work that a stage has received, without the time that its rows have
+   * spent between server and gateway. That time is measured only when a statement ends.
    */
+  public static double getAttainedSeconds(CostModel model, Site site, StageProgress progress) {
+    double pathSeconds =
+        progress.state() == StageProgress.State.RUNNING && site instanceof Site.Server
+            ? model.predictStageSeconds(
+                site, new WorkEstimate.Work(0, (double) progress.byteCount(), 0), 0)
+            : progress.networkSeconds();
+    return pathSeconds >= progress.executionSeconds()
+        ? 0
+        : progress.attainedSeconds() * (1 - pathSeconds / progress.executionSeconds());
+  }
+
+  /** Returns the total output and the remaining idle seconds of a stage. */
   static WorkEstimate.Work estimateWork(
-      WorkEstimate.Work expected, StageProgress progress, double slowdown) {
+      WorkEstimate.Work expected, StageProgress progress, double attainedSeconds) {
     if (progress.state() == StageProgress.State.FINISHED) {
       return new WorkEstimate.Work((double) progress.rowCount(), (double) progress.byteCount(), 0);
     }
     if (progress.state() != StageProgress.State.RUNNING) {
       return expected;
     }
-    double attainedSeconds =
-        Math.max(0, progress.executionSeconds() - progress.networkSeconds()) / slowdown;
     double remainingSeconds = estimateIdleSeconds(expected.idleSeconds(), attainedSeconds);
     if (progress.rowCount() == 0) {
       return new WorkEstimate.Work(expected.rowCount(), expected.byteCount(), remainingSeconds);

@@ -261,7 +261,8 @@ public final class SiteMonitor {
             serverSeconds / WAIT_SAMPLE_SECONDS - 0.5);
   }
 
-  private double getAttainedService(TrackedStage stage) {
+  /** Returns the idle seconds of work that the stage has received, as of the last update. */
+  public double getAttainedService(TrackedStage stage) {
     Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
     return attained.seconds() / attained.computeSlowdown(stage.storageFraction);
   }

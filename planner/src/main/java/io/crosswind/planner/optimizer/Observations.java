@@ -1,62 +1,65 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.optimizer.ObservationHistory.StepSite;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
-import io.crosswind.planner.plan.WorkEstimate;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The progress of an attempt, by the logical key of its stages. */
 final class Observations {
-  /** A running stage that is late is assumed to need at least this part of its time again. */
-  private static final double MIN_REMAINING_FRACTION = 0.25;
-
   private static final double MIN_SURPLUS_FACTOR = 3;
 
-  private final Map<Long, List<DispatchedStage>> stagesByKey = new HashMap<>();
-
+  private final ExecutionProgress progress;
   private final Map<Long, Double> surplusRatios;
-  private double excessSeconds;
+  private final ObservedWork work;
 
-  /**
-   * {@code surplusRatios} lasts for the query, so that it outlives the stages that a switch
-   * cancels.
-   */
-  Observations(ExecutionProgress progress, Map<Long, Double> surplusRatios) {
-    this.surplusRatios = surplusRatios;
-    for (DispatchedStage stage : progress.stages().values()) {
-      stagesByKey
-          .computeIfAbsent(stage.stage().work().logicalKey(), _ -> new ArrayList<>())
-          .add(stage);
-    }
-    for (List<DispatchedStage> stages : stagesByKey.values()) {
-      Map<Site, Double> excessBySite = new HashMap<>();
-      stages.forEach(each ->
-          excessBySite.merge(
-              each.stage().site(),
-              computeExcessSeconds(each.stage().work().prior(), each.stage().work().expected()),
-              Double::sum));
-      excessSeconds += Collections.max(excessBySite.values());
-    }
+  /** The stages of each step at each site, where the step still has all of them. */
+  private final Map<Long, Map<Site, List<DispatchedStage>>> stagesByKey = new HashMap<>();
+
+  Observations(ExecutionProgress progress, ObservationHistory history, CostModel costModel) {
+    this.progress = progress;
+    surplusRatios = history.surplusRatios;
+    work = new ObservedWork(history, costModel);
+    progress.stages().values().stream()
+        .collect(
+            Collectors.groupingBy(
+                each -> new StepSite(each.stage().work().logicalKey(), each.stage().site())))
+        .forEach((step, stages) -> {
+          if (history.stageCounts.merge(step, stages.size(), Math::max) == stages.size()) {
+            stagesByKey
+                .computeIfAbsent(step.key(), _ -> new HashMap<>())
+                .merge(step.site().withGeneration(0), stages, Observations::chooseNewer);
+          }
+        });
   }
 
-  /** Returns the learned work that statistics do not explain, such as a costly function's. */
-  static double computeExcessSeconds(WorkEstimate.Work prior, WorkEstimate.Work expected) {
-    return Math.max(0, expected.idleSeconds() - prior.idleSeconds());
+  private static List<DispatchedStage> chooseNewer(
+      List<DispatchedStage> first, List<DispatchedStage> second) {
+    return first.getFirst().stage().site().generation()
+            > second.getFirst().stage().site().generation()
+        ? first
+        : second;
   }
 
-  /** Returns the unexplained work of the stages so far, which another plan probably has too. */
-  double getExcessSeconds() {
-    return excessSeconds;
+  /** Returns the idle seconds of a step, given those from statistics and from the work model. */
+  double findIdleSeconds(Step step, double priorSeconds, double learnedSeconds) {
+    return work.findIdleSeconds(
+        step, priorSeconds, learnedSeconds, stagesByKey.getOrDefault(step.key(), Map.of()));
+  }
+
+  /** Returns the part of the work of an evaluated step at {@code site} that is left. */
+  double getRemainingFraction(long key, Site site) {
+    return work.getRemainingFraction(key, site);
   }
 
   /**
@@ -66,7 +69,7 @@ final class Observations {
    * @param family identifies the tables and key filters of a step, whatever it computes from them
    */
   double findRowRatio(long key, long family, double priorRowCount, double expectedRatio) {
-    List<DispatchedStage> stages = stagesByKey.getOrDefault(key, List.of());
+    List<DispatchedStage> stages = listStagesOnce(key);
     double totalWeight =
         stages.stream().mapToDouble(each -> each.stage().work().prior().rowCount()).sum();
     double assumedRatio = Math.max(expectedRatio, surplusRatios.getOrDefault(family, 0.0));
@@ -95,14 +98,12 @@ final class Observations {
   /** Returns the stages without inputs at {@code site} whose rows have all reached a consumer. */
   Map<Operation, Stage> listDeliveredScans(Site site) {
     Map<Operation, Stage> scans = new HashMap<>();
-    for (List<DispatchedStage> stages : stagesByKey.values()) {
-      for (DispatchedStage dispatched : stages) {
-        Stage stage = dispatched.stage();
-        if (stage.inputs().isEmpty()
-            && stage.site().withGeneration(0).equals(site)
-            && !listDeliveredNodes(List.of(dispatched)).isEmpty()) {
-          scans.put(stage.operation(), stage);
-        }
+    for (DispatchedStage dispatched : progress.stages().values()) {
+      Stage stage = dispatched.stage();
+      if (stage.inputs().isEmpty()
+          && stage.site().withGeneration(0).equals(site)
+          && !listDeliveredNodes(List.of(dispatched)).isEmpty()) {
+        scans.put(stage.operation(), stage);
       }
     }
     return scans;
@@ -110,28 +111,26 @@ final class Observations {
 
   /** Returns the dispatched stages of a step at {@code site}. */
   List<DispatchedStage> listStages(long key, Site site) {
-    List<DispatchedStage> stages = stagesByKey.get(key);
-    return stages == null
-        ? List.of()
-        : stages.stream()
-            .filter(each -> each.stage().site().withGeneration(0).equals(site))
-            .toList();
+    return stagesByKey.getOrDefault(key, Map.of()).getOrDefault(site, List.of());
   }
 
-  /**
-   * Returns the fraction of {@code fullSeconds}, the time of all of {@code stages}, that is left.
-   */
-  static double computeRemainingFraction(List<DispatchedStage> stages, double fullSeconds) {
-    double fraction = 0;
-    for (DispatchedStage stage : stages) {
-      if (stage.progress().state() != StageProgress.State.FINISHED) {
-        double stageSeconds = fullSeconds / stages.size();
-        fraction +=
-            Math.max(
-                MIN_REMAINING_FRACTION, 1 - stage.progress().executionSeconds() / stageSeconds);
-      }
+  /** Returns the dispatched stages of a step, on only one copy of each source. */
+  private List<DispatchedStage> listStagesOnce(long key) {
+    Map<Site, List<DispatchedStage>> stagesBySite = stagesByKey.get(key);
+    if (stagesBySite == null) {
+      return List.of();
     }
-    return fraction / stages.size();
+    Map<String, List<DispatchedStage>> stagesBySource = new HashMap<>();
+    stagesBySite.forEach((site, stages) ->
+        stagesBySource.merge(
+            site instanceof Site.Server server ? server.source() : site.node(),
+            stages,
+            (first, second) -> countRows(first) > countRows(second) ? first : second));
+    return stagesBySource.values().stream().flatMap(List::stream).toList();
+  }
+
+  private static long countRows(List<DispatchedStage> stages) {
+    return stages.stream().mapToLong(stage -> stage.progress().rowCount()).sum();
   }
 
   /** Returns the nodes that have received the complete output of each of {@code stages}. */

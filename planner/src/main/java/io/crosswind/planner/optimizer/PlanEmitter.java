@@ -41,6 +41,7 @@ final class PlanEmitter {
   private final Shippability shippability;
   private final Map<String, Site.Server> servers;
   private final Observations observations;
+  private final StepParallelism parallelism;
   private final Map<Long, Optional<OperatorPipeline>> pipelines = new HashMap<>();
   private final Map<Long, Stage> stages = new LinkedHashMap<>();
   private final Map<Long, List<Long>> stageIdsByStep = new HashMap<>();
@@ -50,7 +51,9 @@ final class PlanEmitter {
       QueryContext context,
       Shippability shippability,
       Map<String, Site.Server> servers,
-      Observations observations) {
+      Observations observations,
+      StepParallelism parallelism) {
+    this.parallelism = parallelism;
     this.observations = observations;
     this.context = context;
     this.shippability = shippability;
@@ -199,8 +202,13 @@ final class PlanEmitter {
       double size = computeRelativeSize(step, partitions);
       Site.Server server = Objects.requireNonNull(servers.get(source));
       List<Long> chunkIds = emitChunks(step, server, inputs, size);
-      stageIds.addAll(
-          chunkIds.isEmpty() ? List.of(addStage(server, operation, inputs, step, size)) : chunkIds);
+      stageIds.addAll(chunkIds);
+      if (chunkIds.isEmpty()) {
+        List<Operation> parts = parallelism.splitByKeys(step, server, operation);
+        for (Operation part : parts) {
+          stageIds.add(addStage(server, part, inputs, step, size / parts.size()));
+        }
+      }
     }
     List<Stage> producers =
         stageIds.stream().map(id -> Objects.requireNonNull(stages.get(id))).toList();
@@ -215,7 +223,7 @@ final class PlanEmitter {
    * reduced.
    */
   private List<Long> emitChunks(Step step, Site.Server server, List<Input> inputs, double size) {
-    boolean isLongScan = ScanChunks.isLongScan(context, step);
+    boolean isLongScan = parallelism.usesPageRanges(step, server);
     Map<Operation, Stage> deliveredScans =
         step.keys().isEmpty() ? Map.of() : observations.listDeliveredScans(server);
     if (!isLongScan && deliveredScans.isEmpty()) {

@@ -3,7 +3,6 @@ package io.crosswind.planner.optimizer;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.optimizer.ReductionSearch.Candidate;
 import io.crosswind.planner.plan.ExecutionProgress;
-import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.WorkEstimate;
@@ -52,8 +51,8 @@ final class SearchedPlanSpace implements PlanSpace {
   private final QueryEstimator estimator;
   private final Map<Map<String, Integer>, FragmentGraph> graphsByChoices = new HashMap<>();
   private final Set<String> sources = new LinkedHashSet<>();
-  private final Map<Long, Double> surplusRatios = new HashMap<>();
-  private final Map<Input, Candidate> choicesByResult = new HashMap<>();
+  private final ObservationHistory history = new ObservationHistory();
+  private final Map<Set<Long>, Candidate> choicesByStepKeys = new HashMap<>();
   private @Nullable Candidate previousChoice;
 
   SearchedPlanSpace(QueryContext context, Query query, Shippability shippability) {
@@ -84,14 +83,15 @@ final class SearchedPlanSpace implements PlanSpace {
   public synchronized Plan choosePlan(
       CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
     ServerSelector selector = new ServerSelector(sources, costModel, progress, random);
-    Observations observations = new Observations(progress, surplusRatios);
+    Observations observations = new Observations(progress, history, costModel);
     if (context.isRandom()) {
       StepEvaluator evaluator =
           new StepEvaluator(
               context, estimator, costModel, observations, selector.chooseRandomServers(), random);
       FragmentGraph graph = createGraph((_, optionCount) -> random.nextInt(optionCount));
       return progress.bindPlan(
-          emitPlan(new ReductionSearch(graph, evaluator).createRandomPlan(random)));
+          emitPlan(
+              new ReductionSearch(graph, evaluator).createRandomPlan(random), costModel, true));
     }
     StepEvaluator evaluator =
         new StepEvaluator(
@@ -120,23 +120,28 @@ final class SearchedPlanSpace implements PlanSpace {
   @Override
   public synchronized Plan reestimatePlan(
       Plan plan, CostModel costModel, ExecutionProgress progress) {
-    Candidate choice = choicesByResult.get(plan.result());
+    Candidate choice = choicesByStepKeys.get(plan.listSourceStepKeys());
     if (choice == null) {
       return plan;
     }
     previousChoice = choice;
+    Map<String, Site.Server> servers = new HashMap<>(choice.evaluator().servers);
+    plan.listServers()
+        .forEach(site -> servers.put(site.source(), (Site.Server) site.withGeneration(0)));
     StepEvaluator evaluator =
         new StepEvaluator(
             context,
             estimator,
             costModel,
-            new Observations(progress, surplusRatios),
-            choice.evaluator().servers,
+            new Observations(progress, history, costModel),
+            servers,
             null);
     Plan emitted =
         progress.bindPlan(
             emitPlan(
-                new ReductionSearch(choice.graph(), evaluator).evaluatePlan(choice.reducers())));
+                new ReductionSearch(choice.graph(), evaluator).evaluatePlan(choice.reducers()),
+                costModel,
+                false));
     // New estimates may move or split a node stage, which keeps its logical key but not its ID.
     Map<Long, WorkEstimate> estimates = new HashMap<>();
     emitted
@@ -197,25 +202,27 @@ final class SearchedPlanSpace implements PlanSpace {
     Plan bestPlan = null;
     double bestObjective = 0;
     for (Candidate finalist : finalists) {
-      Plan plan = progress.bindPlan(emitPlan(finalist));
+      Plan plan = progress.bindPlan(emitPlan(finalist, costModel, true));
       double objective =
           finalists.size() == 1 ? 0 : costModel.predictPlan(plan, progress).objectiveSeconds();
       if (bestPlan == null || objective < bestObjective) {
         bestPlan = plan;
         bestObjective = objective;
         previousChoice = finalist;
-        choicesByResult.put(plan.result(), finalist);
+        choicesByStepKeys.put(plan.listSourceStepKeys(), finalist);
       }
     }
     return Objects.requireNonNull(bestPlan);
   }
 
-  private Plan emitPlan(Candidate candidate) {
+  private Plan emitPlan(Candidate candidate, CostModel costModel, boolean allowsNewSplits) {
+    Observations observations = candidate.evaluator().observations;
     return new PlanEmitter(
             context,
             shippability,
             candidate.evaluator().servers,
-            candidate.evaluator().observations)
+            observations,
+            new StepParallelism(context, observations, costModel, allowsNewSplits))
         .emitPlan(candidate.getRoot(), candidate.evaluator().getCoordinatorNode());
   }
 }

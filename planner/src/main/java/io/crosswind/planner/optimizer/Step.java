@@ -130,12 +130,6 @@ record Step(
     return seconds;
   }
 
-  /** Returns the learned work that statistics do not explain. */
-  double computeExcessSeconds() {
-    return Observations.computeExcessSeconds(prior, expected)
-        + (filtering == null ? 0 : filtering.scan().computeExcessSeconds());
-  }
-
   Fragment getFragment() {
     return vertex.fragment();
   }

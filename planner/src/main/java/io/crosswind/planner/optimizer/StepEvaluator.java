@@ -93,13 +93,10 @@ final class StepEvaluator {
   double computeObjective(Step[] planSteps) {
     Step root = planSteps[planSteps.length - 1];
     double objective = predictArrival(root, root.getByteCount(), costModel.getCoordinatorNode());
-    double excessSeconds = 0;
     for (Step step : planSteps) {
       objective += step.costSeconds();
-      excessSeconds += step.computeExcessSeconds();
     }
-    // A shape that has never run looks cheap only because its true cost has not been learned.
-    return objective + Math.max(0, observations.getExcessSeconds() - excessSeconds);
+    return objective;
   }
 
   private Step evaluateStep(FragmentGraph graph, int id, long[] reducers, Step[] result) {
@@ -226,8 +223,7 @@ final class StepEvaluator {
       List<DispatchedStage> dispatched = observations.listStages(step.key(), site);
       double runSeconds =
           WorkFormulas.STATEMENT_SECONDS + costModel.predictStageSeconds(site, step.expected(), 0);
-      double remaining =
-          dispatched.isEmpty() ? 1 : Observations.computeRemainingFraction(dispatched, runSeconds);
+      double remaining = observations.getRemainingFraction(step.key(), site);
       double startSeconds =
           Math.max(
               scanned.finishSeconds(),
@@ -318,7 +314,9 @@ final class StepEvaluator {
         step.rows().scaleRows(rowRatio * getPartitionFactor(step.vertex())),
         prior,
         new Work(
-            rowCount, learned.byteCount() * rowCount / learnedRowCount, learned.idleSeconds()));
+            rowCount,
+            learned.byteCount() * rowCount / learnedRowCount,
+            observations.findIdleSeconds(step, prior.idleSeconds(), learned.idleSeconds())));
   }
 
   private static double getPartitionFactor(FragmentGraph.Vertex vertex) {
@@ -420,10 +418,7 @@ final class StepEvaluator {
           serverCount
               * Math.max(0, runSeconds - costModel.predictStageSeconds(site, withoutRows, 0));
     }
-    double remaining =
-        dispatched.isEmpty() || runSeconds == 0
-            ? 1
-            : Observations.computeRemainingFraction(dispatched, runSeconds);
+    double remaining = runSeconds == 0 ? 1 : observations.getRemainingFraction(step.key(), site);
     double finishSeconds = remaining == 0 ? 0 : startSeconds + remaining * runSeconds;
     return new Placement(
         new Step.Location(

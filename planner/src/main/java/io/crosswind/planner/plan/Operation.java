@@ -2,6 +2,7 @@ package io.crosswind.planner.plan;
 
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a stage computes. Java operators compare keys as bytes, so the optimizer uses them only for
@@ -17,12 +18,26 @@ public sealed interface Operation {
    * @param splittableInput the index of a one-column input that may be partitioned by its bytes, or
    *     -1. The results for the parts together are the result for the whole, for about the same
    *     work.
+   * @param keyPart the part of {@code splittableInput} that the statement gets; null for all of it
    */
-  record SourceSql(String sql, List<TableName> tables, int splittableInput) implements Operation {
+  record SourceSql(
+      String sql, List<TableName> tables, int splittableInput, @Nullable KeyPart keyPart)
+      implements Operation {
+    public SourceSql(String sql, List<TableName> tables, int splittableInput) {
+      this(sql, tables, splittableInput, null);
+    }
+
     public SourceSql(String sql, List<TableName> tables) {
       this(sql, tables, -1);
     }
+
+    public SourceSql withKeyPart(KeyPart part) {
+      return new SourceSql(sql, tables, splittableInput, part);
+    }
   }
+
+  /** One of {@code count} hash partitions of a set of keys. */
+  record KeyPart(int index, int count) {}
 
   /**
    * A SELECT in a node's private PostgreSQL, under {@code search_path = pg_catalog}. The executor

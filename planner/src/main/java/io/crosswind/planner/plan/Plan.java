@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A stage graph.
@@ -13,6 +16,22 @@ import java.util.function.UnaryOperator;
  * @param result the rows that the coordinator returns to the client
  */
 public record Plan(List<Stage> stages, Input result) {
+  public List<Site.Server> listServers() {
+    return stages.stream()
+        .flatMap(
+            stage -> stage.site() instanceof Site.Server site ? Stream.of(site) : Stream.empty())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the logical keys of the source stages, which no change of server or split alters. */
+  public Set<Long> listSourceStepKeys() {
+    return stages.stream()
+        .filter(stage -> stage.site() instanceof Site.Server)
+        .map(stage -> stage.work().logicalKey())
+        .collect(Collectors.toSet());
+  }
+
   /**
    * Returns this plan with each site replaced, and new IDs for moved stages and their descendants.
    */

@@ -9,6 +9,7 @@ package io.crosswind.planner.plan;
  * @param executionSeconds from sending the statement until the last row, or until now
  * @param networkSeconds the part of {@code executionSeconds} spent between gateway and server
  * @param storageSeconds the part of {@code executionSeconds} in which the server waited for I/O
+ * @param attainedSeconds the service received so far, in idle seconds under the load model
  */
 public record StageProgress(
     State state,
@@ -18,10 +19,11 @@ public record StageProgress(
     double queueSeconds,
     double executionSeconds,
     double networkSeconds,
-    double storageSeconds) {
+    double storageSeconds,
+    double attainedSeconds) {
   public static final StageProgress DISPATCHED = new StageProgress(State.WAITING, 0, 0, 0, 0, 0, 0);
 
-  /** Creates the progress of a stage without I/O wait. */
+  /** Creates the progress of a stage at an idle site without I/O wait. */
   public StageProgress(
       State state,
       long rowCount,
@@ -38,7 +40,21 @@ public record StageProgress(
         queueSeconds,
         executionSeconds,
         networkSeconds,
-        0);
+        0,
+        executionSeconds);
+  }
+
+  public StageProgress withAttainedSeconds(double seconds) {
+    return new StageProgress(
+        state,
+        rowCount,
+        byteCount,
+        inputWaitSeconds,
+        queueSeconds,
+        executionSeconds,
+        networkSeconds,
+        storageSeconds,
+        seconds);
   }
 
   /** {@code WAITING} is for inputs and {@code QUEUED} is for a slot. */

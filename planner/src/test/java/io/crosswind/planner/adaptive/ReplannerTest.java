@@ -31,6 +31,7 @@ class ReplannerTest {
   private final Plan otherPlan = createPlan("other");
   private final Map<Plan, Double> remainingSeconds = new HashMap<>();
   private int searchCount;
+  private double attainedSeconds;
   private long modelChangeCount;
   private final Replanner replanner =
       new Replanner(
@@ -105,6 +106,13 @@ class ReplannerTest {
   }
 
   @Test
+  void chargesCandidateTheOverrunOfTheNodeStageThatItReplaces() {
+    attainedSeconds = 5;
+    assertThat(reviewPlan(5, 10, 2, 0)).isEmpty();
+    assertThat(searchCount).isEqualTo(1);
+  }
+
+  @Test
   void noticesFasterPlanWithoutViolation() {
     assertThat(reviewPlan(1.0, 9, 2, 0)).isPresent();
   }
@@ -126,7 +134,8 @@ class ReplannerTest {
     var dispatched =
         new ExecutionProgress.DispatchedStage(
             stage,
-            new StageProgress(StageProgress.State.RUNNING, rowCount, 0, 0, 0, elapsedSeconds, 0),
+            new StageProgress(StageProgress.State.RUNNING, rowCount, 0, 0, 0, elapsedSeconds, 0)
+                .withAttainedSeconds(attainedSeconds),
             List.of());
     replanner.observeStage(stage, dispatched.progress());
     if (!replanner.isReviewDue(modelChangeCount, elapsedSeconds)) {

@@ -219,7 +219,7 @@ class SiteMonitorTest {
       nowSeconds += seconds;
       var finished =
           new StageProgress(
-              StageProgress.State.FINISHED, 100, 1000, 0, 0, seconds, 0, 0.9 * seconds);
+              StageProgress.State.FINISHED, 100, 1000, 0, 0, seconds, 0, 0.9 * seconds, 0);
       stages.forEach(stage -> site.recordProgress(nowSeconds, stage, finished));
       nowSeconds += 3;
       site.checkStages(nowSeconds);

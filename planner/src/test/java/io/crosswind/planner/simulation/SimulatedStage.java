@@ -139,7 +139,8 @@ final class SimulatedStage {
             getNowSeconds() - startSeconds,
             0);
     getMonitor().recordProgress(getNowSeconds(), tracking.join(), progress);
-    onProgress.accept(progress);
+    onProgress.accept(
+        progress.withAttainedSeconds(getMonitor().getAttainedService(tracking.join())));
   }
 
   private SiteMonitor getMonitor() {

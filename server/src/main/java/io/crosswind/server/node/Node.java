@@ -14,6 +14,7 @@ import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.execution.coordinator.Coordinator;
 import io.crosswind.server.execution.coordinator.CoordinatorServices;
+import io.crosswind.server.execution.coordinator.HedgeBudget;
 import io.crosswind.server.execution.worker.Worker;
 import io.crosswind.server.execution.worker.WorkerServices;
 import io.crosswind.server.local.LocalDatabase;
@@ -126,7 +127,8 @@ public final class Node implements AutoCloseable {
                 localDatabase,
                 telemetry,
                 admission,
-                worker));
+                worker,
+                new HedgeBudget()));
 
     closer.register(coordinator::close);
 

@@ -1,5 +1,6 @@
 package io.crosswind.server.session;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -25,6 +26,11 @@ public final class ApiJson {
     json.put("submitted_at", Instant.ofEpochMilli(report.submittedEpochMs()).toString());
     json.put("state", Ascii.toLowerCase(report.state().name()));
     json.put("plan_switches", report.switches().size());
+    for (JsonNode planSwitch : json.path("switches")) {
+      if (planSwitch.hasNonNull("kind")) {
+        ((ObjectNode) planSwitch).put("kind", Ascii.toLowerCase(planSwitch.get("kind").asText()));
+      }
+    }
     QueryError error = report.error();
     return json.set("error", error == null ? null : formatError(error));
   }

@@ -2,6 +2,7 @@ package io.crosswind.server.source;
 
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.cost.StatementParts;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TextColumn;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
  * and after a loss it halves it. Crosswind cannot choose a source's congestion control, but it can
  * use several windows at once. See journal/source-splitting.md.
  */
-final class StatementSplitter {
+public final class StatementSplitter {
 
   private StatementSplitter() {}
 
@@ -37,7 +38,8 @@ final class StatementSplitter {
       return List.of(statement);
     }
     List<SourceStatement> parts = new ArrayList<>();
-    for (List<Batch> partKeys : partitionKeys(keys, partCount)) {
+    for (List<Batch> partKeys :
+        partitionKeys(keys, partCount, 0).stream().filter(part -> !part.isEmpty()).toList()) {
       List<SourceStatement.Input> inputs = new ArrayList<>(statement.inputs());
       inputs.set(statement.splittableInput(), new SourceStatement.Input(partKeys, 1));
       parts.add(
@@ -55,8 +57,13 @@ final class StatementSplitter {
     return parts.isEmpty() ? List.of(statement) : parts;
   }
 
+  /** Returns one part of {@code keys}. Its hash is independent of a later split's. */
+  public static List<Batch> selectKeys(List<Batch> keys, Operation.KeyPart part) {
+    return partitionKeys(keys, part.count(), 1).get(part.index());
+  }
+
   /** Partitions by hash, so that a repeated key cannot match its rows in two parts. */
-  private static List<List<Batch>> partitionKeys(List<Batch> keys, int partCount) {
+  private static List<List<Batch>> partitionKeys(List<Batch> keys, int partCount, int seed) {
     List<List<Batch>> parts =
         Stream.<List<Batch>>generate(ArrayList::new).limit(partCount).toList();
     List<BatchBuilder> builders =
@@ -65,7 +72,7 @@ final class StatementSplitter {
       TextColumn column = batch.columns().getFirst();
       for (int row = 0; row < batch.rowCount(); row++) {
         int hash =
-            Hashing.murmur3_32_fixed()
+            Hashing.murmur3_32_fixed(seed)
                 .hashBytes(column.getBytes(), column.getOffset(row), column.getLength(row))
                 .asInt();
         BatchBuilder builder = builders.get(Math.floorMod(hash, partCount));
@@ -74,6 +81,6 @@ final class StatementSplitter {
       }
     }
     builders.forEach(BatchBuilder::flush);
-    return parts.stream().filter(part -> !part.isEmpty()).toList();
+    return parts;
   }
 }

@@ -24,6 +24,7 @@ final class NodeMonitor {
     return progress -> {
       synchronized (this) {
         site.recordProgress(MonotonicClock.readSeconds(), tracked, progress);
+        return site.getAttainedService(tracked);
       }
     };
   }

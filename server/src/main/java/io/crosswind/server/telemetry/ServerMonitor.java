@@ -46,8 +46,10 @@ final class ServerMonitor {
     SiteMonitor.TrackedStage tracked = site.addStage(stage.work());
     int partCount = StatementParts.countParts(stage, 0, path.getState(server).roundTripSeconds());
     return progress -> {
+      double attainedSeconds;
       synchronized (this) {
         site.recordProgress(MonotonicClock.readSeconds(), tracked, progress);
+        attainedSeconds = site.getAttainedService(tracked);
       }
       if (progress.state() == StageProgress.State.FINISHED) {
         path.recordResult(
@@ -55,6 +57,7 @@ final class ServerMonitor {
             partCount,
             progress.networkSeconds());
       }
+      return attainedSeconds;
     };
   }
 

@@ -2,9 +2,6 @@ package io.crosswind.server.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosswind.planner.optimizer.PlannerOptions;
-import io.crosswind.planner.optimizer.PlanningRequest;
-import io.crosswind.planner.optimizer.QueryPlanner;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
@@ -12,7 +9,6 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.local.LocalDatabase;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -167,18 +163,7 @@ class PlanChoiceTest {
   }
 
   private static Plan createPlan(String sql, Set<String> disabledRewrites, double replicaSlowdown) {
-    var query = database.analyzeQuery(sql, List.of(), SETTINGS, "analyst");
-    var request =
-        new PlanningRequest(
-            query.canonicalSql(),
-            List.of(),
-            query.columns().stream().map(column -> column.type()).toList(),
-            SETTINGS,
-            Instant.parse("2027-01-02T03:04:05Z"),
-            new PlannerOptions(disabledRewrites, 0, false),
-            CATALOG,
-            database.getResolver());
-    return QueryPlanner.createPlanSpace(request)
+    return PlanFixtures.createPlanSpace(database, CATALOG, SETTINGS, sql, disabledRewrites)
         .choosePlan(
             PlanFixtures.createCostModel(replicaSlowdown),
             ExecutionProgress.NOT_STARTED,

@@ -7,20 +7,28 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.optimizer.PlanSpace;
+import io.crosswind.planner.optimizer.PlannerOptions;
+import io.crosswind.planner.optimizer.PlanningRequest;
+import io.crosswind.planner.optimizer.QueryPlanner;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.local.LocalDatabase;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,6 +40,25 @@ final class PlanFixtures {
   private static final Map<String, Integer> TEXT_WIDTHS = Map.of("body", 2_000, "token", 36);
 
   private PlanFixtures() {}
+
+  static PlanSpace createPlanSpace(
+      LocalDatabase database,
+      Catalog catalog,
+      SessionSettings settings,
+      String sql,
+      Set<String> disabledRewrites) {
+    var query = database.analyzeQuery(sql, List.of(), settings, "analyst");
+    return QueryPlanner.createPlanSpace(
+        new PlanningRequest(
+            query.canonicalSql(),
+            List.of(),
+            query.columns().stream().map(column -> column.type()).toList(),
+            settings,
+            Instant.parse("2027-01-02T03:04:05Z"),
+            new PlannerOptions(disabledRewrites, 0, false),
+            catalog,
+            database.getResolver()));
+  }
 
   static Catalog createCatalog() {
     List<String> shops = List.of("near", "far1", "far2");

@@ -23,4 +23,5 @@ public record CoordinatorServices(
     LocalDatabase localDatabase,
     Telemetry telemetry,
     AdmissionController admission,
-    Worker worker) {}
+    Worker worker,
+    HedgeBudget hedgeBudget) {}

@@ -68,7 +68,7 @@ final class Dispatcher {
   boolean dispatchPlan(StageGraph graph, Catalog catalog) {
     Map<String, List<Assignment.StageTask>> stagesByNode = new HashMap<>();
     graph
-        .listPlanStages()
+        .listActiveStages()
         .forEach(entry ->
             stagesByNode
                 .computeIfAbsent(entry.stage.site().node(), _ -> new ArrayList<>())

@@ -7,6 +7,8 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.balancing.RebindOffer;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.execution.stream.StreamStatus;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.SnapshotReport;
@@ -43,6 +45,9 @@ final class Execution {
   private final PlanReviewer reviewer;
   private final FailureRecovery recovery;
   private final LateBinder lateBinder;
+  private final HedgeRace hedgeRace;
+  private final RouteChanges routeChanges;
+  private final CancellationToken cancellation = new CancellationToken();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private boolean isStopped;
   private long stopNanos;
@@ -62,9 +67,17 @@ final class Execution {
     this.reportRouter = reportRouter;
     graph = new StageGraph(services.membership().getLocalNode());
     dispatcher = new Dispatcher(id, context, services);
-    runningPlan = new RunningPlan(query, graph, dispatcher, reservation);
+    runningPlan =
+        new RunningPlan(
+            query,
+            graph,
+            dispatcher,
+            reservation,
+            query.allowsSwitches(services.config().get().planner()));
+    hedgeRace = new HedgeRace(graph, runningPlan, services);
+    routeChanges = new RouteChanges(runningPlan, services.telemetry());
     lateBinder = new LateBinder(graph, services.telemetry());
-    reviewer = new PlanReviewer(query, graph, services);
+    reviewer = new PlanReviewer(query, graph, runningPlan, hedgeRace, services);
     recovery = new FailureRecovery(query, graph, dispatcher, retryBudget, services);
   }
 
@@ -74,6 +87,7 @@ final class Execution {
     Thread.startVirtualThread(() -> processReports(mailbox));
     reviewer.expectRemainder(query.prediction());
     runningPlan.startPlan(query.prediction(), adoptable);
+    services.hedgeBudget().recordPlan(query.plan());
   }
 
   long getId() {
@@ -84,11 +98,14 @@ final class Execution {
     return runningPlan.getResultView();
   }
 
-  /**
-   * Forbids further switches, because rows are about to leave. Fails if {@code view} is outdated.
-   */
-  synchronized boolean finalizePlan(ResultView view) {
-    return runningPlan.finalizePlan(view);
+  /** See {@link RunningPlan#pinStreams}. */
+  synchronized boolean pinStreams(ResultView view, List<Integer> indexes) {
+    return runningPlan.pinStreams(view, indexes);
+  }
+
+  /** Returns a token that fires if the execution fails, but not if its plan is switched. */
+  CancellationToken getCancellation() {
+    return cancellation;
   }
 
   /**
@@ -103,6 +120,7 @@ final class Execution {
   }
 
   synchronized void fail(QueryError error) {
+    cancellation.cancel(error);
     runningPlan.getResultView().cancellation().cancel(error);
     stop();
     termination.complete(null);
@@ -131,6 +149,7 @@ final class Execution {
     if (!isStopped) {
       isStopped = true;
       stopNanos = System.nanoTime();
+      hedgeRace.cancel();
       finalSnapshots = services.worker().getSnapshots(id);
       dispatcher.releaseWorkers();
     }
@@ -157,6 +176,9 @@ final class Execution {
       reports.forEach(this::applyReport);
       if (!isStopped) {
         findSwitch().ifPresent(this::switchPlan);
+        if (!reports.isEmpty() && !recovery.hasPendingFailure()) {
+          runningPlan.releaseHeldStages();
+        }
       } else if (graph.isPlanReported()
           || System.nanoTime() - stopNanos > FINAL_REPORT_TIMEOUT_NANOS) {
         termination.complete(null);
@@ -167,7 +189,10 @@ final class Execution {
   }
 
   private synchronized void applyOffer(RebindOffer offer) {
-    if (isStopped || runningPlan.isFinal() || recovery.hasPendingFailure()) {
+    if (isStopped
+        || runningPlan.hasFixedShape()
+        || hedgeRace.isRunning()
+        || recovery.hasPendingFailure()) {
       return;
     }
     try {
@@ -193,10 +218,11 @@ final class Execution {
   }
 
   private void applyStatuses(WorkerReport report, long clockOffsetNanos) {
-    report
-        .streams()
-        .forEach(
-            status -> graph.getStream(status.streamId()).applyStatus(status, clockOffsetNanos));
+    for (StreamStatus status : report.streams()) {
+      StreamEntry stream = graph.getStream(status.streamId());
+      stream.applyStatus(status, clockOffsetNanos);
+      routeChanges.observeStream(stream);
+    }
     for (WorkerReport.StageStatus status : report.stages()) {
       StageEntry entry = graph.getStage(status.number());
       entry.applyStatus(status, clockOffsetNanos);
@@ -212,9 +238,10 @@ final class Execution {
   private Optional<PlanSwitch> findSwitch() {
     recovery.checkWorkers();
     if (recovery.hasPendingFailure()) {
-      return recovery.planRetry(runningPlan.isFinal());
+      hedgeRace.cancel();
+      return recovery.planRetry(runningPlan.hasFixedShape());
     }
-    return runningPlan.isFinal() ? Optional.empty() : reviewer.findSwitch(runningPlan.getPlan());
+    return hedgeRace.isRunning() ? hedgeRace.findWinner() : reviewer.findSwitch();
   }
 
   private void switchPlan(PlanSwitch planSwitch) {

@@ -103,7 +103,10 @@ record ExecutionSummary(
   private static String describeOperation(StageEntry entry) {
     Operation operation = entry.stage.operation();
     if (operation instanceof Operation.SourceSql source) {
-      return source.sql();
+      Operation.KeyPart part = source.keyPart();
+      return part == null
+          ? source.sql()
+          : "%s /* key part %d of %d */".formatted(source.sql(), part.index() + 1, part.count());
     }
     if (operation instanceof Operation.LocalSql local) {
       String sql = local.sql();

@@ -58,8 +58,9 @@ final class ExplainFormatter {
       lines.add(
           String.format(
               Locale.ROOT,
-              "Switch at %.0f ms: %s; kept stages %s, abandoned %s, predicted gain %.0f ms",
+              "Switch at %.0f ms (%s): %s; kept stages %s, abandoned %s, predicted gain %.0f ms",
               planSwitch.atMs(),
+              String.valueOf(planSwitch.kind()).toLowerCase(Locale.ROOT),
               planSwitch.reason(),
               planSwitch.keptStages(),
               planSwitch.abandonedStages(),

@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.adaptive.PlanSwitch;
+import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -103,6 +104,7 @@ final class FailureRecovery {
     unrecoveredError = null;
     return Optional.of(
         new PlanSwitch(
+            SwitchKind.RECOVERY,
             newPlan,
             costModel.predictPlan(newPlan, progress),
             "retry after: " + error.message(),

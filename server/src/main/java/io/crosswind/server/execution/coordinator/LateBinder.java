@@ -3,6 +3,7 @@ package io.crosswind.server.execution.coordinator;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crosswind.planner.adaptive.PlanSwitch;
+import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.server.balancing.RebindOffer;
@@ -37,6 +38,7 @@ final class LateBinder {
         progress.bindPlan(plan.mapSites(site -> site.equals(offer.site()) ? offer.target() : site));
     return Optional.of(
         new PlanSwitch(
+            SwitchKind.REPLICA,
             movedPlan,
             telemetry.getCostModel().predictPlan(movedPlan, progress),
             "late binding: server %s can start before server %s"

@@ -2,9 +2,10 @@ package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.adaptive.Replanner;
+import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.ExecutionProgress;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
 import java.util.Optional;
@@ -22,11 +23,20 @@ final class PlanReviewer {
 
   private final PlannedQuery query;
   private final StageGraph graph;
+  private final RunningPlan runningPlan;
+  private final HedgeRace hedgeRace;
   private final CoordinatorServices services;
   private final Replanner replanner;
   private final long startNanos = System.nanoTime();
 
-  PlanReviewer(PlannedQuery query, StageGraph graph, CoordinatorServices services) {
+  PlanReviewer(
+      PlannedQuery query,
+      StageGraph graph,
+      RunningPlan runningPlan,
+      HedgeRace hedgeRace,
+      CoordinatorServices services) {
+    this.runningPlan = runningPlan;
+    this.hedgeRace = hedgeRace;
     this.query = query;
     this.graph = graph;
     this.services = services;
@@ -42,31 +52,43 @@ final class PlanReviewer {
     replanner.observeStage(entry.stage, entry.getReportedProgress());
   }
 
-  /** Returns the switch to make at this safe point. Costs a few comparisons unless one is due. */
-  Optional<PlanSwitch> findSwitch(Plan plan) {
-    if (!query.allowsSwitches(services.config().get().planner())
+  /**
+   * Returns the switch to make at this safe point. It may start a hedge instead. Costs a few
+   * comparisons unless a review is due.
+   */
+  Optional<PlanSwitch> findSwitch() {
+    if (runningPlan.isFinal()
+        || !query.allowsSwitches(services.config().get().planner())
         || !replanner.isReviewDue(services.telemetry().getChangeCount(), getElapsedSeconds())) {
       return Optional.empty();
     }
     return query.request().options().forceSwitches()
-        ? reviewPlan(plan)
-        : PlanningGate.tryRunReview(() -> reviewPlan(plan));
+        ? reviewPlan()
+        : PlanningGate.tryRunReview(this::reviewPlan);
   }
 
-  private Optional<PlanSwitch> reviewPlan(Plan plan) {
+  private Optional<PlanSwitch> reviewPlan() {
     long nowNanos = System.nanoTime();
+    ExecutionProgress progress = graph.getProgress(nowNanos);
+    CostModel costModel = services.admission().getPlanningModel(services.config().get().planner());
+    if (runningPlan.hasFixedShape()) {
+      replanner.pinStages(runningPlan.getPinnedStageIds());
+    }
+    Optional<PlanSwitch> planSwitch = searchPlans(progress, costModel);
+    if (planSwitch.isEmpty() && !runningPlan.hasFixedShape()) {
+      hedgeRace.tryStart(progress, costModel);
+    }
+    REVIEW_TIME.record(System.nanoTime() - nowNanos, TimeUnit.NANOSECONDS);
+    return planSwitch;
+  }
+
+  private Optional<PlanSwitch> searchPlans(ExecutionProgress progress, CostModel costModel) {
     try {
-      return replanner.reviewPlan(
-          plan,
-          graph.getProgress(nowNanos),
-          services.admission().getPlanningModel(services.config().get().planner()),
-          getElapsedSeconds());
+      return replanner.reviewPlan(runningPlan.getPlan(), progress, costModel, getElapsedSeconds());
     } catch (QueryException noPlan) {
       // No new plan exists while a source is unreachable, but the running one may not need it
       // again.
       return Optional.empty();
-    } finally {
-      REVIEW_TIME.record(System.nanoTime() - nowNanos, TimeUnit.NANOSECONDS);
     }
   }
 

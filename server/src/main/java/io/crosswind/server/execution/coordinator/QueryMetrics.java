@@ -3,6 +3,8 @@ package io.crosswind.server.execution.coordinator;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
+import io.crosswind.server.query.StageReport;
+import io.crosswind.server.query.SwitchReport;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
@@ -33,7 +35,13 @@ final class QueryMetrics {
     long actualMillis = Math.max(1, Objects.requireNonNullElse(report.actualMs(), 0L));
     Metrics.counter("crosswind.queries", "state", state).increment();
     Metrics.counter("crosswind.plan.switches").increment(report.switches().size());
+    for (SwitchReport planSwitch : report.switches()) {
+      String kind = String.valueOf(planSwitch.kind()).toLowerCase(Locale.ROOT);
+      Metrics.counter("crosswind.plan.switch.kinds", "kind", kind).increment();
+    }
     if (report.state() == QueryState.SUCCEEDED) {
+      recordWork(report, true);
+      recordWork(report, false);
       LATENCY.record(actualMillis, TimeUnit.MILLISECONDS);
       ESTIMATE_ERROR.record(Math.abs(report.estimatedMs() - actualMillis) / (double) actualMillis);
     }
@@ -47,6 +55,21 @@ final class QueryMetrics {
             "query {}{}",
             state,
             report.error() == null ? "" : " with SQLSTATE " + report.error().sqlState());
+  }
+
+  /** Stages whose finished rows a later plan did not need count as abandoned too. */
+  private static void recordWork(QueryReport report, boolean isInFinalPlan) {
+    double byteCount = 0;
+    double sourceMillis = 0;
+    for (StageReport stage : report.stages()) {
+      if (stage.isInFinalPlan() == isInFinalPlan) {
+        byteCount += (double) stage.bytes();
+        sourceMillis += stage.site().equals(stage.node()) ? 0 : stage.sourceMs();
+      }
+    }
+    String use = isInFinalPlan ? "used" : "abandoned";
+    Metrics.counter("crosswind.stage.sent.bytes", "use", use).increment(byteCount);
+    Metrics.counter("crosswind.stage.source.seconds", "use", use).increment(sourceMillis / 1e3);
   }
 
   static void recordRefusal(QueryError refusal) {

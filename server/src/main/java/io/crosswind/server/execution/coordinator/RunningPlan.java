@@ -1,6 +1,8 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.google.common.base.Preconditions;
 import io.crosswind.planner.adaptive.PlanSwitch;
+import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -11,7 +13,9 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.SwitchReport;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The current plan of an execution, and the history of its switches. Not thread-safe. */
 final class RunningPlan {
@@ -23,17 +27,25 @@ final class RunningPlan {
   private final Dispatcher dispatcher;
   private final Reservation reservation;
   private final List<SwitchReport> switches = new ArrayList<>();
+  private final boolean limitsInputs;
+  private final Set<Long> pinnedStageIds = new HashSet<>();
   private Plan plan;
   private ResultView resultView = new ResultView(List.of(), new CancellationToken());
-  private boolean isFinal;
+  private boolean hasFixedShape;
 
+  /** With {@code limitsInputs}, a statement whose keys are far out of range waits for a review. */
   RunningPlan(
-      PlannedQuery query, StageGraph graph, Dispatcher dispatcher, Reservation reservation) {
+      PlannedQuery query,
+      StageGraph graph,
+      Dispatcher dispatcher,
+      Reservation reservation,
+      boolean limitsInputs) {
     request = query.request();
     plan = query.plan();
     this.graph = graph;
     this.dispatcher = dispatcher;
     this.reservation = reservation;
+    this.limitsInputs = limitsInputs;
   }
 
   Plan getPlan() {
@@ -48,34 +60,96 @@ final class RunningPlan {
     return switches;
   }
 
-  boolean isFinal() {
-    return isFinal;
+  double getElapsedMillis() {
+    return (System.nanoTime() - request.receivedNanos()) / 1e6;
   }
 
-  /** Forbids further switches. Returns false if {@code view} is outdated. */
-  boolean finalizePlan(ResultView view) {
-    isFinal = view.equals(resultView) && !view.cancellation().isCancelled();
-    return isFinal;
+  /** Returns whether rows may have left, so that a switch can only move unpinned producers. */
+  boolean hasFixedShape() {
+    return hasFixedShape;
+  }
+
+  /** Returns whether every producer of the result is pinned. */
+  boolean isFinal() {
+    return hasFixedShape && pinnedStageIds.containsAll(plan.result().producerIds());
+  }
+
+  Set<Long> getPinnedStageIds() {
+    return pinnedStageIds;
+  }
+
+  /**
+   * Fixes the shape of the plan, and the producers of the result at {@code indexes}, whose rows are
+   * about to leave. Returns false if {@code view} is outdated.
+   */
+  boolean pinStreams(ResultView view, List<Integer> indexes) {
+    if (!view.equals(resultView) || view.cancellation().isCancelled()) {
+      return false;
+    }
+    hasFixedShape = true;
+    indexes.forEach(index -> pinnedStageIds.add(plan.result().producerIds().get(index)));
+    return true;
   }
 
   /** Dispatches the first plan. A takeover that adopts stages is recorded as a switch. */
   void startPlan(Prediction prediction, AdoptableStages adoptable) {
     graph.adoptPlan(plan, prediction);
     List<Integer> adoptedNumbers = graph.adoptRuns(adoptable);
-    dispatchPlan();
+    dispatchPlan(0);
     if (!adoptedNumbers.isEmpty()) {
-      switches.add(
-          new SwitchReport(
-              (System.nanoTime() - request.receivedNanos()) / 1e6,
-              "takeover: adopted the stages of an earlier attempt",
-              adoptedNumbers,
-              List.of(),
-              0));
+      recordSwitch(
+          SwitchKind.RECOVERY,
+          "takeover: adopted the stages of an earlier attempt",
+          adoptedNumbers,
+          List.of(),
+          0);
     }
   }
 
-  /** Throws a transient error if the plan needs a node that has lost its state. */
-  private void dispatchPlan() {
+  /** Adopts the plan of {@code planSwitch} and records what it keeps and abandons. */
+  void switchPlan(PlanSwitch planSwitch) {
+    Preconditions.checkState(
+        planSwitch.plan().result().producerIds().containsAll(pinnedStageIds),
+        "a switch would replace a stage whose rows have left");
+    List<Integer> oldNumbers = graph.listPlanStageNumbers();
+    int oldStageCount = graph.listAllStages().size();
+    plan = planSwitch.plan();
+    graph.adoptPlan(plan, planSwitch.prediction());
+    dispatchPlan(oldStageCount);
+    reservation.updatePlan(plan);
+    List<Integer> newNumbers = graph.listPlanStageNumbers();
+    recordSwitch(
+        planSwitch.kind(),
+        planSwitch.reason(),
+        newNumbers.stream().filter(number -> number <= oldStageCount).toList(),
+        oldNumbers.stream().filter(number -> !newNumbers.contains(number)).toList(),
+        planSwitch.gainSeconds());
+  }
+
+  void recordSwitch(
+      SwitchKind kind,
+      String reason,
+      List<Integer> keptStages,
+      List<Integer> abandonedStages,
+      double gainSeconds) {
+    switches.add(
+        new SwitchReport(
+            getElapsedMillis(), reason, keptStages, abandonedStages, gainSeconds * 1e3, kind));
+  }
+
+  /** Lets the statements run that wait for a review of their inputs, which has now been done. */
+  void releaseHeldStages() {
+    boolean hasLifted = false;
+    for (StageEntry entry : graph.listPlanStages()) {
+      hasLifted |= entry.liftInputLimit();
+    }
+    if (hasLifted) {
+      dispatchStages();
+    }
+  }
+
+  /** Throws a transient error if a stage needs a node that has lost its state. */
+  void dispatchStages() {
     if (!dispatcher.dispatchPlan(graph, request.query().catalog())) {
       throw new QueryException(
           QueryError.of(
@@ -83,26 +157,16 @@ final class RunningPlan {
                   "a node that the query needs lost its part of the query")
               .withKind(QueryError.Kind.TRANSIENT));
     }
+  }
+
+  private void dispatchPlan(int oldStageCount) {
+    if (limitsInputs) {
+      List<StageEntry> entries = graph.listAllStages();
+      entries.subList(oldStageCount, entries.size()).forEach(StageEntry::limitInputs);
+    }
+    dispatchStages();
     ResultView oldView = resultView;
     resultView = new ResultView(graph.listResultStreamIds(), new CancellationToken());
     oldView.cancellation().cancel(SUPERSEDED);
-  }
-
-  /** Adopts the plan of {@code planSwitch} and records what it keeps and abandons. */
-  void switchPlan(PlanSwitch planSwitch) {
-    List<Integer> oldNumbers = graph.listPlanStageNumbers();
-    int oldStageCount = graph.listAllStages().size();
-    plan = planSwitch.plan();
-    graph.adoptPlan(plan, planSwitch.prediction());
-    dispatchPlan();
-    reservation.updatePlan(plan);
-    List<Integer> newNumbers = graph.listPlanStageNumbers();
-    switches.add(
-        new SwitchReport(
-            (System.nanoTime() - request.receivedNanos()) / 1e6,
-            planSwitch.reason(),
-            newNumbers.stream().filter(number -> number <= oldStageCount).toList(),
-            oldNumbers.stream().filter(number -> !newNumbers.contains(number)).toList(),
-            planSwitch.gainSeconds() * 1e3));
   }
 }

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.planner.adaptive.ValidityRanges;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
@@ -17,15 +18,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinator's record of one run of a stage. Instants are on the coordinator's clock. */
 final class StageEntry {
+  private static final double MIN_RATE_SAMPLE_SECONDS = 0.02;
+
   final int number;
   final Stage stage;
   final List<List<StreamEntry>> inputs;
   final List<StreamEntry> outputs = new ArrayList<>();
   final Prediction.@Nullable StagePrediction prediction;
   private AdoptableStages.@Nullable Run adoptedRun;
+  private long maxInputRowCount = Long.MAX_VALUE;
   private StageProgress progress = StageProgress.DISPATCHED;
   private long reportedNanos = System.nanoTime();
   private long readyNanos = reportedNanos;
+
+  /** The idle seconds that the stage attained per second between its last two reports. */
+  private double serviceRate;
 
   StageEntry(
       int number,
@@ -42,6 +49,12 @@ final class StageEntry {
   void applyStatus(WorkerReport.StageStatus status, long clockOffsetNanos) {
     // Reports are unordered, and an older one must not undo a final state.
     if (!progress.state().isFinal()) {
+      double seconds = status.progress().executionSeconds() - progress.executionSeconds();
+      if (seconds > MIN_RATE_SAMPLE_SECONDS) {
+        serviceRate =
+            Math.clamp(
+                (status.progress().attainedSeconds() - progress.attainedSeconds()) / seconds, 0, 1);
+      }
       progress = status.progress();
       reportedNanos = System.nanoTime();
       readyNanos = status.readyNanos() - clockOffsetNanos;
@@ -85,7 +98,38 @@ final class StageEntry {
         progress.inputWaitSeconds() + (state == State.WAITING ? ageSeconds : 0),
         progress.queueSeconds() + (state == State.QUEUED ? ageSeconds : 0),
         progress.executionSeconds() + (state == State.RUNNING ? ageSeconds : 0),
-        progress.networkSeconds());
+        progress.networkSeconds(),
+        progress.storageSeconds(),
+        progress.attainedSeconds() + (state == State.RUNNING ? ageSeconds * serviceRate : 0));
+  }
+
+  /** Makes a statement wait at its worker if its keys are far more than expected. */
+  void limitInputs() {
+    if (stage.operation() instanceof Operation.SourceSql && !inputs.isEmpty()) {
+      double expectedRowCount =
+          listProducers().stream()
+              .mapToDouble(producer ->
+                  Math.max(
+                      producer.stage.work().expected().rowCount(),
+                      (double) producer.progress.rowCount()))
+              .sum();
+      maxInputRowCount = (long) ValidityRanges.computeMaxInputRowCount(expectedRowCount);
+    }
+  }
+
+  /** Lifts the limit if the inputs are complete and above it. Returns whether it did. */
+  boolean liftInputLimit() {
+    if (maxInputRowCount == Long.MAX_VALUE || progress.state() != State.WAITING) {
+      return false;
+    }
+    List<StageEntry> producers = listProducers();
+    if (!producers.stream().allMatch(StageEntry::isFinished)
+        || producers.stream().mapToLong(producer -> producer.progress.rowCount()).sum()
+            <= maxInputRowCount) {
+      return false;
+    }
+    maxInputRowCount = Long.MAX_VALUE;
+    return true;
   }
 
   List<StageEntry> listProducers() {
@@ -106,6 +150,7 @@ final class StageEntry {
         inputs.stream().map(input -> input.stream().map(stream -> stream.id).toList()).toList(),
         listTableVersions(stage, catalog),
         listProducers().stream().map(producer -> producer.number).toList(),
-        adoptedRun == null ? null : adoptedRun.id());
+        adoptedRun == null ? null : adoptedRun.id(),
+        maxInputRowCount);
   }
 }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The stages that an execution has dispatched, under any of its plans, and the streams between
@@ -42,6 +43,8 @@ final class StageGraph {
   private final Set<String> excludedServers = new HashSet<>();
   private List<StageEntry> planEntries = List.of();
   private List<StreamEntry> resultStreams = List.of();
+  private List<StageEntry> hedgeEntries = List.of();
+  private List<StreamEntry> hedgeResultStreams = List.of();
 
   StageGraph(String coordinatorNode) {
     this.coordinatorNode = coordinatorNode;
@@ -49,9 +52,32 @@ final class StageGraph {
 
   /** Makes a bound plan current. Unfinished stages that it does not contain are discarded. */
   void adoptPlan(Plan plan, Prediction prediction) {
-    Set<Long> planIds = plan.stages().stream().map(Stage::id).collect(Collectors.toSet());
-    discardStages(entry -> !entry.isFinished() && !planIds.contains(entry.stage.id()));
-    List<StageEntry> newPlanEntries = new ArrayList<>();
+    discardUnfinishedExcept(plan.stages().stream());
+    planEntries = addStages(plan, prediction);
+    resultStreams = getStreams(plan.result(), coordinatorNode);
+  }
+
+  /** Runs a bound plan beside the current one, and returns the stages that this adds. */
+  List<StageEntry> addHedge(Plan plan, Prediction prediction) {
+    int oldStageCount = entries.size();
+    hedgeEntries = addStages(plan, prediction);
+    hedgeResultStreams = getStreams(plan.result(), coordinatorNode);
+    return List.copyOf(entries.subList(oldStageCount, entries.size()));
+  }
+
+  void removeHedge() {
+    discardUnfinishedExcept(planEntries.stream().map(entry -> entry.stage));
+  }
+
+  private void discardUnfinishedExcept(Stream<Stage> keptStages) {
+    Set<Long> keptIds = keptStages.map(Stage::id).collect(Collectors.toSet());
+    discardStages(entry -> !entry.isFinished() && !keptIds.contains(entry.stage.id()));
+    hedgeEntries = List.of();
+    hedgeResultStreams = List.of();
+  }
+
+  private List<StageEntry> addStages(Plan plan, Prediction prediction) {
+    List<StageEntry> stageEntries = new ArrayList<>();
     for (Stage stage : plan.stages()) {
       StageEntry entry = liveEntries.get(stage.id());
       if (entry == null) {
@@ -62,10 +88,8 @@ final class StageGraph {
         entries.add(entry);
         liveEntries.put(stage.id(), entry);
       }
-      newPlanEntries.add(entry);
+      stageEntries.add(entry);
     }
-    planEntries = newPlanEntries;
-    resultStreams = getStreams(plan.result(), coordinatorNode);
     // A worker exports no snapshot for a site that starts with a single stage.
     plan.stages().stream()
         .collect(Collectors.groupingBy(Stage::site, Collectors.counting()))
@@ -74,6 +98,7 @@ final class StageGraph {
             closedSites.add(site);
           }
         });
+    return stageEntries;
   }
 
   /**
@@ -114,7 +139,7 @@ final class StageGraph {
 
   /** Returns whether the current plan cannot finish without {@code node}. */
   boolean isNodeNeeded(String node) {
-    return listNeededStreams().stream()
+    return listNeededStreams(resultStreams, planEntries).stream()
         .anyMatch(
             stream -> !stream.isComplete() && stream.producer.stage.site().node().equals(node));
   }
@@ -150,6 +175,17 @@ final class StageGraph {
     return planEntries;
   }
 
+  List<StageEntry> listHedgeStages() {
+    return hedgeEntries;
+  }
+
+  /** Returns the stages of the current plan and of its hedge, each after its producers. */
+  List<StageEntry> listActiveStages() {
+    return hedgeEntries.isEmpty()
+        ? planEntries
+        : Stream.concat(planEntries.stream(), hedgeEntries.stream()).distinct().toList();
+  }
+
   List<Integer> listPlanStageNumbers() {
     return planEntries.stream().map(entry -> entry.number).toList();
   }
@@ -160,8 +196,15 @@ final class StageGraph {
 
   /** Returns the result streams and the inputs of each stage that they still wait for. */
   Set<StreamEntry> listNeededStreams() {
-    Set<StreamEntry> neededStreams = new LinkedHashSet<>(resultStreams);
-    for (StageEntry entry : planEntries) {
+    Set<StreamEntry> neededStreams = listNeededStreams(resultStreams, planEntries);
+    neededStreams.addAll(listNeededStreams(hedgeResultStreams, hedgeEntries));
+    return neededStreams;
+  }
+
+  private static Set<StreamEntry> listNeededStreams(
+      List<StreamEntry> results, List<StageEntry> stages) {
+    Set<StreamEntry> neededStreams = new LinkedHashSet<>(results);
+    for (StageEntry entry : stages) {
       if (!entry.isFinished()) {
         entry.inputs.forEach(neededStreams::addAll);
       }

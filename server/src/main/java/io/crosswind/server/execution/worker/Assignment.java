@@ -50,6 +50,7 @@ public record Assignment(
    * @param tableVersions the source tables as the plan assumes them; empty for a node stage
    * @param producerNumbers the stages behind {@code inputStreamIds}
    * @param adoptedRun the run from a {@link StageOffer} that takes the role of a new run
+   * @param maxInputRowCount the rows of one input above which the stage waits for a higher limit
    */
   public record StageTask(
       int number,
@@ -57,7 +58,8 @@ public record Assignment(
       List<List<Integer>> inputStreamIds,
       List<TableVersion> tableVersions,
       List<Integer> producerNumbers,
-      @Nullable RunId adoptedRun) {}
+      @Nullable RunId adoptedRun,
+      long maxInputRowCount) {}
 
   /** A stream of a stage's projected output to {@code targetNode}, which may be this node. */
   public record TransferTask(

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells an execution's coordinator what changed: at once when a stage ends, and on a timer. */
 final class Reporter {
   private static final long PROGRESS_INTERVAL_MILLIS = 200;
+  private static final double MIN_REPORTED_RUNNING_SECONDS = 0.15;
   private static final long FULL_REPORT_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** What there is to report on. */
@@ -111,7 +112,8 @@ final class Reporter {
     List<WorkerReport.StageStatus> stages = new ArrayList<>();
     for (StageRun run : state.runs()) {
       WorkerReport.StageStatus status = run.getStatus();
-      if (hasChanged(reportedStages.put(status.number(), status), status)) {
+      if (hasChanged(reportedStages.get(status.number()), status)) {
+        reportedStages.put(status.number(), status);
         stages.add(status);
       }
     }
@@ -146,13 +148,15 @@ final class Reporter {
             Exchange.Priority.CONTROL);
   }
 
-  /** The coordinator extrapolates durations, so only states and row counts are news to it. */
+  /** The coordinator extrapolates waiting times, but not the service that a stage receives. */
   private static boolean hasChanged(
       WorkerReport.@Nullable StageStatus previous, WorkerReport.StageStatus current) {
     if (previous == null) {
       return current.progress().state() != StageProgress.State.WAITING;
     }
     return previous.progress().state() != current.progress().state()
+        || current.progress().executionSeconds() - previous.progress().executionSeconds()
+            > MIN_REPORTED_RUNNING_SECONDS
         || previous.progress().rowCount() != current.progress().rowCount();
   }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Reads several growing spools as one source, taking batches from whichever has one. */
-final class SpoolUnion implements BatchSource {
+public final class SpoolUnion implements BatchSource {
   private final CancellationToken cancellation;
   private final Deque<BatchSource> idleReaders = new ArrayDeque<>();
   private final BlockingQueue<Read> completedReads = new LinkedBlockingQueue<>();
@@ -23,16 +23,21 @@ final class SpoolUnion implements BatchSource {
   private record Read(
       BatchSource reader, @Nullable Batch batch, @Nullable RuntimeException failure) {}
 
-  private SpoolUnion(List<Spool> spools, CancellationToken cancellation) {
+  private SpoolUnion(List<BatchSource> readers, CancellationToken cancellation) {
     this.cancellation = cancellation;
-    spools.forEach(spool -> idleReaders.add(spool.openReader(cancellation)));
-    openReaderCount = spools.size();
+    idleReaders.addAll(readers);
+    openReaderCount = readers.size();
   }
 
   static BatchSource openUnion(List<Spool> spools, CancellationToken cancellation) {
-    return spools.size() == 1
-        ? spools.getFirst().openReader(cancellation)
-        : new SpoolUnion(spools, cancellation);
+    return combineReaders(
+        spools.stream().map(spool -> spool.openReader(cancellation)).toList(), cancellation);
+  }
+
+  /** Each of {@code readers} must return once {@code cancellation} fires. */
+  public static BatchSource combineReaders(
+      List<BatchSource> readers, CancellationToken cancellation) {
+    return readers.size() == 1 ? readers.getFirst() : new SpoolUnion(readers, cancellation);
   }
 
   @Override

@@ -17,6 +17,7 @@ final class StageClock {
   private State state = State.WAITING;
   private long stateSinceNanos = assignedNanos;
   private double networkSeconds;
+  private double attainedSeconds;
   private double storageSeconds;
 
   private final Spool output;
@@ -73,6 +74,13 @@ final class StageClock {
   }
 
   synchronized StageProgress getProgress() {
+    if (state == State.RUNNING) {
+      attainedSeconds = tracker.recordProgress(createProgress());
+    }
+    return createProgress();
+  }
+
+  private StageProgress createProgress() {
     return new StageProgress(
         state,
         output.getRowCount(),
@@ -81,7 +89,8 @@ final class StageClock {
         getNanos(State.QUEUED) / 1e9,
         getNanos(State.RUNNING) / 1e9,
         networkSeconds,
-        storageSeconds);
+        storageSeconds,
+        attainedSeconds);
   }
 
   private long getNanos(State measuredState) {
@@ -94,7 +103,7 @@ final class StageClock {
       nanosByState.put(state, getNanos(state));
       stateSinceNanos = System.nanoTime();
       state = newState;
-      tracker.recordProgress(getProgress());
+      attainedSeconds = tracker.recordProgress(createProgress());
     }
   }
 }

@@ -7,11 +7,13 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
+import io.crosswind.server.source.StatementSplitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +37,7 @@ final class StageRun {
   private final StageClock clock;
   private final CancellationToken cancellation = new CancellationToken();
   private final @Nullable SiteSnapshot snapshot;
+  private final InputHold hold;
   private volatile int number;
   private volatile Runnable onEnd;
   private volatile @Nullable QueryError error;
@@ -48,6 +51,7 @@ final class StageRun {
     number = task.number();
     stage = task.stage();
     tableVersions = task.tableVersions();
+    hold = new InputHold(task.maxInputRowCount());
     this.context = context;
     this.services = services;
     this.onEnd = onEnd;
@@ -83,6 +87,10 @@ final class StageRun {
             || (isAtSource && !cancellation.isCancelled())
         ? Optional.of(progress)
         : Optional.empty();
+  }
+
+  void updateInputLimit(long maxRowCount) {
+    hold.updateLimit(maxRowCount);
   }
 
   Spool getOutput() {
@@ -164,6 +172,7 @@ final class StageRun {
   private boolean awaitInputs(List<List<Spool>> inputs) {
     boolean mayHaveRows = StageInputs.awaitInputs(stage.inputs(), inputs, cancellation);
     if (mayHaveRows) {
+      hold.awaitPermission(inputs, cancellation);
       clock.markReady();
     }
     return mayHaveRows;
@@ -173,9 +182,11 @@ final class StageRun {
     SnapshotLease lease = Objects.requireNonNull(snapshot).getLease();
     List<SourceStatement.Input> parameters = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
+      List<Batch> batches = StageInputs.collectParameter(inputs.get(index), cancellation);
+      Operation.KeyPart part = index == sql.splittableInput() ? sql.keyPart() : null;
       parameters.add(
           new SourceStatement.Input(
-              StageInputs.collectParameter(inputs.get(index), cancellation),
+              part == null ? batches : StatementSplitter.selectKeys(batches, part),
               stage.inputs().get(index).types().size()));
     }
     SourceStatement statement =

@@ -123,6 +123,9 @@ final class WorkerExecution {
     for (Assignment.StageTask task : newTasks) {
       getRun(task.number()).start(task.inputStreamIds().stream().map(this::getSpools).toList());
     }
+    assignment
+        .stages()
+        .forEach(task -> getRun(task.number()).updateInputLimit(task.maxInputRowCount()));
     // After the new stages have joined their snapshots, so that a snapshot in use stays open.
     Set<Integer> assignedNumbers =
         assignment.stages().stream().map(Assignment.StageTask::number).collect(Collectors.toSet());

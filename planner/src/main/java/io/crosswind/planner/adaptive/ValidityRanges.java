@@ -1,0 +1,110 @@
+package io.crosswind.planner.adaptive;
+
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The row counts and times within which a plan needs no review. All times are seconds since the
+ * execution started.
+ */
+public final class ValidityRanges {
+  /** A stage's row count is valid within this factor of its estimate. */
+  private static final double ROW_RANGE_FACTOR = 3;
+
+  /** Smaller differences in row count do not change the time of any plan measurably. */
+  private static final double MIN_ROW_DIFFERENCE = 1_000;
+
+  /** A finish time is valid until it slips by this fraction of the time that was left. */
+  private static final double MAX_SLIP_FRACTION = 0.3;
+
+  private static final double MIN_SLIP_SECONDS = 0.05;
+
+  /** The row count of each stage at its last violation, which is the centre of its new range. */
+  private final Map<Long, Double> reviewedRowCounts = new HashMap<>();
+
+  private final Map<Long, Double> deadlinesByStageId = new HashMap<>();
+  private double earliestDeadline;
+  private double expectedFinish;
+  private double finishDeadline;
+
+  /** Returns the input rows above which a consumer waits for a review: two ranges beyond. */
+  public static double computeMaxInputRowCount(double expectedRowCount) {
+    return computeMaxRowCount(computeMaxRowCount(expectedRowCount));
+  }
+
+  static double computeMaxRowCount(double expectedRowCount) {
+    return expectedRowCount * ROW_RANGE_FACTOR + MIN_ROW_DIFFERENCE;
+  }
+
+  /** Starts new ranges for time. */
+  void expectRemainder(Prediction prediction, double elapsedSeconds) {
+    expectedFinish = elapsedSeconds + prediction.seconds();
+    finishDeadline = elapsedSeconds + addMaxSlip(prediction.seconds());
+    earliestDeadline = 0;
+    deadlinesByStageId.clear();
+    prediction
+        .stages()
+        .forEach((stageId, stage) -> {
+          double seconds = stage.startSeconds() + stage.queueSeconds() + stage.executionSeconds();
+          if (seconds > 0) {
+            deadlinesByStageId.put(stageId, elapsedSeconds + addMaxSlip(seconds));
+          }
+        });
+  }
+
+  /** Returns the violation if a stage is above its range for rows, or has finished below it. */
+  Optional<String> checkStage(Stage stage, StageProgress progress) {
+    boolean isFinished = progress.state() == StageProgress.State.FINISHED;
+    if (isFinished) {
+      deadlinesByStageId.remove(stage.id());
+    }
+    double reference =
+        reviewedRowCounts.getOrDefault(stage.id(), stage.work().expected().rowCount());
+    double rowCount = (double) progress.rowCount();
+    if (rowCount <= computeMaxRowCount(reference)
+        && (!isFinished || reference <= computeMaxRowCount(rowCount))) {
+      return Optional.empty();
+    }
+    reviewedRowCounts.put(stage.id(), rowCount);
+    return Optional.of(describeRows(stage, progress));
+  }
+
+  static String describeRows(Stage stage, StageProgress progress) {
+    return String.format(
+        Locale.ROOT,
+        "stage at %s: expected %.0f rows, observed %d",
+        stage.site().getName(),
+        stage.work().expected().rowCount(),
+        progress.rowCount());
+  }
+
+  /** Returns whether the plan or one of its unfinished stages is past its deadline. */
+  boolean isLate(double elapsedSeconds) {
+    if (elapsedSeconds > earliestDeadline) {
+      earliestDeadline = deadlinesByStageId.values().stream().reduce(finishDeadline, Math::min);
+    }
+    return elapsedSeconds > earliestDeadline;
+  }
+
+  boolean hasSlipped(double finishSeconds) {
+    return finishSeconds > finishDeadline;
+  }
+
+  String describeFinish(double finishSeconds) {
+    return String.format(
+        Locale.ROOT,
+        "%s: expected to finish at %.0f ms, now predicted %.0f ms",
+        hasSlipped(finishSeconds) ? "slower than planned" : "conditions changed",
+        expectedFinish * 1e3,
+        finishSeconds * 1e3);
+  }
+
+  private static double addMaxSlip(double seconds) {
+    return seconds + Math.max(MIN_SLIP_SECONDS, MAX_SLIP_FRACTION * seconds);
+  }
+}

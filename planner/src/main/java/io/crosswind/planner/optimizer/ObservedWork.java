@@ -1,0 +1,134 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.RemainingWork;
+import io.crosswind.planner.optimizer.ObservationHistory.StepSeconds;
+import io.crosswind.planner.optimizer.ObservationHistory.StepSite;
+import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.StageProgress.State;
+import io.crosswind.planner.schema.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Corrects the idle seconds of steps by the service that this query's stages have received.
+ *
+ * <p>Time that the load and link models do not explain is work. The same step needs it on a replica
+ * too, and another step on the same table probably does, so an overrun alone never makes an untried
+ * plan look faster than the running one.
+ */
+final class ObservedWork {
+  private final ObservationHistory history;
+  private final CostModel costModel;
+  private final Map<StepSite, Double> remainingFractions = new HashMap<>();
+
+  private record SiteWork(double totalSeconds, double remainingSeconds) {}
+
+  ObservedWork(ObservationHistory history, CostModel costModel) {
+    this.history = history;
+    this.costModel = costModel;
+  }
+
+  /**
+   * Returns the idle seconds of the largest partition of {@code step}.
+   *
+   * @param stagesBySite the step's dispatched stages
+   */
+  double findIdleSeconds(
+      Step step, double prior, double learned, Map<Site, List<DispatchedStage>> stagesBySite) {
+    TableModel largest = step.vertex().largestTable();
+    TableName table = largest == null || step.filtering() != null ? null : largest.table.name();
+    if (stagesBySite.isEmpty()) {
+      Double observed = history.idleSecondsByKey.get(step.key());
+      if (observed != null) {
+        return Math.max(observed, learned);
+      }
+      var costliest = table == null ? null : history.costliestSteps.get(table);
+      return costliest == null ? learned : inheritExcess(costliest.getValue(), prior, learned);
+    }
+    double observed = observeStages(step.key(), learned, stagesBySite);
+    history.idleSecondsByKey.put(step.key(), observed);
+    if (table != null) {
+      history.costliestSteps.merge(
+          table,
+          Map.entry(step.key(), new StepSeconds(prior, learned, observed)),
+          (old, current) ->
+              old.getKey() == step.key()
+                      || observed - prior > old.getValue().observed() - old.getValue().prior()
+                  ? current
+                  : old);
+    }
+    return observed;
+  }
+
+  /** Returns the part of a step's work at {@code site} that is left, after its idle seconds. */
+  double getRemainingFraction(long key, Site site) {
+    return remainingFractions.getOrDefault(new StepSite(key, site), 1.0);
+  }
+
+  /**
+   * A shape that has never run takes the whole excess of {@code known}, and a learned one only this
+   * query's surprise. A shorter step takes it in proportion, because it reads fewer rows.
+   */
+  private static double inheritExcess(StepSeconds known, double prior, double learned) {
+    double reference = learned == prior ? known.prior() : known.learned();
+    double excess = known.observed() - reference;
+    return excess <= 0 ? learned : learned + excess * Math.min(1, learned / reference);
+  }
+
+  private double observeStages(
+      long key, double learned, Map<Site, List<DispatchedStage>> stagesBySite) {
+    double largestPrior =
+        stagesBySite.values().stream().mapToDouble(ObservedWork::sumPriorSeconds).max().orElse(0);
+    // Partitions differ in their rows, so a fast one says nothing about the others.
+    double observed = stagesBySite.size() > 1 ? learned : 0;
+    for (Map.Entry<Site, List<DispatchedStage>> entry : stagesBySite.entrySet()) {
+      SiteWork work =
+          estimateSiteWork(entry.getValue(), largestPrior == 0 ? 0 : learned / largestPrior);
+      remainingFractions.put(
+          new StepSite(key, entry.getKey()),
+          work.remainingSeconds() / Math.max(work.totalSeconds(), Double.MIN_NORMAL));
+      observed = Math.max(observed, work.totalSeconds());
+    }
+    return observed;
+  }
+
+  /** Finished chunks give the ratio to statistics for the others, in place of {@code ratio}. */
+  private SiteWork estimateSiteWork(List<DispatchedStage> stages, double ratio) {
+    List<DispatchedStage> finished =
+        stages.stream().filter(stage -> stage.progress().state() == State.FINISHED).toList();
+    double totalSeconds = finished.stream().mapToDouble(this::getAttainedSeconds).sum();
+    double knownRatio = totalSeconds > 0 ? totalSeconds / sumPriorSeconds(finished) : ratio;
+    double remainingSeconds = 0;
+    double startedPrior = 0;
+    double startedSeconds = 0;
+    double unstartedPrior = 0;
+    for (DispatchedStage stage : stages) {
+      double prior = stage.stage().work().prior().idleSeconds();
+      if (stage.progress().state() == State.RUNNING) {
+        double attained = getAttainedSeconds(stage);
+        double remaining = RemainingWork.estimateIdleSeconds(knownRatio * prior, attained);
+        remainingSeconds += remaining;
+        startedSeconds += attained + remaining;
+        startedPrior += prior;
+      } else if (stage.progress().state() != State.FINISHED) {
+        unstartedPrior += prior;
+      }
+    }
+    double unstartedSeconds =
+        unstartedPrior
+            * (finished.isEmpty() && startedPrior > 0 ? startedSeconds / startedPrior : knownRatio);
+    return new SiteWork(
+        totalSeconds + startedSeconds + unstartedSeconds, remainingSeconds + unstartedSeconds);
+  }
+
+  private double getAttainedSeconds(DispatchedStage stage) {
+    return RemainingWork.getAttainedSeconds(costModel, stage.stage().site(), stage.progress());
+  }
+
+  private static double sumPriorSeconds(List<DispatchedStage> stages) {
+    return stages.stream().mapToDouble(stage -> stage.stage().work().prior().idleSeconds()).sum();
+  }
+}

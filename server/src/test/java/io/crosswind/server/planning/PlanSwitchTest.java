@@ -1,0 +1,122 @@
+package io.crosswind.server.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.adaptive.PlanSwitch;
+import io.crosswind.planner.adaptive.Replanner;
+import io.crosswind.planner.adaptive.SwitchKind;
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.optimizer.PlanSpace;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.StageProgress.State;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.local.LocalDatabase;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives the real optimizer and replanner the progress of a wrong guess. */
+class PlanSwitchTest {
+  private static final Catalog CATALOG = PlanFixtures.createCatalog();
+  private static final SessionSettings SETTINGS = SessionSettings.createDefault("UTC");
+  private static final String SCAN_SQL = "SELECT sum(amount) FROM bills";
+  private static final String LOOKUP_SQL =
+      "SELECT count(*), sum(b.amount) FROM users u JOIN bills b ON b.user_id = u.id WHERE u.team = 7";
+  private static LocalDatabase database;
+
+  private final Map<Long, DispatchedStage> stages = new HashMap<>();
+  private PlanSpace planSpace;
+  private Plan plan;
+  private Replanner replanner;
+
+  @BeforeAll
+  static void startDatabase(@TempDir Path directory) {
+    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    database.installCatalog(CATALOG, Map.of());
+  }
+
+  @AfterAll
+  static void stopDatabase() {
+    database.close();
+  }
+
+  @Test
+  void staysWhenLoadDoesNotExplainAnOverrun() {
+    startQuery(SCAN_SQL, PlanFixtures.createCostModel(1));
+    report("replica", createProgress(State.RUNNING, 0, 10, 10));
+    assertThat(reviewPlan(PlanFixtures.createCostModel(1), 10)).isEmpty();
+  }
+
+  @Test
+  void movesToAnotherServerWhenLoadExplainsAnOverrun() {
+    startQuery(SCAN_SQL, PlanFixtures.createCostModel(1));
+    report("replica", createProgress(State.RUNNING, 0, 1, 0.03));
+    PlanSwitch planSwitch = reviewPlan(PlanFixtures.createCostModel(30), 1).orElseThrow();
+    assertThat(planSwitch.kind()).isEqualTo(SwitchKind.REPLICA);
+    assertThat(planSwitch.plan().listServers())
+        .extracting(Site::getName)
+        .containsExactly("billing");
+  }
+
+  @Test
+  void givesEveryCandidateTheRowsThatOneStageHasShown() {
+    startQuery(LOOKUP_SQL, PlanFixtures.createCostModel(1));
+    report("crm", createProgress(State.RUNNING, 20_000, 0.01, 0.01));
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    planSpace.reestimatePlan(plan, costModel, getProgress());
+    Plan candidate = planSpace.choosePlan(costModel, getProgress(), new SplittableRandom(1));
+    assertThat(candidate.stages())
+        .filteredOn(stage -> stage.site().getName().equals("crm") && stage.inputs().isEmpty())
+        .isNotEmpty()
+        .allMatch(stage -> stage.work().expected().rowCount() >= 20_000);
+  }
+
+  private void startQuery(String sql, CostModel costModel) {
+    planSpace = PlanFixtures.createPlanSpace(database, CATALOG, SETTINGS, sql, Set.of());
+    plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
+    replanner = new Replanner(planSpace, new SplittableRandom(1), false);
+    replanner.expectRemainder(costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED), 0);
+    plan.stages()
+        .forEach(stage ->
+            stages.put(
+                stage.id(), new DispatchedStage(stage, StageProgress.DISPATCHED, List.of())));
+  }
+
+  private void report(String site, StageProgress progress) {
+    List<Stage> reported =
+        plan.stages().stream().filter(stage -> stage.site().getName().equals(site)).toList();
+    assertThat(reported).isNotEmpty();
+    for (Stage stage : reported) {
+      stages.put(stage.id(), new DispatchedStage(stage, progress, List.of()));
+      replanner.observeStage(stage, progress);
+    }
+  }
+
+  private Optional<PlanSwitch> reviewPlan(CostModel costModel, double elapsedSeconds) {
+    return replanner.reviewPlan(plan, getProgress(), costModel, elapsedSeconds);
+  }
+
+  private ExecutionProgress getProgress() {
+    return new ExecutionProgress(stages, Map.of(), Set.of(), Set.of());
+  }
+
+  private static StageProgress createProgress(
+      State state, long rowCount, double executionSeconds, double attainedSeconds) {
+    return new StageProgress(state, rowCount, 8 * rowCount, 0, 0, executionSeconds, 0)
+        .withAttainedSeconds(attainedSeconds);
+  }
+}
