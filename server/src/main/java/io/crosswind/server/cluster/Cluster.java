@@ -24,7 +24,6 @@ public final class Cluster implements AutoCloseable {
   private static final Duration LEADER_INTERVAL = Duration.ofMillis(100);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration VOTE_DELAY = Duration.ofMillis(1_500);
 
   private static final int MAX_REPORT_MEMORY_BYTE_COUNT = 32 << 20;
 
@@ -56,10 +55,10 @@ public final class Cluster implements AutoCloseable {
             new ReportArchive(dataDirectory.resolve("reports"), MAX_REPORT_MEMORY_BYTE_COUNT));
     region = config.getNode(nodeId).region();
     membership = new GossipMembership(config, nodeId, exchange);
+    var electionPolicy = new GossipElectionPolicy(membership);
     voter =
-        new RaftVoter(
-            nodeId, dataDirectory.resolve("query-log"), exchange, state, this::isElectable);
-    supervisor = new VoterSupervisor(voter, membership);
+        new RaftVoter(nodeId, dataDirectory.resolve("query-log"), exchange, state, electionPolicy);
+    supervisor = new VoterSupervisor(voter, membership, electionPolicy);
     LeaderPlacement placement = new LeaderPlacement();
     LogService log = new LogService(exchange, voter, state, membership, placement::recordSave);
     queryLog = new ReplicatedQueryLog(exchange, membership, state);
@@ -120,15 +119,6 @@ public final class Cluster implements AutoCloseable {
     queryLog.close();
     tasks.forEach(PeriodicTask::close);
     supervisor.close();
-  }
-
-  /**
-   * Raft is safe only if no voter forgets an entry, which one with an old or empty disk does. A log
-   * that ends before an index that any node knows to be committed therefore gets no vote.
-   */
-  private boolean isElectable(long lastIndex) {
-    return membership.isViewComplete(VOTE_DELAY)
-        && lastIndex >= membership.getHighestCommittedIndex();
   }
 
   private void publishStatus() {

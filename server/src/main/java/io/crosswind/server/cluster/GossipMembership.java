@@ -126,6 +126,10 @@ final class GossipMembership implements Membership {
     notifyListeners();
   }
 
+  boolean hasDiskProblem() {
+    return diskProblem.isPresent();
+  }
+
   /** The node drains while {@code problem} is present. */
   void setDiskProblem(Optional<String> problem) {
     diskProblem = problem;
@@ -223,6 +227,8 @@ final class GossipMembership implements Membership {
             ++lastSequenceNumber,
             role,
             getHighestCommittedIndex(),
+            raft.lastTerm(),
+            raft.lastIndex(),
             nodeRttMillis,
             regionRttMillis);
     receiveStatus(localNode, status);
@@ -249,6 +255,10 @@ final class GossipMembership implements Membership {
       notifyListeners();
     } else {
       peers.put(node, new Peer(status, previous.aliveSinceNanos()));
+      if (previous.status().role().leaderTerm() > status.role().leaderTerm()) {
+        // The voters are about to compare their logs.
+        isStatusDue.set(true);
+      }
       if (previous.status().role().isDraining() != status.role().isDraining()) {
         notifyListeners();
       }

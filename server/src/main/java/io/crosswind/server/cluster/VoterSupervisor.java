@@ -15,23 +15,29 @@ final class VoterSupervisor {
   private static final Duration COMMIT_STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
 
-  /** Longer than a round trip, so that the next voter sees the first one's request. */
-  private static final Duration ELECTION_STAGGER = Duration.ofMillis(500);
+  /** Covers the statuses that voters send on losing the leader, and a leadership transfer. */
+  private static final Duration ELECTION_DELAY = Duration.ofMillis(150);
+
+  private static final Duration ELECTION_INTERVAL = Duration.ofMillis(500);
 
   private final RaftVoter voter;
   private final GossipMembership membership;
+  private final GossipElectionPolicy electionPolicy;
   private long nextStartNanos = System.nanoTime();
-  private long leaderSeenNanos = System.nanoTime();
+  private long nextElectionNanos = System.nanoTime();
   private long committedIndex;
   private long progressNanos;
   private boolean isClosed;
 
-  VoterSupervisor(RaftVoter voter, GossipMembership membership) {
+  VoterSupervisor(
+      RaftVoter voter, GossipMembership membership, GossipElectionPolicy electionPolicy) {
     this.voter = voter;
+    this.electionPolicy = electionPolicy;
     this.membership = membership;
   }
 
   synchronized void superviseVoter() {
+    long leaderlessNanos = electionPolicy.getLeaderlessNanos();
     if (isClosed || System.nanoTime() < nextStartNanos) {
       return;
     }
@@ -40,6 +46,9 @@ final class VoterSupervisor {
         LOG.info("this node is no longer a voter; deleting its copy of the query log");
         voter.stop();
         voter.deleteStorage();
+      } else if (membership.hasDiskProblem()) {
+        // Ratis would go on until one of its threads fails, and not all of those failures show.
+        voter.stop();
       } else if (voter.hasFailed()) {
         voter.stop();
         throw new IOException("the Raft server stopped");
@@ -49,7 +58,7 @@ final class VoterSupervisor {
             "the leader has committed nothing for %d s"
                 .formatted(COMMIT_STALL_TIMEOUT.toSeconds()));
       } else if (voter.isStarted()) {
-        replaceDeadLeader();
+        replaceDeadLeader(leaderlessNanos);
       } else {
         startVoter();
       }
@@ -116,24 +125,19 @@ final class VoterSupervisor {
     }
   }
 
-  private void replaceDeadLeader() throws IOException {
+  private void replaceDeadLeader(long leaderlessNanos) throws IOException {
     RaftVoter.State state = voter.getState();
-    String leader = state.followedLeader();
-    if (leader == null
-        || isVoterRunning(leader)
-        || membership.getIncarnation(leader) == 0
-        || !isMajorityAlive(state.voters())) {
-      leaderSeenNanos = System.nanoTime();
-      return;
-    }
-    long rank =
-        membership.listConfiguredVoters().stream()
-            .filter(this::isVoterRunning)
-            .takeWhile(node -> !node.equals(membership.getLocalNode()))
-            .count();
-    if (System.nanoTime() - leaderSeenNanos >= rank * ELECTION_STAGGER.toNanos()) {
-      leaderSeenNanos = System.nanoTime();
-      voter.startElection(leader);
+    // A new leader claims its role only once it has committed an entry.
+    boolean isFollowingLiveLeader =
+        state.followedLeader() != null && isVoterRunning(state.followedLeader());
+    if (leaderlessNanos >= ELECTION_DELAY.toNanos()
+        && !isFollowingLiveLeader
+        && System.nanoTime() - nextElectionNanos >= 0
+        && membership.isViewComplete(FOUNDING_DELAY)
+        && isMajorityAlive(state.voters())
+        && electionPolicy.isPreferredCandidate()) {
+      nextElectionNanos = System.nanoTime() + ELECTION_INTERVAL.toNanos();
+      voter.startElection();
     }
   }
 

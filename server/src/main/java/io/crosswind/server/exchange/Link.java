@@ -52,6 +52,10 @@ final class Link {
   private long lastEchoedMicros;
   private volatile long lastReceiveNanos = System.nanoTime();
   private int silentTickCount;
+
+  /** Since the peer last showed that it receives this node's frames. */
+  private int unansweredTickCount;
+
   private final Queue<Long> recentRttNanos = EvictingQueue.create(RTT_WINDOW_SAMPLE_COUNT);
   private volatile int minRttMillis = Integer.MAX_VALUE;
   private volatile boolean isRecentlyHeard;
@@ -81,9 +85,14 @@ final class Link {
     return lanes[index] != null;
   }
 
-  /** Returns whether the link shows that the peer is alive. */
+  /**
+   * Returns whether the link shows that the peer is alive. Its frames alone do not: a peer that
+   * receives nothing goes on sending until each of its connections has filled its window.
+   */
   boolean isHeard() {
-    return hasLane(Lane.CONTROL) && silentTickCount < UNHEARD_TICK_COUNT;
+    return hasLane(Lane.CONTROL)
+        && silentTickCount < UNHEARD_TICK_COUNT
+        && unansweredTickCount <= UNHEARD_TICK_COUNT;
   }
 
   /** Returns whether a heartbeat is overdue, so that messages should take a relay if one works. */
@@ -127,6 +136,7 @@ final class Link {
           peer.id(),
           lane.usesBbr() ? "BBR" : "striped, because BBR is not allowed");
       silentTickCount = 0;
+      unansweredTickCount = 0;
       lastHeartbeat = new Frame.Heartbeat(0, 0, transport.listOtherNodes(), false, List.of());
       transport.handleConnected(this);
     }
@@ -161,6 +171,7 @@ final class Link {
   }
 
   void handleTick() {
+    unansweredTickCount++;
     // A new connection is faster than TCP's exponential backoff after a partition.
     if (++silentTickCount >= RECONNECT_TICK_COUNT && hasLane(Lane.CONTROL)) {
       LOG.warn("reconnecting to node {}, which has been silent", peer.id());
@@ -229,7 +240,10 @@ final class Link {
       case Frame.Hello _ -> throw new IllegalStateException("received a second greeting");
       case Frame.Padding _ -> {}
       case Frame.Heartbeat heartbeat -> receiveHeartbeat(heartbeat);
-      case Frame.Ack ack -> meter.recordAck(ack.ackId(), transport.getObserver());
+      case Frame.Ack ack -> {
+        unansweredTickCount = 0;
+        meter.recordAck(ack.ackId(), transport.getObserver());
+      }
       case Frame.Whole whole -> {
         if (reassembler.acceptCopy(whole.copyId())) {
           receiveEnvelope(whole.ackId(), whole.envelope());
@@ -249,6 +263,7 @@ final class Link {
     lastHeartbeat = heartbeat;
     lastHeartbeatMicros = transport.readClockMicros();
     if (heartbeat.echoMicros() != 0) {
+      unansweredTickCount = 0;
       long rttNanos =
           TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));
       recentRttNanos.add(rttNanos);

@@ -2,6 +2,7 @@ package io.crosswind.server.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.QueryState;
@@ -16,6 +17,25 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RecordCodecTest {
+  private record ReleasedQueryError(
+      String sqlState,
+      String message,
+      String detail,
+      String hint,
+      int position,
+      long retryAfterMillis,
+      QueryError.Kind kind) {}
+
+  @Test
+  void readsErrorThatWasStoredWithoutCause() {
+    var stored =
+        new ReleasedQueryError("57014", "cancelled", null, null, 0, 0, QueryError.Kind.PERMANENT);
+    assertThat(
+            RecordCodec.decodeValue(
+                QueryError.class, RecordCodec.encodeValue(ReleasedQueryError.class, stored)))
+        .isEqualTo(QueryError.of("57014", "cancelled"));
+  }
+
   record Sample(
       long number,
       @Nullable Integer boxed,

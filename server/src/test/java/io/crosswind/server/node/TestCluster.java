@@ -21,13 +21,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
  * Nodes in this JVM, in front of one PostgreSQL server with the sources {@code crm} and {@code
  * sales}. The tests of the client interfaces share two clusters, which stop with the JVM.
  */
-public final class TestCluster {
+public final class TestCluster implements AutoCloseable {
   /** Needs SASLprep, UTF-8 and care with the separator of HTTP Basic authentication. */
   public static final String PASSWORD = "pä:ss\u00A0word";
 
@@ -55,6 +56,8 @@ public final class TestCluster {
   private final Path directory;
   private final TestPostgres source;
   private final ClusterConfig config;
+  private final Map<Integer, Node> runningNodes = new ConcurrentHashMap<>();
+  private final Thread shutdownHook = new Thread(this::stopCluster);
 
   private TestCluster(int nodeCount, boolean isSecured) throws IOException {
     directory = Files.createTempDirectory("crosswind-clients");
@@ -75,11 +78,13 @@ public final class TestCluster {
       runCommand(
           PASSWORD, "add-user", "analyst", "--grant", "customers,sales.*", "--grant", "orders");
     }
-    List<Node> nodes = new ArrayList<>();
+
     for (NodeConfig node : config.nodes()) {
-      nodes.add(Node.start(config, node.id(), Files.createDirectory(directory.resolve(node.id()))));
+      runningNodes.put(
+          runningNodes.size(),
+          Node.start(config, node.id(), Files.createDirectory(directory.resolve(node.id()))));
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCluster(nodes)));
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
     for (int index = 0; index < nodeCount; index++) {
       int nodeIndex = index;
       TestPostgres.waitUntil(() -> canQuerySources(nodeIndex));
@@ -94,6 +99,21 @@ public final class TestCluster {
   /** Returns two nodes with TLS, the administrator {@code root} and the user {@code analyst}. */
   public static TestCluster getSecured() {
     return SECURED.get();
+  }
+
+  /** Starts nodes for one test, which may stop them. Node 1 is the gateway of {@code sales}. */
+  static TestCluster startUnshared(int nodeCount) {
+    return startCluster(nodeCount, false);
+  }
+
+  void stopNode(int nodeIndex) {
+    runningNodes.remove(nodeIndex).close();
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    stopCluster();
   }
 
   /** Returns the source server, whose database {@code postgres} holds all tables as a reference. */
@@ -222,8 +242,8 @@ public final class TestCluster {
     }
   }
 
-  private void stopCluster(List<Node> nodes) {
-    nodes.forEach(Node::close);
+  private void stopCluster() {
+    runningNodes.values().forEach(Node::close);
     source.close();
     try {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -18,7 +18,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -65,7 +64,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private record Call(Procedure procedure, byte[] proto) implements Exchange.UrgentRequest {}
 
   private final Exchange exchange;
-  private final LongPredicate isElectable;
+  private final ElectionPolicy electionPolicy;
   private final Map<String, PipelinedLogAppender> appenders = new ConcurrentHashMap<>();
 
   /** One thread, which keeps appends in the order of their arrival and ends when idle. */
@@ -82,10 +81,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private volatile CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(null);
   private volatile @Nullable RaftServer server;
 
-  /** {@code isElectable} says whether a log that ends at an index may win an election. */
-  RaftTransport(Exchange exchange, LongPredicate isElectable) {
+  RaftTransport(Exchange exchange, ElectionPolicy electionPolicy) {
     this.exchange = exchange;
-    this.isElectable = isElectable;
+    this.electionPolicy = electionPolicy;
     exchange.registerHandler(
         Append.class,
         (leader, append) -> appendExecutor.execute(() -> receiveAppend(leader, append)));
@@ -122,6 +120,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     if (!isElectable(request)) {
       // Ratis treats a failed request as a lost election and waits for the next timeout.
       throw new IOException("this node's log lacks committed entries");
+    }
+    if (request.getPreVote() && !electionPolicy.shouldCampaign()) {
+      throw new IOException("another voter is the better candidate");
+    }
+    if (!electionPolicy.canAnswer(request.getServerRequest().getReplyId().toStringUtf8())) {
+      throw new IOException("the voter is down");
     }
     return RequestVoteReplyProto.parseFrom(
         callPeer(request.getServerRequest(), Procedure.REQUEST_VOTE, request, VOTE_TIMEOUT));
@@ -239,7 +243,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private boolean isElectable(RequestVoteRequestProto request) {
     boolean isLogEmpty = request.getCandidateLastEntry().getTerm() == 0;
-    return isElectable.test(isLogEmpty ? -1 : request.getCandidateLastEntry().getIndex());
+    return electionPolicy.isElectable(isLogEmpty ? -1 : request.getCandidateLastEntry().getIndex());
   }
 
   private byte[] callPeer(

@@ -10,13 +10,13 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
@@ -57,15 +57,17 @@ public final class RaftVoter {
    *
    * @param leaderTerm the term if this node is the leader and has applied all earlier terms, else 0
    * @param followedLeader the leader, if this node is a follower that knows one
+   * @param lastTerm the term of the entry at {@code lastIndex}
    * @param voters the old voters until a change of voters is complete
    */
   public record State(
       long leaderTerm,
       @Nullable String followedLeader,
+      long lastTerm,
       long lastIndex,
       long committedIndex,
       Set<String> voters) {
-    public static final State STOPPED = new State(0, null, -1, -1, Set.of());
+    public static final State STOPPED = new State(0, null, 0, -1, -1, Set.of());
   }
 
   private record Instance(
@@ -82,17 +84,16 @@ public final class RaftVoter {
   private volatile @Nullable Instance instance;
   private volatile boolean hasEntries;
 
-  /** {@code isElectable} says whether a log that ends at an index may win an election. */
   public RaftVoter(
       String nodeId,
       Path directory,
       Exchange exchange,
       ReplicatedState replicatedState,
-      LongPredicate isElectable) {
+      ElectionPolicy electionPolicy) {
     this.directory = directory;
     this.replicatedState = replicatedState;
     localId = RaftPeerId.valueOf(nodeId);
-    transport = new RaftTransport(exchange, isElectable);
+    transport = new RaftTransport(exchange, electionPolicy);
     hasEntries = hasStoredEntries();
   }
 
@@ -161,7 +162,7 @@ public final class RaftVoter {
     instance = null;
     transport.setServer(null);
     if (stopped != null) {
-      stopped.server().close();
+      RatisShutdown.closeServer(stopped.server(), stopped.division());
     }
   }
 
@@ -194,9 +195,11 @@ public final class RaftVoter {
     RaftConfiguration configuration = division.getRaftConf();
     long term = division.getInfo().getCurrentTerm();
     RaftPeerId leader = division.getInfo().isFollower() ? division.getInfo().getLeaderId() : null;
+    TermIndex lastEntry = findLastEntry(current);
     return new State(
         division.getInfo().isLeaderReady() ? term : 0,
         leader == null ? null : leader.toString(),
+        lastEntry == null ? 0 : lastEntry.getTerm(),
         division.getRaftLog().getNextIndex() - 1,
         division.getRaftLog().getLastCommittedIndex(),
         (configuration.getPreviousPeers().isEmpty()
@@ -280,10 +283,15 @@ public final class RaftVoter {
     awaitReply(server -> server.setConfigurationAsync(request));
   }
 
-  /** Campaigns now instead of after the election timeout, as if {@code leader} had asked for it. */
-  public void startElection(String leader) throws IOException {
+  /**
+   * Campaigns now instead of after the election timeout, as if the leader had asked for it. Has no
+   * effect unless this node is a follower with an entry of the current term.
+   */
+  public void startElection() throws IOException {
     Instance current = getInstance();
-    TermIndex lastEntry = current.division().getRaftLog().getLastEntryTermIndex();
+    TermIndex lastEntry = findLastEntry(current);
+    RaftPeerId leader =
+        Objects.requireNonNullElse(current.division().getInfo().getLeaderId(), localId);
     if (lastEntry != null) {
       current
           .server()
@@ -291,12 +299,17 @@ public final class RaftVoter {
               StartLeaderElectionRequestProto.newBuilder()
                   .setServerRequest(
                       RaftRpcRequestProto.newBuilder()
-                          .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+                          .setRequestorId(leader.toByteString())
                           .setReplyId(localId.toByteString())
                           .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
                   .setLeaderLastEntry(lastEntry.toProto())
                   .build());
     }
+  }
+
+  private static @Nullable TermIndex findLastEntry(Instance instance) {
+    TermIndex lastEntry = instance.division().getRaftLog().getLastEntryTermIndex();
+    return lastEntry == null ? instance.stateMachine().getLastAppliedTermIndex() : lastEntry;
   }
 
   private RaftClientReply awaitReply(

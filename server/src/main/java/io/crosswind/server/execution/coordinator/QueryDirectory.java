@@ -113,6 +113,8 @@ final class QueryDirectory {
                 1_000));
       }
       if (result) {
+        // The owner has not answered, so workers may be keeping its stages for a takeover.
+        new StageOffers(id, report.attempt() + 1, services).rejectUnusedOffers(List.of());
         return;
       }
     }

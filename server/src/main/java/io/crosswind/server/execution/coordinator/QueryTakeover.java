@@ -52,7 +52,7 @@ final class QueryTakeover {
               SqlState.CONNECTION_FAILURE, "the node that held the client's connection failed"));
       return;
     }
-    StageOffers offers = new StageOffers(report, services);
+    StageOffers offers = new StageOffers(report.id(), report.attempt(), services);
     try {
       if (report.attempt() > MAX_ATTEMPT) {
         throw new QueryException(

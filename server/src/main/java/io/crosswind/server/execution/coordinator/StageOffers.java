@@ -5,7 +5,6 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.worker.StageOffer;
-import io.crosswind.server.query.QueryReport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -19,15 +18,14 @@ final class StageOffers {
   /** A node that answers later has its stages computed again. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
-  private final QueryReport report;
+  private final StageOffer.Request request;
   private final CoordinatorServices services;
   private final Map<String, CompletableFuture<StageOffer>> offersByNode = new HashMap<>();
 
   /** Sends the requests, which also take the earlier attempts' work from their coordinators. */
-  StageOffers(QueryReport report, CoordinatorServices services) {
-    this.report = report;
+  StageOffers(String queryId, int attempt, CoordinatorServices services) {
     this.services = services;
-    var request = new StageOffer.Request(report.id(), report.attempt());
+    request = new StageOffer.Request(queryId, attempt);
     for (NodeConfig node : services.membership().listNodes()) {
       if (services.membership().isAlive(node.id())) {
         offersByNode.put(
@@ -50,7 +48,7 @@ final class StageOffers {
   void rejectUnusedOffers(List<Stage> stages) {
     Set<String> usedNodes =
         stages.stream().map(stage -> stage.site().node()).collect(Collectors.toSet());
-    var rejection = new StageOffer.Rejection(report.id(), report.attempt());
+    var rejection = new StageOffer.Rejection(request.queryId(), request.attempt());
     offersByNode.forEach((node, offer) -> {
       if (!usedNodes.contains(node)) {
         var _ =

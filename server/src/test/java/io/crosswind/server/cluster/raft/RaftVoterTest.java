@@ -3,6 +3,7 @@ package io.crosswind.server.cluster.raft;
 import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Futures;
@@ -14,10 +15,12 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,15 +30,34 @@ class RaftVoterTest {
 
   @TempDir Path directory;
 
+  private static final class PermissivePolicy implements ElectionPolicy {
+    @Override
+    public boolean isElectable(long lastIndex) {
+      return true;
+    }
+
+    @Override
+    public boolean shouldCampaign() {
+      return true;
+    }
+
+    @Override
+    public boolean canAnswer(String node) {
+      return true;
+    }
+  }
+
   private static final class CommandCounter implements ReplicatedState {
     final CountDownLatch writeStarted = new CountDownLatch(1);
     final CountDownLatch writeAllowed = new CountDownLatch(1);
+    volatile Runnable beforeApply = () -> {};
     volatile boolean isDiskFull;
     volatile int commandCount;
     volatile int restoredCount;
 
     @Override
     public synchronized byte[] applyCommand(byte[] command) {
+      beforeApply.run();
       commandCount++;
       return new byte[0];
     }
@@ -118,12 +140,46 @@ class RaftVoterTest {
     }
   }
 
+  @Test
+  void restartsAfterApplyingAnEntryFailedDuringStop() throws IOException {
+    var state = new CommandCounter();
+    state.writeAllowed.countDown();
+    var applyStarted = new CountDownLatch(1);
+    try (TcpExchange exchange = createExchange()) {
+      RaftVoter voter = createVoter(exchange, state);
+      startVoter(voter, List.of("n0"));
+      state.beforeApply =
+          () -> {
+            applyStarted.countDown();
+            await().atMost(TIMEOUT).until(RaftVoterTest::isStopWaitingForEntries);
+            throw new IllegalStateException("the log is closed");
+          };
+      var _ =
+          CompletableFuture.runAsync(() -> commitCommands(voter, 1), Thread::startVirtualThread);
+      Uninterruptibles.awaitUninterruptibly(applyStarted);
+
+      assertTimeoutPreemptively(TIMEOUT, voter::stop);
+      state.beforeApply = () -> {};
+      startVoter(voter, List.of());
+
+      assertThat(state.commandCount).isEqualTo(1);
+      voter.stop();
+    }
+  }
+
+  private static boolean isStopWaitingForEntries() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Stream::of)
+        .anyMatch(frame -> frame.getMethodName().equals("stopAndJoin"));
+  }
+
   private TcpExchange createExchange() throws IOException {
     return new TcpExchange(TestConfigs.createConfig(directory, 1, "sources: []"), "n0");
   }
 
   private RaftVoter createVoter(TcpExchange exchange, CommandCounter state) {
-    return new RaftVoter("n0", directory.resolve("query-log"), exchange, state, _ -> true);
+    return new RaftVoter(
+        "n0", directory.resolve("query-log"), exchange, state, new PermissivePolicy());
   }
 
   private static void startVoter(RaftVoter voter, List<String> foundingVoters) throws IOException {

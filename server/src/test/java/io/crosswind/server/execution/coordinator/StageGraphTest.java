@@ -1,5 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
+import static io.crosswind.planner.plan.StageProgress.State.FINISHED;
+import static io.crosswind.planner.plan.StageProgress.State.RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.cost.Prediction;
@@ -11,11 +13,15 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.execution.stream.StreamStatus;
+import io.crosswind.server.execution.worker.StageOffer;
 import io.crosswind.server.execution.worker.WorkerReport;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +29,16 @@ class StageGraphTest {
   private static final Prediction PREDICTION = new Prediction(1, 1, 0, 1, Map.of());
   private static final Site.Server CRM = new Site.Server("crm", "crm", "us", 0);
   private static final Site.Server ORDERS = new Site.Server("orders", "orders", "eu", 0);
+
+  private static final Catalog CATALOG =
+      new Catalog(
+          1,
+          new DatabaseLocale("C", "C", null),
+          Map.of(),
+          Map.of(),
+          List.of(),
+          List.of(),
+          Map.of());
 
   private final StageGraph graph = new StageGraph("us");
   private final Stage keys = createStage(CRM, "keys");
@@ -88,6 +104,72 @@ class StageGraphTest {
     assertThat(graph.isNodeNeeded("eu")).isTrue();
     graph.getStage(2).outputs.getFirst().applyStatus(new StreamStatus(0, 1, 1, true, 0, null), 0);
     assertThat(graph.isNodeNeeded("eu")).isFalse();
+  }
+
+  @Test
+  void takeoverAdoptsNoRunWhoseProducerIsLostOrUnfinished() {
+    adoptPlan(keys, lookup, join);
+    assertThat(selectAdoptable(offerStage(1, 7, FINISHED), offerStage(2, 7, RUNNING)).runs())
+        .containsOnlyKeys(keys.id(), lookup.id());
+    assertThat(selectAdoptable(offerStage(2, 7, FINISHED), offerStage(3, 7, FINISHED)).runs())
+        .isEmpty();
+    assertThat(selectAdoptable(offerStage(1, 7, RUNNING), offerStage(2, 7, FINISHED)).runs())
+        .containsOnlyKeys(keys.id());
+  }
+
+  @Test
+  void takeoverAdoptsNoRunThatReadAnotherRunOfItsProducer() {
+    Stage producer = createStage(new Site.Node("us", 0), "producer");
+    Stage consumer = createStage(new Site.Node("eu", 0), "consumer", producer);
+    adoptPlan(producer, consumer);
+    adoptPlan(keys);
+    adoptPlan(producer, consumer);
+    assertThat(graph.getStage(4).stage).isEqualTo(producer);
+
+    assertThat(selectAdoptable(offerStage(4, 7, FINISHED), offerStage(2, 7, FINISHED)).runs())
+        .containsOnlyKeys(producer.id());
+    assertThat(selectAdoptable(offerStage(1, 7, FINISHED), offerStage(2, 8, FINISHED)).runs())
+        .containsOnlyKeys(producer.id());
+  }
+
+  @Test
+  void takeoverThatNeedsNewStageOnClosedSnapshotAdoptsNothingFromIt() {
+    adoptPlan(keys, lookup, join);
+    AdoptableStages adoptable =
+        selectAdoptable(offerStage(1, 7, FINISHED), offerStage(2, 7, FINISHED));
+    Stage names = createStage(CRM, "names");
+
+    assertThat(adoptRuns(adoptable, keys, lookup, join)).containsExactly(1, 2);
+    assertThat(
+            adoptRuns(
+                adoptable,
+                keys,
+                lookup,
+                names,
+                createStage(new Site.Node("us", 0), "join", lookup, names)))
+        .isEmpty();
+  }
+
+  private StageOffer offerStage(int number, long executionId, StageProgress.State state) {
+    StageEntry entry = graph.getStage(number);
+    return new StageOffer(
+        executionId,
+        List.of(
+            new StageOffer.OfferedStage(
+                entry.toTask(CATALOG), new StageProgress(state, 1, 1, 0, 0, 1, 0))),
+        entry.stage.site() instanceof Site.Server ? Set.of(entry.stage.site()) : Set.of(),
+        Map.of());
+  }
+
+  private static AdoptableStages selectAdoptable(StageOffer... offers) {
+    return AdoptableStages.selectFromOffers(List.of(offers), CATALOG);
+  }
+
+  private static List<Integer> adoptRuns(AdoptableStages adoptable, Stage... stages) {
+    var successor = new StageGraph("us");
+    Plan plan = new Plan(List.of(stages), createInput(stages[stages.length - 1]));
+    successor.adoptPlan(adoptable.toProgress().bindPlan(plan), PREDICTION);
+    return successor.adoptRuns(adoptable);
   }
 
   private void adoptPlan(Stage... stages) {

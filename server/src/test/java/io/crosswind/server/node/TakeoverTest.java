@@ -1,0 +1,48 @@
+package io.crosswind.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crosswind.server.http.ApiClient;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.TestPostgres;
+import org.junit.jupiter.api.Test;
+
+class TakeoverTest {
+
+  @Test
+  void newCoordinatorAdoptsRunningStageAndItsSnapshot() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "");
+        var survivor = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection gate = cluster.getSource().openConnection("sales")) {
+      gate.executeScript(
+          """
+          CREATE FUNCTION wait_for_gate() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+            WHILE NOT pg_try_advisory_xact_lock_shared(42) LOOP PERFORM pg_sleep(0.05); END LOOP;
+            RETURN true;
+          END $$;
+          CREATE VIEW gated_orders AS SELECT count(*) AS order_count FROM orders WHERE (SELECT wait_for_gate());
+          SELECT pg_advisory_lock(42)
+          """);
+      ApiClient.Response submission = coordinator.postSql("TABLE sales.gated_orders");
+      assertThat(submission.status()).as(submission.body()).isEqualTo(202);
+      String path = submission.headers().firstValue("Location").orElseThrow();
+      TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
+      gate.executeScript("DELETE FROM orders");
+
+      cluster.stopNode(2);
+      TestPostgres.waitUntil(() -> survivor.getPath(path).body().contains("takeover"));
+
+      gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      JsonNode report = survivor.getPath(survivor.waitForQuery(submission)).parseJson();
+      assertThat(report.path("state").asText()).as(report.toString()).isEqualTo("succeeded");
+      assertThat(report.path("attempt").asInt()).isEqualTo(2);
+      assertThat(report.path("snapshots")).hasSize(1);
+      assertThat(survivor.getPath(path + "/results").parseJson().path("rows"))
+          .as(report.toString())
+          .hasToString("[[\"40000\"]]");
+    }
+  }
+}
