@@ -29,10 +29,11 @@ public final class BandwidthProber {
   private static final double BUDGET_CAPACITY = 5 * MIN_PROBE_BYTE_COUNT;
   private static final double MIN_INTERVAL_SECONDS = 1;
   private static final double SENTINEL_INTERVAL_SECONDS = 0.8;
+  private static final double MIN_TRAFFIC_BYTE_COUNT = 2_000;
   private static final int MAX_SENTINEL_BYTE_COUNT = 12 << 10;
 
-  /** A sentinel takes this many times the timing noise at the estimated rate. */
-  private static final double SENTINEL_NOISE_FRACTION = 0.36;
+  /** At a tenth of the estimated rate, a sentinel takes this many times the least visible delay. */
+  private static final double SENTINEL_DELAY_FACTOR = 2;
 
   private static final double PROBE_TIMEOUT_SECONDS = 10;
 
@@ -49,7 +50,7 @@ public final class BandwidthProber {
   private final double repeatDelaySeconds;
   private final TokenBucket budget = new TokenBucket(BUDGET_CAPACITY);
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
-  private final RecentTraffic traffic = new RecentTraffic();
+  private final RecentTraffic traffic = new RecentTraffic(MIN_TRAFFIC_BYTE_COUNT);
   private double lastSentinelSeconds = Double.NEGATIVE_INFINITY;
   private int unackedProbeByteCount;
   private double lastRestartSeconds = Double.NEGATIVE_INFINITY;
@@ -161,13 +162,13 @@ public final class BandwidthProber {
         && !link.isDegraded()
         && byteCount / SENTINEL_INTERVAL_SECONDS <= MAX_LINK_FRACTION * state.bytesPerSecond()
         // On a fast or noisy link even the largest sentinel would show nothing.
-        && byteCount * 10 / state.bytesPerSecond() > 2.5 * link.getNoiseSeconds();
+        && byteCount * 8 / state.bytesPerSecond() > link.getMinLateSeconds();
   }
 
   private int computeSentinelByteCount(LinkState state) {
     return (int)
         Math.clamp(
-            SENTINEL_NOISE_FRACTION * link.getNoiseSeconds() * state.bytesPerSecond(),
+            SENTINEL_DELAY_FACTOR * link.getMinLateSeconds() * state.bytesPerSecond() / 10,
             SLOW_LINK_PROBE_BYTE_COUNT,
             MAX_SENTINEL_BYTE_COUNT);
   }

@@ -17,6 +17,7 @@ public final class LinkEstimator {
   private static final double VARIANCE_PER_SECOND = 0.004;
   private static final double MAX_LOG_DEVIATION = 0.4;
   private static final double MIN_TIMING_NOISE_SECONDS = 0.002;
+  private static final double MIN_LATE_SECONDS = 0.0015;
   private static final double SAMPLE_LOG_DEVIATION = 0.15;
 
   /** Deliveries are summed over at least this long, because losses bunch acknowledgements. */
@@ -40,6 +41,7 @@ public final class LinkEstimator {
 
   private final SampleWindow roundTrips = new SampleWindow(5);
   private final SampleWindow jitters = new SampleWindow(15);
+  private final SampleWindow smallMessageDelays = new SampleWindow(15);
   private final SampleWindow inferredInitialRates = new SampleWindow(9);
   private final StepFilter logBandwidth =
       new StepFilter(Math.log(LinkState.UNMEASURED.bytesPerSecond()), VARIANCE_PER_SECOND);
@@ -101,8 +103,14 @@ public final class LinkEstimator {
         && byteCount / getBytesPerSecond() < 3 * getNoiseSeconds()) {
       double excessSeconds = Math.max(0, elapsedSeconds - getRoundTripSeconds());
       lastSmallAckSeconds = nowSeconds;
+      double linkSeconds = byteCount / getBytesPerSecond();
+      double delaySeconds = excessSeconds - linkSeconds;
       hintCount +=
-          excessSeconds > 2 * getNoiseSeconds() + 2 * byteCount / getBytesPerSecond() ? 1 : 0;
+          delaySeconds
+                  > smallMessageDelays.computeQuantile(0.5, 0) + getMinLateSeconds() + linkSeconds
+              ? 1
+              : 0;
+      smallMessageDelays.addSample(delaySeconds);
       recordLowerBound(nowSeconds, byteCount, excessSeconds);
       return;
     }
@@ -285,6 +293,11 @@ public final class LinkEstimator {
   /** Returns the uncertainty of one acknowledgement's time. */
   double getNoiseSeconds() {
     return Math.max(MIN_TIMING_NOISE_SECONDS, 1.5 * jitters.computeQuantile(0.5, 0));
+  }
+
+  /** Returns by how much a small message must exceed its usual delay to be a hint. */
+  double getMinLateSeconds() {
+    return Math.max(MIN_LATE_SECONDS, 3 * jitters.computeQuantile(0.5, 0));
   }
 
   /** Returns whether every acknowledgement has been evaluated and few bytes are outstanding. */

@@ -19,6 +19,10 @@ public final class LoadProber {
   public static final double GAP_PROBE_SECONDS = 0.012;
 
   private static final double CPU_BUDGET_FRACTION = 0.006;
+
+  /** The part of the budget that only a suspected step may spend. */
+  private static final int RESERVED_PROBE_COUNT = 2;
+
   private static final double CENSUS_INTERVAL_SECONDS = 0.5;
   private static final double GAP_INTERVAL_SECONDS = 4;
 
@@ -34,6 +38,7 @@ public final class LoadProber {
   private double explainedBusyCount;
   private int previousBusyCount;
   private boolean isGapProbeRequested;
+  private boolean hasCensusChanged;
 
   public LoadProber(LoadEstimator load) {
     this.load = load;
@@ -45,14 +50,17 @@ public final class LoadProber {
     double idleSeconds = nowSeconds - lastProbeSeconds;
     ProbeKind kind = ProbeKind.NONE;
     if (idleSeconds >= minIntervalSeconds) {
-      boolean isUrgent = isGapProbeRequested || load.isStepSuspected();
+      boolean isUrgent = hasCensusChanged || load.isStepSuspected();
       boolean isUnused = nowSeconds - lastUseSeconds > UNUSED_SECONDS;
       boolean isDue =
           load.getProbeAgeSeconds(nowSeconds)
               >= (isUnused ? UNUSED_GAP_INTERVAL_SECONDS : GAP_INTERVAL_SECONDS);
-      if ((isUrgent || isDue) && balance >= GAP_PROBE_SECONDS) {
+      double minBalance =
+          isUrgent ? GAP_PROBE_SECONDS : (1 + RESERVED_PROBE_COUNT) * GAP_PROBE_SECONDS;
+      if ((isUrgent || isDue || isGapProbeRequested) && balance >= minBalance) {
         kind = ProbeKind.GAP;
         isGapProbeRequested = false;
+        hasCensusChanged = false;
         budget.spendTokens(GAP_PROBE_SECONDS);
       } else if (idleSeconds >= CENSUS_INTERVAL_SECONDS) {
         kind = ProbeKind.CENSUS;
@@ -70,7 +78,7 @@ public final class LoadProber {
       // Short transactions make single counts noisy: a small change must be seen twice.
       double change = computeLogChange(busyCount);
       double previousChange = computeLogChange(previousBusyCount);
-      isGapProbeRequested |=
+      hasCensusChanged |=
           Math.abs(change) > Math.log(2.9)
               || (change * previousChange > 0
                   && Math.min(Math.abs(change), Math.abs(previousChange)) > Math.log(1.3));
@@ -78,8 +86,9 @@ public final class LoadProber {
     previousBusyCount = busyCount;
   }
 
-  boolean isGapProbeRequested() {
-    return isGapProbeRequested;
+  /** Returns whether the count of busy sessions has changed since the last gap probe. */
+  boolean hasCensusChanged() {
+    return hasCensusChanged;
   }
 
   void recordUse(double nowSeconds) {

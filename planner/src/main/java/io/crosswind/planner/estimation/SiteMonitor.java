@@ -173,7 +173,7 @@ public final class SiteMonitor {
     advanceClock(nowSeconds);
     prober.recordBusyCount(kind, busyCount);
     // Until the requested gap probe has run, it is unknown whether new sessions use the CPU.
-    if (!prober.isGapProbeRequested() || busyCount < storage.getSessionCount()) {
+    if (!prober.hasCensusChanged() || busyCount < storage.getSessionCount()) {
       storage.recordSessionCount(
           nowSeconds,
           Math.max(0, busyCount - getCurrentLoad(nowSeconds, 1).backgroundProcessCount()));

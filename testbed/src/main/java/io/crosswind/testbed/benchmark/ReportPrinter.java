@@ -111,6 +111,13 @@ record ReportPrinter(PrintStream output) {
       List<QueryRecord> phaseQueries = selectQueries(queries, query -> query.phase() == phase);
       if (!phaseQueries.isEmpty()) {
         output.printf("%s: %s%n", phase, formatLatency(phaseQueries));
+        if (phase == Phase.BURST && result.estimateAccuracy().sampleCount() > 0) {
+          printAccuracy("estimate in bursts", EstimateAccuracy.evaluateEstimates(phaseQueries));
+          printAccuracy(
+              "estimate outside bursts",
+              EstimateAccuracy.evaluateEstimates(
+                  selectQueries(queries, query -> query.phase() != phase)));
+        }
       }
     }
     if (result.scenario() == Scenario.OVERLOAD) {

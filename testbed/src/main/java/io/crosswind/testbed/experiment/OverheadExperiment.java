@@ -2,6 +2,7 @@ package io.crosswind.testbed.experiment;
 
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
+import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.wan.Link;
 import io.crosswind.testbed.wan.LinkCounters;
@@ -44,6 +45,7 @@ record OverheadExperiment(Session session) {
     List<PostgresServer> servers = session.getFleet().getServers();
     double[] startCpuSeconds =
         servers.stream().mapToDouble(PostgresServer::readCpuSeconds).toArray();
+    double startNodeSeconds = readMeanNodeCpuSeconds();
     session.sleepUntil(session.readSeconds() + MEASURED_SECONDS);
     List<Double> linkPercents = new ArrayList<>();
     readBytes(network)
@@ -61,13 +63,21 @@ record OverheadExperiment(Session session) {
                     / MEASURED_SECONDS)
             .toList();
     System.out.printf(
-        "links at %3.0f%% of normal: median link %.3f%% used, busiest %.3f%%, %.0f kB/s in all; median server %.2f%% of a core, busiest %.2f%%%n",
+        "links at %3.0f%% of normal: median link %.3f%% used, busiest %.3f%%, %.0f kB/s in all; median server %.2f%% of a core, busiest %.2f%%; mean node %.1f%% of a core%n",
         100 * fraction,
         computePercentile(50, linkPercents, Double::doubleValue),
         Collections.max(linkPercents),
         (double) (network.readWanBytes() - startWanBytes) / 1e3 / MEASURED_SECONDS,
         computePercentile(50, cpuPercents, Double::doubleValue),
-        Collections.max(cpuPercents));
+        Collections.max(cpuPercents),
+        100 * (readMeanNodeCpuSeconds() - startNodeSeconds) / MEASURED_SECONDS);
+  }
+
+  private double readMeanNodeCpuSeconds() {
+    return session.getFleet().getNodes().stream()
+        .mapToDouble(CrosswindNode::readCpuSeconds)
+        .average()
+        .orElseThrow();
   }
 
   private static Map<Link, Long> readBytes(Network network) {
