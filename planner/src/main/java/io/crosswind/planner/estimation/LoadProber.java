@@ -18,7 +18,7 @@ public final class LoadProber {
   /** The CPU time of one gap probe. */
   public static final double GAP_PROBE_SECONDS = 0.012;
 
-  private static final double CPU_BUDGET_FRACTION = 0.006;
+  private static final double CPU_BUDGET_FRACTION = 0.005;
 
   /** The part of the budget that only a suspected step may spend. */
   private static final int RESERVED_PROBE_COUNT = 2;

@@ -7,12 +7,11 @@ package io.crosswind.server.source;
  * @param busyBackendCount the sessions of other clients that are running a statement
  * @param elapsedSeconds the duration of a loop that reads the server's clock
  * @param cpuSeconds the part of {@code elapsedSeconds} in which that loop had a processor
- * @param extraProcessCount Crosswind's parallel workers, minus its backends that run a statement
- *     but are waiting; added to its running statements, this gives its runnable processes
+ * @param waitingBackendCount Crosswind's statements that were waiting for I/O, a lock or the socket
  */
 public record ProbeSample(
     double roundTripSeconds,
     int busyBackendCount,
     double elapsedSeconds,
     double cpuSeconds,
-    int extraProcessCount) {}
+    int waitingBackendCount) {}

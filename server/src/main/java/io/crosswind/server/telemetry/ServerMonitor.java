@@ -158,9 +158,7 @@ final class ServerMonitor {
           sample.elapsedSeconds() / sample.cpuSeconds(),
           Math.max(
               0,
-              sample.extraProcessCount()
-                  + (site.getRunningStageSeconds(nowSeconds) - startStageSeconds)
-                      / (nowSeconds - startSeconds)));
+              (site.getRunningStageSeconds(nowSeconds) - startStageSeconds) / (nowSeconds - startSeconds) - sample.waitingBackendCount()));
       clockReadCount =
           Math.clamp(
               Math.round(clockReadCount * LoadProber.GAP_PROBE_SECONDS / sample.cpuSeconds()),

@@ -15,8 +15,7 @@ final class LoadProbe {
       SELECT b, e, c, date_part('epoch', clock_timestamp() - statement_timestamp()) AS s, x,
              repeat('0', $2::int) AS p
       FROM (SELECT count(backend_xmin) FILTER (WHERE NOT is_own) AS b,
-                   count(leader_pid) FILTER (WHERE is_own)
-                     - count(wait_event) FILTER (WHERE is_own AND state = 'active') AS x
+                   count(wait_event) FILTER (WHERE is_own AND state = 'active') AS x
             FROM pg_stat_get_activity(NULL), starts_with(application_name, 'crosswind ') AS is_own
             WHERE datid IS NOT NULL) AS census,
            (SELECT coalesce(sum(gap), 0) AS e, coalesce(sum(gap) FILTER (WHERE gap < 0.0002), 0) AS c
