@@ -5,6 +5,7 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.Spool;
 import java.util.List;
 
 /** A hash aggregation. Once memory is full, rows of new groups spill and are grouped afterwards. */
@@ -30,8 +31,9 @@ final class AggregateOperator {
       aggregateInMemory(input, overflow);
       overflow.finish();
       for (int partition = 0; partition < HashPartitions.PARTITION_COUNT; partition++) {
-        if (overflow.getRowCount(partition) > 0) {
-          aggregateRows(overflow.openReader(partition), depth + 1);
+        Spool rows = overflow.getSpool(partition);
+        if (rows.getRowCount() > 0) {
+          aggregateRows(rows.openReader(context.cancellation()), depth + 1);
         }
       }
     }

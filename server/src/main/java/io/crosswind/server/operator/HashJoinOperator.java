@@ -1,18 +1,26 @@
 package io.crosswind.server.operator;
 
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Operation.JoinType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.Spool;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 
-/** A hash join that partitions both inputs if the build side exceeds the memory budget. */
+/**
+ * A hash join that partitions both inputs if the build side exceeds the memory budget. A partition
+ * that frequent keys keep too large is joined in blocks.
+ */
 final class HashJoinOperator {
-  /** 16^4 partitions. A partition that is still too large consists of one frequent key. */
+  /** 16^4 partitions. */
   private static final int MAX_DEPTH = 4;
+
+  /** A partition with a larger share of the build rows would not be split by another hash. */
+  private static final double MAX_PARTITION_SHARE = 0.75;
 
   private final OperatorContext context;
   private final Operation.HashJoin join;
@@ -38,10 +46,6 @@ final class HashJoinOperator {
     try (var buildPartitions =
         new HashPartitions(context, join.buildKeys(), buildColumnCount, depth)) {
       if (!tryJoinInMemory(probe, build, buildPartitions)) {
-        if (depth == MAX_DEPTH) {
-          throw new QueryException(
-              SqlState.OUT_OF_MEMORY, "the rows of one join key exceed the node's memory budget");
-        }
         build.forEachBatch(buildPartitions::addBatch);
         buildPartitions.finish();
         joinPartitions(probe, buildPartitions, depth);
@@ -55,17 +59,24 @@ final class HashJoinOperator {
   private boolean tryJoinInMemory(BatchSource probe, BatchSource build, HashPartitions overflow) {
     try (var memory = new MemoryReservation(context.memoryBudget())) {
       var table = new JoinTable(join.buildKeys());
-      for (Batch batch = build.readBatch(); batch != null; batch = build.readBatch()) {
-        table.addBatch(batch);
-        if (!memory.tryGrowTo(table.getHeapByteCount())) {
-          table.getBatches().forEach(overflow::addBatch);
-          return false;
-        }
+      if (!fillTable(table, build, memory)) {
+        table.getBatches().forEach(overflow::addBatch);
+        return false;
       }
-      var key = new RowKey(join.probeKeys());
-      probe.forEachBatch(batch -> probeBatch(batch, key, table));
+      probeTable(probe, table, join.type());
       return true;
     }
+  }
+
+  /** Adds build rows until memory is full, and returns whether all of them fit. */
+  private static boolean fillTable(JoinTable table, BatchSource build, MemoryReservation memory) {
+    for (Batch batch = build.readBatch(); batch != null; batch = build.readBatch()) {
+      table.addBatch(batch);
+      if (!memory.tryGrowTo(table.getHeapByteCount())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void joinPartitions(BatchSource probe, HashPartitions buildPartitions, int depth) {
@@ -74,30 +85,97 @@ final class HashJoinOperator {
       probe.forEachBatch(probePartitions::addBatch);
       probePartitions.finish();
       for (int partition = 0; partition < HashPartitions.PARTITION_COUNT; partition++) {
-        if (probePartitions.getRowCount(partition) > 0) {
-          joinRows(
-              probePartitions.openReader(partition),
-              buildPartitions.openReader(partition),
-              depth + 1);
+        Spool probeRows = probePartitions.getSpool(partition);
+        Spool buildRows = buildPartitions.getSpool(partition);
+        if (probeRows.getRowCount() == 0) {
+          continue;
+        }
+        if (depth + 1 == MAX_DEPTH
+            || buildRows.getRowCount()
+                > MAX_PARTITION_SHARE * (double) buildPartitions.countRows()) {
+          joinBlocks(probeRows, openReader(buildRows));
+        } else {
+          joinRows(openReader(probeRows), openReader(buildRows), depth + 1);
         }
       }
     }
   }
 
-  private void probeBatch(Batch batch, RowKey key, JoinTable table) {
+  /**
+   * Joins {@code probe} with one block of build rows at a time. The probe rows that no block has
+   * matched yet are carried from block to block in a spool.
+   */
+  private void joinBlocks(Spool probe, BatchSource build) {
+    JoinType type = join.type();
+    Spool unmatched = probe;
+    Queue<Spool> unmatchedSpools = new ArrayDeque<>();
+    try {
+      boolean isLastBlock = false;
+      while (!isLastBlock) {
+        try (var memory = new MemoryReservation(context.memoryBudget())) {
+          var table = new JoinTable(join.buildKeys());
+          isLastBlock = fillTable(table, build, memory);
+          if (type == JoinType.INNER || type == JoinType.LEFT) {
+            probeTable(openReader(probe), table, JoinType.INNER);
+          } else if (type == JoinType.SEMI) {
+            probeTable(openReader(unmatched), table, JoinType.SEMI);
+          }
+          if (type != JoinType.INNER) {
+            BatchSource candidates = openReader(unmatched);
+            unmatched = context.spoolFactory().createSpool();
+            unmatchedSpools.add(unmatched);
+            copyUnmatchedRows(candidates, table, unmatched);
+            if (unmatchedSpools.size() > 1) {
+              unmatchedSpools.remove().close();
+            }
+          }
+        }
+      }
+      if (type == JoinType.LEFT || type == JoinType.ANTI) {
+        probeTable(openReader(unmatched), new JoinTable(join.buildKeys()), type);
+      }
+    } finally {
+      unmatchedSpools.forEach(Spool::close);
+    }
+  }
+
+  private void copyUnmatchedRows(BatchSource probe, JoinTable table, Spool target) {
+    var key = new RowKey(join.probeKeys());
+    var builder = new BatchBuilder(probeColumnCount, target::append);
+    probe.forEachBatch(batch -> {
+      int[] firstEntries = table.findFirstEntries(batch, key);
+      for (int row = 0; row < firstEntries.length; row++) {
+        if (firstEntries[row] == KeyTable.ABSENT) {
+          builder.copyRow(batch, row);
+        }
+      }
+    });
+    builder.flush();
+    target.finish();
+  }
+
+  private BatchSource openReader(Spool spool) {
+    return spool.openReader(context.cancellation());
+  }
+
+  private void probeTable(BatchSource probe, JoinTable table, JoinType type) {
+    var key = new RowKey(join.probeKeys());
+    probe.forEachBatch(batch -> probeBatch(batch, key, table, type));
+  }
+
+  private void probeBatch(Batch batch, RowKey key, JoinTable table, JoinType type) {
     int[] firstEntries = table.findFirstEntries(batch, key);
     for (int column : outputColumns) {
       if (column >= probeColumnCount) {
         table.prefetchValues(firstEntries, column - probeColumnCount);
       }
     }
-    Operation.JoinType type = join.type();
-    boolean keepsUnmatched = type == Operation.JoinType.LEFT || type == Operation.JoinType.ANTI;
+    boolean keepsUnmatched = type == JoinType.LEFT || type == JoinType.ANTI;
     for (int row = 0; row < firstEntries.length; row++) {
       int entry = firstEntries[row];
-      if (entry == KeyTable.ABSENT ? keepsUnmatched : type == Operation.JoinType.SEMI) {
+      if (entry == KeyTable.ABSENT ? keepsUnmatched : type == JoinType.SEMI) {
         writeRow(batch, row, table, entry);
-      } else if (type != Operation.JoinType.ANTI) {
+      } else if (type != JoinType.ANTI) {
         for (; entry != KeyTable.ABSENT; entry = table.getNextEntry(entry)) {
           writeRow(batch, row, table, entry);
         }

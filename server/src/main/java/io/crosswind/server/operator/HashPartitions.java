@@ -2,7 +2,6 @@ package io.crosswind.server.operator;
 
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
-import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.function.IntPredicate;
 final class HashPartitions implements AutoCloseable {
   static final int PARTITION_COUNT = 16;
 
-  private final OperatorContext context;
   private final int seed;
   private final RowKey key;
   private final List<Spool> spools = new ArrayList<>();
@@ -20,7 +18,6 @@ final class HashPartitions implements AutoCloseable {
 
   /** {@code depth} is the number of times that the rows have already been partitioned. */
   HashPartitions(OperatorContext context, List<Integer> keyColumns, int columnCount, int depth) {
-    this.context = context;
     seed = depth + 1;
     key = new RowKey(keyColumns);
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
@@ -50,12 +47,12 @@ final class HashPartitions implements AutoCloseable {
     spools.forEach(Spool::finish);
   }
 
-  long getRowCount(int partition) {
-    return spools.get(partition).getRowCount();
+  long countRows() {
+    return spools.stream().mapToLong(Spool::getRowCount).sum();
   }
 
-  BatchSource openReader(int partition) {
-    return spools.get(partition).openReader(context.cancellation());
+  Spool getSpool(int partition) {
+    return spools.get(partition);
   }
 
   @Override

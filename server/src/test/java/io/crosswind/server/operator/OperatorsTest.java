@@ -77,6 +77,15 @@ class OperatorsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 300, 70_000})
   void joinsMatchPostgres(int rowCount) {
+    assertSameJoins(createSpool(rowCount + 5, 1), createSpool(rowCount, 2));
+  }
+
+  @Test
+  void joinsKeysWhoseRowsExceedMemory() {
+    assertSameJoins(createSkewedSpool(600, 2, 1), createSkewedSpool(100_000, 90_000, 2));
+  }
+
+  private void assertSameJoins(Spool probe, Spool build) {
     Map<JoinType, String> queries =
         Map.of(
             JoinType.INNER, "SELECT b.c2, a.c0, a.c2 FROM @0 a JOIN @1 b USING (c0, c1)",
@@ -84,8 +93,8 @@ class OperatorsTest {
             JoinType.SEMI, "SELECT * FROM @0 a WHERE (c0, c1) IN (SELECT c0, c1 FROM @1 b)",
             JoinType.ANTI,
                 "SELECT * FROM @0 a WHERE NOT EXISTS (SELECT FROM @1 b WHERE (a.c0, a.c1) = (c0, c1))");
-    try (Spool probe = createSpool(rowCount + 5, 1);
-        Spool build = createSpool(rowCount, 2)) {
+    try (probe;
+        build) {
       List<Integer> keys = List.of(0, 1);
       queries.forEach((type, sql) -> {
         var columns = sql.contains("*") ? List.of(0, 1, 2) : List.of(5, 0, 2);
@@ -141,6 +150,22 @@ class OperatorsTest {
       builder.finishRow();
     }
     builder.flush();
+    spool.finish();
+    return spool;
+  }
+
+  /** An eighth of the frequent rows have a NULL key. The other keys are spread over all rows. */
+  private Spool createSkewedSpool(int rowCount, int frequentRowCount, long seed) {
+    var random = new Random(seed);
+    List<List<String>> rows = new ArrayList<>();
+    for (int row = 0; row < rowCount; row++) {
+      String frequentKey = row % 8 == 1 ? null : "frequent";
+      String key = row < frequentRowCount ? frequentKey : "k" + random.nextInt(10_000);
+      rows.add(Arrays.asList(key, "padding".repeat(20), Integer.toString(row)));
+    }
+    Collections.shuffle(rows, random);
+    Spool spool = spoolFactory.createSpool();
+    BatchBuilder.createBatches(3, rows).forEach(spool::append);
     spool.finish();
     return spool;
   }
