@@ -27,8 +27,14 @@ public final class BatchCodec {
 
   private BatchCodec() {}
 
-  /** Encodes a batch. {@code level} is the zstd level; 0 copies the values as they are. */
+  /**
+   * Encodes a batch. {@code level} is the zstd level; 0 copies the values as they are, unless the
+   * batch has a compressed form.
+   */
   public static byte[] encodeBatch(Batch batch, int level) {
+    if (batch.compressedForm() != null) {
+      return batch.compressedForm();
+    }
     try (var writer = new SectionWriter(level)) {
       writer.writeLong(FORMAT_VERSION);
       writer.writeLong(batch.rowCount());
@@ -53,7 +59,10 @@ public final class BatchCodec {
       for (int remaining = reader.readInt(); remaining > 0; remaining--) {
         columns.add(decodeColumn(reader, rowCount));
       }
-      return new Batch(rowCount, columns);
+      var batch = new Batch(rowCount, columns);
+      return 2L * encoded.length < batch.getByteCount()
+          ? new Batch(rowCount, columns, encoded)
+          : batch;
     }
   }
 

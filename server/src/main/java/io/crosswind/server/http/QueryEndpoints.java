@@ -1,7 +1,5 @@
 package io.crosswind.server.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -9,11 +7,8 @@ import com.google.common.primitives.Longs;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.batch.Batch;
-import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
-import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.session.ApiJson;
 import io.crosswind.server.session.MemoryAccount;
@@ -36,7 +31,6 @@ final class QueryEndpoints {
   private static final long MAX_WAIT_MILLIS = 600_000;
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
   private static final int DEFAULT_LIST_LENGTH = 100;
-  private static final JsonFactory JSON = new JsonFactory();
 
   private final QueryDispatcher dispatcher;
 
@@ -120,10 +114,7 @@ final class QueryEndpoints {
                     "the result of query %s has expired, is lost, or went to a SQL client"
                         .formatted(report.id())));
     context.contentType(ContentType.APPLICATION_JSON);
-    try (JsonGenerator json = JSON.createGenerator(context.outputStream())) {
-      json.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
-      writePage(page, json);
-    }
+    PageWriter.writePage(page, context.outputStream());
   }
 
   private static byte[] readBody(Context context, MemoryAccount memory) throws IOException {
@@ -142,36 +133,6 @@ final class QueryEndpoints {
       body.writeBytes(chunk);
     }
     return body.toByteArray();
-  }
-
-  private static void writePage(ResultPage page, JsonGenerator json) throws IOException {
-    json.writeStartObject();
-    json.writeArrayFieldStart("columns");
-    for (ResultColumn column : page.columns()) {
-      json.writeStartObject();
-      json.writeStringField("name", column.name());
-      json.writeStringField("type", column.type().name());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    json.writeArrayFieldStart("rows");
-    for (Batch batch : page.batches()) {
-      TextColumn[] columns = batch.columns().toArray(TextColumn[]::new);
-      for (int row = 0; row < batch.rowCount(); row++) {
-        json.writeStartArray();
-        for (TextColumn column : columns) {
-          if (column.isNull(row)) {
-            json.writeNull();
-          } else {
-            json.writeUTF8String(column.getBytes(), column.getOffset(row), column.getLength(row));
-          }
-        }
-        json.writeEndArray();
-      }
-    }
-    json.writeEndArray();
-    json.writeStringField("next_cursor", page.nextCursor());
-    json.writeEndObject();
   }
 
   private QueryReport getReport(Context context, long waitMillis) {

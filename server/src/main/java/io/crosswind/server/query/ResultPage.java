@@ -1,9 +1,11 @@
 package io.crosswind.server.query;
 
-import io.crosswind.server.batch.Batch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One page of a stored result. {@code nextCursor} is null on the last page. */
+/**
+ * One page of a stored result, whose batches are not empty. {@code nextCursor} is null on the last
+ * page.
+ */
 public record ResultPage(
-    List<ResultColumn> columns, List<Batch> batches, @Nullable String nextCursor) {}
+    List<ResultColumn> columns, List<byte[]> encodedBatches, @Nullable String nextCursor) {}

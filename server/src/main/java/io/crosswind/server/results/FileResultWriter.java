@@ -1,5 +1,6 @@
 package io.crosswind.server.results;
 
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -16,11 +17,19 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Groups batches into pages in a temporary file, which a commit publishes and replicates. */
 final class FileResultWriter implements ResultWriter {
-  private static final int MIN_PAGE_ROW_COUNT = 10_000;
-  private static final long MIN_PAGE_BYTE_COUNT = 1 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(FileResultWriter.class);
+  private static final int FIRST_PAGE_ROW_COUNT = 10_000;
+  private static final long FIRST_PAGE_BYTE_COUNT = 1 << 20;
+
+  /** Each page is twice the one before, this many times: a large result then takes few requests. */
+  private static final int MAX_PAGE_DOUBLING_COUNT = 4;
+
   private static final int COMPRESSION_LEVEL = 1;
 
   private final String name;
@@ -34,6 +43,8 @@ final class FileResultWriter implements ResultWriter {
   private final List<byte[]> pageBatches = new ArrayList<>();
   private long pageRowCount;
   private long pageByteCount;
+  private @Nullable ResultUpload upload;
+  private boolean hasUploadStarted;
   private boolean isPublished;
   private boolean isCommitted;
 
@@ -64,8 +75,11 @@ final class FileResultWriter implements ResultWriter {
       return;
     }
     // A full page is written only when more rows follow, so the last page is never empty.
-    if (pageRowCount >= MIN_PAGE_ROW_COUNT || pageByteCount >= MIN_PAGE_BYTE_COUNT) {
+    int doublingCount = Math.min(pageOffsets.size(), MAX_PAGE_DOUBLING_COUNT);
+    if (pageRowCount >= FIRST_PAGE_ROW_COUNT << doublingCount
+        || pageByteCount >= FIRST_PAGE_BYTE_COUNT << doublingCount) {
       writePage();
+      continueUpload();
     }
     pageBatches.add(BatchCodec.encodeBatch(batch, COMPRESSION_LEVEL));
     pageRowCount += batch.rowCount();
@@ -82,7 +96,7 @@ final class FileResultWriter implements ResultWriter {
           CompletableFuture.runAsync(this::publishFile, Thread::startVirtualThread);
       Optional<String> secondNode;
       try {
-        secondNode = replicator.replicateFile(name, file, Duration.ZERO);
+        secondNode = finishUpload();
       } finally {
         new CancellationToken().await(publication);
         isPublished = true;
@@ -105,6 +119,35 @@ final class FileResultWriter implements ResultWriter {
     } catch (IOException failure) {
       throw ResultDirectory.createStorageError(failure);
     }
+  }
+
+  /** Copies pages to the second node while later ones are produced. */
+  private void continueUpload() {
+    try {
+      if (!hasUploadStarted && ResultUpload.hasFullChunk(file)) {
+        hasUploadStarted = true;
+        upload = replicator.startUpload(name, file).orElse(null);
+      }
+      if (upload != null) {
+        upload.sendFullChunks(Duration.ZERO);
+      }
+    } catch (QueryException failure) {
+      LOG.debug("result {} will be copied again at its commit", name, failure);
+      upload = null;
+    } catch (IOException failure) {
+      throw ResultDirectory.createStorageError(failure);
+    }
+  }
+
+  private Optional<String> finishUpload() throws IOException {
+    if (upload != null) {
+      try {
+        return Optional.of(upload.finish(Duration.ZERO));
+      } catch (QueryException failure) {
+        LOG.debug("result {} is copied again", name, failure);
+      }
+    }
+    return replicator.replicateFile(name, file, Duration.ZERO);
   }
 
   private void writePage() {

@@ -3,7 +3,6 @@ package io.crosswind.server.results;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.PeriodicTask;
@@ -166,7 +165,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     }
     return new ResultPage(
         excerpt.columns(),
-        page.encodedBatches().stream().map(BatchCodec::decodeBatch).toList(),
+        page.encodedBatches(),
         pageIndex + 1 < excerpt.pageCount() ? Integer.toString(pageIndex + 1) : null);
   }
 

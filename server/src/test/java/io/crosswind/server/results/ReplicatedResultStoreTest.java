@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
+import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.cluster.TestCluster;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.query.ResultColumn;
@@ -32,7 +33,7 @@ class ReplicatedResultStoreTest {
   void keepsEveryPageWhileHoldersLoseTheirDisksInTurn() throws IOException {
     try (TestCluster cluster =
         new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
-      List<String> values = new Random(1).longs(200_000).mapToObj(Long::toString).toList();
+      List<String> values = new Random(1).longs(600_000).mapToObj(Long::toString).toList();
       List<String> holders = writeResult(cluster.getNode("n0").results(), values);
       assertThat(holders).hasSize(2).startsWith("n0");
 
@@ -93,7 +94,8 @@ class ReplicatedResultStoreTest {
     do {
       ResultPage page = store.readPage("q", 1, holders, cursor).orElseThrow();
       assertThat(page.columns()).isEqualTo(COLUMNS);
-      for (Batch batch : page.batches()) {
+      for (byte[] encoded : page.encodedBatches()) {
+        Batch batch = BatchCodec.decodeBatch(encoded);
         IntStream.range(0, batch.rowCount())
             .mapToObj(batch.columns().getFirst()::getString)
             .forEach(values::add);

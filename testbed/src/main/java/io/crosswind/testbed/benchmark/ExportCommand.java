@@ -2,9 +2,11 @@ package io.crosswind.testbed.benchmark;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
+import io.crosswind.testbed.client.BulkClient;
 import io.crosswind.testbed.client.HttpQueryClient;
 import io.crosswind.testbed.client.JdbcClient;
-import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadKind;
@@ -12,10 +14,11 @@ import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.Layout;
 import io.crosswind.testbed.fleet.PostgresServer;
-import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.wan.Link;
 import io.crosswind.testbed.wan.LinkCounters;
 import io.crosswind.testbed.workload.Workload;
+import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -35,7 +38,7 @@ import picocli.CommandLine.Option;
 /** The {@code export} command. */
 @Command(
     name = "export",
-    description = "Streams every tracking event through JDBC and HTTP, and checks the rows.",
+    description = "Exports every tracking event through each interface, and checks the rows.",
     showDefaultValues = true)
 public final class ExportCommand implements Callable<Integer> {
   private static final int SOURCE_COUNT = 20;
@@ -79,11 +82,13 @@ public final class ExportCommand implements Callable<Integer> {
 
   @FunctionalInterface
   private interface Exporter {
-    void exportRows(RowChecksum checksum) throws SQLException;
+    /** Returns once the last row has arrived. */
+    BulkClient.Download exportRows(RowChecksum checksum)
+        throws SQLException, IOException, InterruptedException;
   }
 
   @Override
-  public Integer call() throws SQLException, InterruptedException {
+  public Integer call() throws SQLException, IOException, InterruptedException {
     Workload freight = WorkloadKind.FREIGHT.createWorkload(SOURCE_COUNT, scale);
     String sql = freight.getTemplate("tracking_event_export").sqlPattern();
     var workload =
@@ -106,17 +111,17 @@ public final class ExportCommand implements Callable<Integer> {
               "reference",
               checksum ->
                   streamThroughJdbc(fleet.getReference()::openAdminConnection, sql, checksum));
+      Map<String, Exporter> exporters =
+          ImmutableMap.of(
+              "JDBC", checksum -> streamThroughJdbc(node::openConnection, sql, checksum),
+              "SQL port", _ -> BulkClient.downloadThroughSql(URI.create(node.getSqlUrl()), sql),
+              "HTTP", _ -> downloadThroughHttp(node, sql));
       boolean isCorrect = true;
       for (int count = 0; count < repeatCount; count++) {
-        isCorrect &=
-            expected.equals(
-                measureExport(
-                    fleet,
-                    "JDBC",
-                    checksum -> streamThroughJdbc(node::openConnection, sql, checksum)));
-        isCorrect &=
-            expected.equals(
-                measureExport(fleet, "HTTP", checksum -> streamThroughHttp(node, sql, checksum)));
+        for (Map.Entry<String, Exporter> exporter : exporters.entrySet()) {
+          isCorrect &=
+              expected.equals(measureExport(fleet, exporter.getKey(), exporter.getValue()));
+        }
       }
       System.out.println(isCorrect ? "All exports match the reference" : "An export is WRONG");
       return isCorrect ? 0 : 1;
@@ -125,7 +130,7 @@ public final class ExportCommand implements Callable<Integer> {
 
   /** Prints the export's time beside its two lower bounds, and returns its checksum as text. */
   private static String measureExport(Fleet fleet, String name, Exporter exporter)
-      throws SQLException {
+      throws SQLException, IOException, InterruptedException {
     Map<PostgresServer, Double> startCpuSeconds =
         fleet.getServers().stream()
             .collect(toMap(server -> server, PostgresServer::readCpuSeconds));
@@ -134,7 +139,7 @@ public final class ExportCommand implements Callable<Integer> {
             .collect(toMap(LinkCounters::link, LinkCounters::deliveredBytes));
     var checksum = new RowChecksum();
     long startNanos = System.nanoTime();
-    exporter.exportRows(checksum);
+    BulkClient.Download download = exporter.exportRows(checksum);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     double linkSeconds = 0;
     for (LinkCounters counters : fleet.getNetwork().readCounters()) {
@@ -149,13 +154,14 @@ public final class ExportCommand implements Callable<Integer> {
             .mapToDouble(entry -> entry.getKey().readCpuSeconds() - entry.getValue())
             .max()
             .orElseThrow();
+    download.parseRows(checksum);
     System.out.printf(
         "%s: %s in %.2f s; busiest link %.2f s at capacity, busiest source %.2f s of CPU%n",
         name, checksum, seconds, linkSeconds, sourceSeconds);
     return checksum.toString();
   }
 
-  private static void streamThroughJdbc(
+  private static BulkClient.Download streamThroughJdbc(
       JdbcClient.Connector connector, String sql, RowChecksum checksum) throws SQLException {
     try (Connection connection = connector.openConnection();
         Statement statement = connection.createStatement()) {
@@ -171,13 +177,18 @@ public final class ExportCommand implements Callable<Integer> {
         checksum.accept(Arrays.asList(values));
       }
     }
+    return _ -> {};
   }
 
-  private static void streamThroughHttp(CrosswindNode node, String sql, RowChecksum checksum) {
+  private static BulkClient.Download downloadThroughHttp(CrosswindNode node, String sql)
+      throws IOException, InterruptedException {
     try (var client = new HttpQueryClient(node.getHttpUri(), TIMEOUT)) {
-      if (client.streamQuery(sql, checksum) instanceof QueryOutcome.Failed failed) {
-        throw new TestbedException("the export through HTTP failed with " + failed);
-      }
+      String queryId = client.submitQuery(sql);
+      JsonNode report = client.waitUntilFinished(queryId, TIMEOUT);
+      System.out.printf(
+          "  %s on two nodes after %s ms%n",
+          report.path("state").asText(), report.path("actual_ms"));
+      return BulkClient.downloadThroughHttp(node.getHttpUri(), queryId);
     }
   }
 }

@@ -39,21 +39,8 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
 
   @Override
   public QueryOutcome executeQuery(String sql) {
-    var rows = new ArrayList<List<@Nullable String>>();
-    return executeQuery(sql, rows::add, rows);
-  }
-
-  /** Passes each row to {@code rowConsumer}; the returned answer has no rows. */
-  public QueryOutcome streamQuery(String sql, Consumer<List<@Nullable String>> rowConsumer) {
-    return executeQuery(sql, rowConsumer, List.of());
-  }
-
-  private QueryOutcome executeQuery(
-      String sql,
-      Consumer<List<@Nullable String>> rowConsumer,
-      List<List<@Nullable String>> answerRows) {
     try {
-      return collectOutcome(submitQuery(sql), timeout, rowConsumer, answerRows);
+      return collectOutcome(submitQuery(sql), timeout);
     } catch (ErrorResponseException e) {
       return toFailure(e.body);
     } catch (IOException e) {
@@ -68,21 +55,12 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
   public QueryOutcome collectOutcome(String queryId, Duration queryTimeout)
       throws IOException, InterruptedException {
     var rows = new ArrayList<List<@Nullable String>>();
-    return collectOutcome(queryId, queryTimeout, rows::add, rows);
-  }
-
-  private QueryOutcome collectOutcome(
-      String queryId,
-      Duration queryTimeout,
-      Consumer<List<@Nullable String>> rowConsumer,
-      List<List<@Nullable String>> answerRows)
-      throws IOException, InterruptedException {
     JsonNode report = waitUntilFinished(queryId, queryTimeout);
     if (!report.path("state").asText().equals("succeeded")) {
       return toFailure(report);
     }
     return new QueryOutcome.Succeeded(
-        new Answer(readPages(queryId, rowConsumer), List.of(), answerRows),
+        new Answer(readPages(queryId, rows::add), List.of(), rows),
         new QueryOutcome.Timing(
             queryId,
             report.path("estimated_ms").asDouble(),
@@ -106,7 +84,7 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
     return sendRequest(createRequest("/" + queryId + "?wait_ms=1000"));
   }
 
-  private JsonNode waitUntilFinished(String queryId, Duration queryTimeout)
+  public JsonNode waitUntilFinished(String queryId, Duration queryTimeout)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + queryTimeout.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
@@ -125,15 +103,19 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
     String parameters = "";
     while (true) {
       JsonNode page = sendRequest(createRequest("/" + queryId + "/results" + parameters));
-      for (JsonNode row : page.path("rows")) {
-        var values = new ArrayList<@Nullable String>();
-        row.forEach(value -> values.add(value.textValue()));
-        rowConsumer.accept(values);
-      }
+      passRows(page, rowConsumer);
       if (!page.hasNonNull("next_cursor")) {
         return page.path("columns").findValuesAsText("name");
       }
       parameters = "?cursor=" + URLEncoder.encode(page.path("next_cursor").asText(), UTF_8);
+    }
+  }
+
+  static void passRows(JsonNode page, Consumer<List<@Nullable String>> rowConsumer) {
+    for (JsonNode row : page.path("rows")) {
+      var values = new ArrayList<@Nullable String>();
+      row.forEach(value -> values.add(value.textValue()));
+      rowConsumer.accept(values);
     }
   }
 

@@ -1,0 +1,91 @@
+package io.crosswind.server.results;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.exchange.Exchange;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Copies one result file to one node. The file may still be growing. Not thread-safe. */
+final class ResultUpload {
+  /** The {@code fileByteCount} of every chunk but the last. */
+  static final long UNKNOWN_BYTE_COUNT = Long.MAX_VALUE;
+
+  private static final int CHUNK_BYTE_COUNT = 512 << 10;
+  private static final int MAX_IN_FLIGHT_CHUNK_COUNT = 8;
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MIN_BYTES_PER_SECOND = 50_000;
+
+  /** Chunks arrive in any order, and the one that completes the file publishes it. */
+  record Chunk(
+      String name,
+      long transferId,
+      long offset,
+      byte[] bytes,
+      long fileByteCount,
+      long ageMillis) {}
+
+  private final Exchange exchange;
+  private final String node;
+  private final String name;
+  private final FileChannel file;
+  private final long transferId = ThreadLocalRandom.current().nextLong();
+  private final Deque<CompletableFuture<Boolean>> inFlight = new ArrayDeque<>();
+  private long sentByteCount;
+
+  ResultUpload(Exchange exchange, String node, String name, FileChannel file) {
+    this.exchange = exchange;
+    this.node = node;
+    this.name = name;
+    this.file = file;
+  }
+
+  /**
+   * Returns whether {@link #sendFullChunks} has anything to send of a new upload of {@code file}.
+   */
+  static boolean hasFullChunk(FileChannel file) throws IOException {
+    return file.size() > CHUNK_BYTE_COUNT;
+  }
+
+  /** Sends what the file holds, except for at least one byte that stays for {@link #finish}. */
+  void sendFullChunks(Duration age) throws IOException {
+    while (file.size() - sentByteCount > CHUNK_BYTE_COUNT) {
+      sendChunk(CHUNK_BYTE_COUNT, UNKNOWN_BYTE_COUNT, age);
+    }
+  }
+
+  /** Sends the rest of the complete file, and returns the node once it has synced its copy. */
+  String finish(Duration age) throws IOException {
+    sendFullChunks(age);
+    sendChunk((int) (file.size() - sentByteCount), file.size(), age);
+    boolean isPublished = false;
+    for (CompletableFuture<Boolean> confirmation : inFlight) {
+      isPublished |= new CancellationToken().await(confirmation);
+    }
+    if (!isPublished) {
+      throw new QueryException(
+          SqlState.CONNECTION_FAILURE, "node %s lost a part of the copy".formatted(node));
+    }
+    return node;
+  }
+
+  private void sendChunk(int byteCount, long fileByteCount, Duration age) throws IOException {
+    if (inFlight.size() == MAX_IN_FLIGHT_CHUNK_COUNT) {
+      new CancellationToken().await(inFlight.remove());
+    }
+    Duration timeout =
+        BASE_TIMEOUT.plusSeconds(
+            Math.min(file.size(), (long) CHUNK_BYTE_COUNT * MAX_IN_FLIGHT_CHUNK_COUNT)
+                / MIN_BYTES_PER_SECOND);
+    byte[] bytes = ResultFile.readBytes(file, sentByteCount, byteCount);
+    var chunk = new Chunk(name, transferId, sentByteCount, bytes, fileByteCount, age.toMillis());
+    inFlight.add(exchange.call(node, chunk, Boolean.class, timeout));
+    sentByteCount += byteCount;
+  }
+}
