@@ -6,12 +6,16 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.server.config.HerdRemedy;
 import io.crosswind.server.config.LimitsConfig;
 import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.telemetry.Telemetry;
+import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Decides, from the wait at the resources that a plan needs, whether a query is acknowledged. */
@@ -19,22 +23,37 @@ public final class AdmissionController {
   private static final double MIN_RETRY_SECONDS = 0.5;
   private static final double MAX_RETRY_SECONDS = 60;
 
+  /** The fractions of {@code max_queue_ms} for which a refusal is reused. */
+  private static final double MIN_CACHED_FRACTION = 0.05;
+
+  private static final double MAX_CACHED_FRACTION = 0.15;
+
   private final Telemetry telemetry;
+  private final LongSupplier nanoClock;
+  private final OverloadTracker overloads;
   private final Supplier<LimitsConfig> limits;
   private final UserLedger ledger = new UserLedger();
   private final RefusalCache refusals;
   private final StaleCostModel staleModel;
   private final CoordinatorLoad coordinatorLoad;
 
-  public AdmissionController(Telemetry telemetry, Supplier<LimitsConfig> limits) {
-    this(telemetry, limits, System::nanoTime);
+  /** {@code isPartitionValue} tells whether a text is a declared value of a partition column. */
+  public AdmissionController(
+      Telemetry telemetry, Supplier<LimitsConfig> limits, Predicate<String> isPartitionValue) {
+    this(telemetry, limits, isPartitionValue, System::nanoTime);
   }
 
-  AdmissionController(Telemetry telemetry, Supplier<LimitsConfig> limits, LongSupplier nanoClock) {
+  AdmissionController(
+      Telemetry telemetry,
+      Supplier<LimitsConfig> limits,
+      Predicate<String> isPartitionValue,
+      LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    overloads = new OverloadTracker(nanoClock);
     this.telemetry = telemetry;
     this.limits = limits;
     staleModel = new StaleCostModel(telemetry);
-    refusals = new RefusalCache(nanoClock);
+    refusals = new RefusalCache(nanoClock, isPartitionValue);
     coordinatorLoad = new CoordinatorLoad(nanoClock, telemetry::isCpuSaturated);
   }
 
@@ -45,7 +64,10 @@ public final class AdmissionController {
         : staleModel.getModel();
   }
 
-  /** Analyzes or plans {@code sql}, unless it can be refused without that work. */
+  /**
+   * Analyzes or plans {@code sql}, unless it can be refused without that work. Both steps are
+   * checked, because a prepared statement is planned long after its analysis.
+   */
   public <T> T prepareQuery(String user, String sql, Supplier<T> preparation) {
     int queryCount = ledger.getQueryCount();
     int userQueryCount = ledger.getQueryCount(user);
@@ -55,31 +77,69 @@ public final class AdmissionController {
               .formatted(queryCount, userQueryCount, user),
           getMaxQueueSeconds() / 2);
     }
-    refusals
-        .findRefusal(user, sql)
-        .ifPresent(refusal -> {
-          throw createRefusal(refusal.message(), refusal.drainSeconds());
-        });
-    return coordinatorLoad.runPreparation(preparation);
+    RefusalCache.Refusal refusal = refusals.findRefusal(user, sql).orElse(null);
+    if (refusal == null) {
+      return coordinatorLoad.runPreparation(preparation);
+    }
+    if (refusal.expiryNanos() - nanoClock.getAsLong() > 0 || !refusal.trialPermit().tryAcquire()) {
+      throw createRefusal(refusal.message(), refusal.drainSeconds());
+    }
+    try {
+      return coordinatorLoad.runPreparation(preparation);
+    } finally {
+      refusal.trialPermit().release();
+    }
   }
 
   /** Returns the query's reservation, or throws a refusal with SQLSTATE 53000. */
   public Reservation admitQuery(String user, String sql, Plan plan) {
-    refusals.recordPlan(user, sql, plan);
-    double maxQueueSeconds = getMaxQueueSeconds();
     ClusterCostModel model = telemetry.getCostModel();
-    WaitPredictor.Wait wait =
-        new WaitPredictor(model, ledger, user, maxQueueSeconds).findLongestWait(plan).orElse(null);
-    if (wait != null && wait.seconds() > maxQueueSeconds) {
-      String message =
-          "%s is overloaded: the predicted wait is %.0f ms, and max_queue_ms is %.0f"
-              .formatted(
-                  wait.resource().formatName(), wait.seconds() * 1000, maxQueueSeconds * 1000);
-      double drainSeconds = wait.seconds() - maxQueueSeconds / 2;
-      refusals.recordRefusal(user, sql, wait, maxQueueSeconds, message, drainSeconds);
-      throw createRefusal(message, drainSeconds);
+    double maxQueueSeconds = getMaxQueueSeconds();
+    List<WaitPredictor.Wait> waits =
+        new WaitPredictor(model, ledger, user, maxQueueSeconds).listWaits(plan);
+    refusals.recordPlan(sql, plan);
+    for (WaitPredictor.Wait wait : waits) {
+      double maxWaitSeconds = overloads.getMaxWaitSeconds(wait.resource(), maxQueueSeconds);
+      if (wait.seconds() > maxWaitSeconds) {
+        throw refuseQuery(user, sql, wait, maxWaitSeconds);
+      }
     }
     return createReservation(user, plan, model.getCoordinatorNode());
+  }
+
+  private QueryException refuseQuery(
+      String user, String sql, WaitPredictor.Wait wait, double maxWaitSeconds) {
+    double maxQueueSeconds = getMaxQueueSeconds();
+    long overloadEndNanos = overloads.recordRefusal(wait.resource(), maxQueueSeconds);
+    String message =
+        "%s is overloaded: the predicted wait is %.0f ms, and max_queue_ms is %.0f%s"
+            .formatted(
+                wait.resource().formatName(),
+                wait.seconds() * 1000,
+                maxQueueSeconds * 1000,
+                maxWaitSeconds < maxQueueSeconds
+                    ? ", or half of that while an overload lasts"
+                    : "");
+    double drainSeconds = wait.seconds() / 2;
+    if (wait.resource() instanceof Resource.SiteResource(Site.Server server)) {
+      double seconds =
+          Math.clamp(
+              wait.seconds() - maxWaitSeconds,
+              MIN_CACHED_FRACTION * maxQueueSeconds,
+              MAX_CACHED_FRACTION * maxQueueSeconds);
+      // A user who has no unfinished query goes first, so no other user would wait less.
+      refusals.recordRefusal(
+          ledger.getQueryCount(user) > 0 ? user : null,
+          sql,
+          server.source(),
+          new RefusalCache.Refusal(
+              message,
+              drainSeconds,
+              nanoClock.getAsLong() + (long) (seconds * 1e9),
+              overloadEndNanos,
+              new Semaphore(1)));
+    }
+    return createRefusal(message, drainSeconds);
   }
 
   /** Charges a query that is already acknowledged, and therefore never refuses it. */

@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Predicts how long one user's new query would wait behind other queries at each resource. */
 record WaitPredictor(
@@ -27,16 +26,18 @@ record WaitPredictor(
   record Wait(Resource resource, double seconds) {}
 
   /**
-   * Returns the longest wait. Queues serve by the query's arrival, so waits in sequence overlap.
+   * Returns the waits, longest first. Queues serve by the query's arrival, so waits in sequence
+   * overlap.
    */
-  Optional<Wait> findLongestWait(Plan plan) {
+  List<Wait> listWaits(Plan plan) {
     Map<Resource, Double> amounts = new HashMap<>();
     for (Demand demand : Demand.listDemands(plan, model.getCoordinatorNode())) {
       amounts.merge(demand.resource(), demand.amount(), Math::max);
     }
     return amounts.entrySet().stream()
         .map(entry -> new Wait(entry.getKey(), predictWait(entry.getKey(), entry.getValue())))
-        .max(Comparator.comparingDouble(Wait::seconds));
+        .sorted(Comparator.comparingDouble(Wait::seconds).reversed())
+        .toList();
   }
 
   private double predictWait(Resource resource, double amount) {
@@ -53,7 +54,8 @@ record WaitPredictor(
   private double predictSiteWait(Resource resource, Site site, double idleSeconds) {
     LoadState load = model.getLoad(site);
     double waitSeconds = computeWait(load, idleSeconds);
-    if (waitSeconds <= maxQueueSeconds || site instanceof Site.Node) {
+    if (waitSeconds <= OverloadTracker.OVERLOAD_WAIT_FRACTION * maxQueueSeconds
+        || site instanceof Site.Node) {
       return waitSeconds;
     }
     UserLedger.Usage usage = ledger.getUsage(user, resource, 1);

@@ -2,6 +2,8 @@ package io.crosswind.server.config;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The configuration file, which is the same on every node. */
 public record ClusterConfig(
@@ -26,6 +28,13 @@ public record ClusterConfig(
   }
 
   /** Returns every primary and replica. */
+  public Set<String> listPartitionValues() {
+    return tables.stream()
+        .flatMap(table -> table.partitions().stream())
+        .flatMap(partition -> partition.values().stream())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
   public List<ServerConfig> listServers() {
     return sources.stream().flatMap(source -> source.servers().stream()).toList();
   }

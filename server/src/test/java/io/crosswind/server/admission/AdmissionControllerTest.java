@@ -35,7 +35,11 @@ class AdmissionControllerTest {
   private final FixedTelemetry telemetry = new FixedTelemetry();
   private final AtomicLong nowNanos = new AtomicLong();
   private final AdmissionController admission =
-      new AdmissionController(telemetry, () -> new LimitsConfig(10_000, 1, 1, 1), nowNanos::get);
+      new AdmissionController(
+          telemetry,
+          () -> new LimitsConfig(10_000, 1, 1, 1),
+          Set.of("eu", "us")::contains,
+          nowNanos::get);
   private final List<Reservation> reservations = new ArrayList<>();
 
   @BeforeEach
@@ -95,7 +99,7 @@ class AdmissionControllerTest {
       hints.add(error.retryAfterMillis());
     }
     assertThat(hints).hasSizeGreaterThan(10);
-    nowNanos.addAndGet(Duration.ofSeconds(3).toNanos());
+    nowNanos.addAndGet(Duration.ofSeconds(4).toNanos());
     assertThat(admission.prepareQuery("ann", "SELECT 99", () -> "prepared")).isEqualTo("prepared");
   }
 
@@ -104,6 +108,46 @@ class AdmissionControllerTest {
     assertThat(findRefusal("ann", "SELECT 7", createPlan(CRM, 0.25, 100))).isNull();
     var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100));
     assertThat(findRefusal("ann", "SELECT 7", createPlan(CRM, 0.25, 100))).isNull();
+  }
+
+  @Test
+  void plansStatementWithAnotherDeclaredPartitionValue() {
+    Plan plan = createPlan(ORDERS, 0.25, 100);
+    var _ = admitUntilRefusal("ann", "SELECT 1 WHERE region = 'eu'", plan);
+
+    assertThat(findRefusal("ann", "SELECT 2 WHERE region = 'eu'", createPlan(CRM, 0.25, 100)))
+        .isNotNull();
+    assertThat(findRefusal("ann", "SELECT 1 WHERE region = 'us'", createPlan(CRM, 0.25, 100)))
+        .isNull();
+  }
+
+  @Test
+  void halvesTheQueueWhileTheOverloadLasts() {
+    Plan plan = createPlan(ORDERS, 0.25, 100);
+    var _ = admitUntilRefusal("ann", plan);
+
+    reservations.subList(0, 10).forEach(Reservation::close);
+    assertThat(findRefusal("ann", "SELECT a", plan).message()).contains("while an overload lasts");
+    reservations.subList(10, 21).forEach(Reservation::close);
+    assertThat(findRefusal("ann", "SELECT b", plan)).isNull();
+    assertThat(findRefusal("ann", "SELECT c", plan)).isNotNull();
+
+    nowNanos.addAndGet(Duration.ofSeconds(4).toNanos());
+    assertThat(findRefusal("ann", "SELECT d", plan)).isNull();
+  }
+
+  @Test
+  void preparesOneStatementAtATimeAfterARefusalHasExpired() {
+    var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100));
+    nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+
+    assertThat(
+            admission.prepareQuery(
+                "ann",
+                "SELECT 2",
+                () -> findRefusal("ann", "SELECT 3", createPlan(CRM, 0.25, 100))))
+        .isNotNull();
+    assertThat(admission.prepareQuery("ann", "SELECT 4", () -> "prepared")).isEqualTo("prepared");
   }
 
   @Test
@@ -133,8 +177,12 @@ class AdmissionControllerTest {
   }
 
   private QueryError admitUntilRefusal(String user, Plan plan) {
+    return admitUntilRefusal(user, "SELECT 1", plan);
+  }
+
+  private QueryError admitUntilRefusal(String user, String sql, Plan plan) {
     return IntStream.range(0, 1000)
-        .mapToObj(_ -> findRefusal(user, "SELECT 1", plan))
+        .mapToObj(_ -> findRefusal(user, sql, plan))
         .filter(Objects::nonNull)
         .findFirst()
         .orElseThrow();

@@ -27,33 +27,39 @@ record OverloadExperiment(Session session) {
 
   void measureOverload(double seconds, List<Integer> multiples) {
     List<CrosswindNode> nodes = session.getFleet().getNodes();
-    double normalSeconds =
-        computePercentile(50, session.warmUp(RECOVERY_SECONDS), Session.Execution::seconds);
+    System.out.println("without load: " + Session.formatSummary(session.warmUp(RECOVERY_SECONDS)));
     double startSeconds = session.readSeconds();
     double capacity =
         computeGoodput(
             session.runClosedLoop(nodes, CAPACITY_CLIENT_COUNT, seconds, session::drawQuery),
             startSeconds,
             seconds);
-    System.out.printf(
-        "capacity %.1f queries/s; median latency %.3f s without load%n", capacity, normalSeconds);
+    System.out.printf("capacity %.1f queries/s%n", capacity);
     // Each accepted query holds a connection while it waits.
     session.openConnections((int) (1.5 * capacity * MAX_QUEUE_MILLIS / 1000 / nodes.size()));
     for (int multiple : multiples) {
       Trace trace = session.generateTrace(Scenario.STEADY, seconds, 3600 * capacity * multiple);
       startSeconds = session.readSeconds();
       CompletableFuture<List<Integer>> attemptCounts = startRetryingClients(startSeconds + seconds);
+      CompletableFuture<List<Session.Execution>> recovery =
+          startRecoveryProbes(startSeconds + seconds);
       List<Session.Execution> executions = session.runTrace(nodes, trace);
       printOverload(
           multiple, executions, computeGoodput(executions, startSeconds, seconds) / capacity);
       System.out.println(
           "  attempts of clients that honor the hint (0: not answered): " + attemptCounts.join());
-      session.sleepUntil(startSeconds + seconds + RECOVERY_DELAY_SECONDS);
-      System.out.printf(
-          "  %.0f s after the last arrival: median latency %.3f s%n",
-          session.readSeconds() - startSeconds - seconds,
-          computePercentile(50, session.warmUp(RECOVERY_SECONDS), Session.Execution::seconds));
+      System.out.println(
+          "  from 10 s after the last arrival: " + Session.formatSummary(recovery.join()));
     }
+  }
+
+  private CompletableFuture<List<Session.Execution>> startRecoveryProbes(double endSeconds) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          session.sleepUntil(endSeconds + RECOVERY_DELAY_SECONDS);
+          return session.warmUp(RECOVERY_SECONDS);
+        },
+        Thread::startVirtualThread);
   }
 
   /** Starts clients in the overload's last seconds that resubmit when the hint tells them to. */

@@ -205,7 +205,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
                 QueryError.ofRefusal(
                     SqlState.CANNOT_CONNECT_NOW, reason, UNAVAILABLE_RETRY_MILLIS));
           });
-      String sql = request.query().sql();
+      String sql = formatSqlWithParameters(request);
       query =
           PlannedQuery.planWhenReachable(() ->
               services
@@ -303,6 +303,13 @@ public final class Coordinator implements QueryService, AutoCloseable {
             query.prediction(),
             (System.nanoTime() - query.request().receivedNanos()) / 1e9,
             isStored);
+  }
+
+  /** A parameter can select a partition like a constant, so admission must see its value too. */
+  private static String formatSqlWithParameters(QueryRequest request) {
+    var sql = new StringBuilder(request.query().sql());
+    request.parameterValues().forEach(value -> sql.append(" '").append(value).append('\''));
+    return sql.toString();
   }
 
   private static long toMillis(double seconds) {

@@ -6,6 +6,8 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.StageProgress;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
 import java.util.Optional;
@@ -21,6 +23,12 @@ final class PlanReviewer {
           .publishPercentileHistogram()
           .register(Metrics.globalRegistry);
 
+  /**
+   * A query that only waits for a slot is reviewed this rarely. Late binding moves it between
+   * copies, and reviews of hundreds of queued queries took half of an overloaded node's CPU.
+   */
+  private static final double QUEUED_REVIEW_INTERVAL_SECONDS = 4;
+
   private final PlannedQuery query;
   private final StageGraph graph;
   private final RunningPlan runningPlan;
@@ -28,6 +36,7 @@ final class PlanReviewer {
   private final CoordinatorServices services;
   private final Replanner replanner;
   private final long startNanos = System.nanoTime();
+  private double nextQueuedReviewSeconds;
 
   PlanReviewer(
       PlannedQuery query,
@@ -62,13 +71,32 @@ final class PlanReviewer {
         || !replanner.isReviewDue(services.telemetry().getChangeCount(), getElapsedSeconds())) {
       return Optional.empty();
     }
-    return query.request().options().forceSwitches()
-        ? reviewPlan()
+    if (query.request().options().forceSwitches()) {
+      return reviewPlan();
+    }
+    return getElapsedSeconds() < nextQueuedReviewSeconds && isOnlyQueued()
+        ? Optional.empty()
         : PlanningGate.tryRunReview(this::reviewPlan);
+  }
+
+  /** Returns whether a stage waits for a slot at a server, and no stage runs. */
+  private boolean isOnlyQueued() {
+    boolean hasQueuedStage = false;
+    for (StageEntry entry : graph.listPlanStages()) {
+      StageProgress.State state = entry.getReportedProgress().state();
+      if (state == StageProgress.State.RUNNING) {
+        return false;
+      }
+      hasQueuedStage |=
+          state == StageProgress.State.QUEUED && entry.stage.site() instanceof Site.Server;
+    }
+    return hasQueuedStage;
   }
 
   private Optional<PlanSwitch> reviewPlan() {
     long nowNanos = System.nanoTime();
+    nextQueuedReviewSeconds =
+        isOnlyQueued() ? getElapsedSeconds() + QUEUED_REVIEW_INTERVAL_SECONDS : 0;
     ExecutionProgress progress = graph.getProgress(nowNanos);
     CostModel costModel = services.admission().getPlanningModel(services.config().get().planner());
     if (runningPlan.hasFixedShape()) {
