@@ -12,10 +12,13 @@ public record Route(@Nullable String relayNode, LinkState link) {
   /** The time charged for a transfer between nodes that no route connects. */
   private static final double UNREACHABLE_SECONDS = 30;
 
-  /** A relay doubles the bytes on the WAN, so it must save this fraction and this many seconds. */
+  /** A relay doubles the bytes on the WAN, so it must save this fraction of the transfer time. */
   private static final double MIN_RELAY_GAIN_RATIO = 0.25;
 
-  private static final double MIN_RELAY_GAIN_SECONDS = 0.02;
+  /** It must also save this fraction of the one-way delay, and this many seconds. */
+  private static final double MIN_RELAY_DELAY_GAIN_RATIO = 0.05;
+
+  private static final double MIN_RELAY_GAIN_SECONDS = 0.008;
 
   /** Returns the fastest route for a transfer of {@code byteCount} bytes on the wire. */
   public static Route chooseRoute(
@@ -27,8 +30,11 @@ public record Route(@Nullable String relayNode, LinkState link) {
             direct.isUp()
                 ? direct
                 : LinkState.of(2 * UNREACHABLE_SECONDS, direct.bytesPerSecond()));
+    double delaySeconds = best.link.roundTripSeconds() / 2;
     double maxSeconds =
-        best.link.predictSeconds(byteCount) * (1 - MIN_RELAY_GAIN_RATIO) - MIN_RELAY_GAIN_SECONDS;
+        delaySeconds * (1 - MIN_RELAY_DELAY_GAIN_RATIO)
+            + (best.link.predictSeconds(byteCount) - delaySeconds) * (1 - MIN_RELAY_GAIN_RATIO)
+            - MIN_RELAY_GAIN_SECONDS;
     for (String relayNode : state.nodes().keySet()) {
       if (relayNode.equals(fromNode) || relayNode.equals(toNode)) {
         continue;

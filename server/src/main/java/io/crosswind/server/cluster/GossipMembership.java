@@ -235,7 +235,7 @@ final class GossipMembership implements Membership {
     listNodes().stream()
         .map(NodeConfig::id)
         .filter(node -> !node.equals(localNode) && exchange.isReachable(node))
-        .forEach(node -> exchange.send(node, status, Exchange.Priority.CONTROL));
+        .forEach(node -> exchange.send(node, status, Exchange.Priority.BACKGROUND));
   }
 
   private void receiveStatus(String node, NodeStatus status) {

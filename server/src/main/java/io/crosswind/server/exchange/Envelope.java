@@ -31,7 +31,7 @@ record Envelope(
   record Route(String origin, String target) {}
 
   /** A control payload is compressed by its connection; a bulk payload already is compressed. */
-  record Payload(boolean isBulk, byte[] bytes) {}
+  record Payload(Exchange.Priority priority, byte[] bytes) {}
 
   static int getTypeId(Class<?> type) {
     return TYPE_IDS.get(type);
@@ -46,11 +46,11 @@ record Envelope(
               .formatted(MAX_BYTE_COUNT, message.getClass().getSimpleName(), bytes.length));
     }
     int typeId = getTypeId(message.getClass());
-    boolean isBulk = priority == Exchange.Priority.BULK;
-    if (isBulk || bytes.length <= MAX_CONTROL_BYTE_COUNT) {
-      return new Envelope(null, callId, typeId, 0, new Payload(isBulk, bytes));
+    if (priority.isBulk() || bytes.length <= MAX_CONTROL_BYTE_COUNT) {
+      return new Envelope(null, callId, typeId, 0, new Payload(priority, bytes));
     }
-    Payload compressed = new Payload(true, Zstd.compress(bytes, COMPRESSION_LEVEL));
+    Payload compressed =
+        new Payload(Exchange.Priority.BULK, Zstd.compress(bytes, COMPRESSION_LEVEL));
     return new Envelope(null, callId, typeId, bytes.length, compressed);
   }
 

@@ -11,12 +11,29 @@ import org.jspecify.annotations.Nullable;
  * is chosen by the message's exact class, or by a sealed interface that permits it.
  */
 public interface Exchange {
-  /** Which connections carry a message. */
+  /**
+   * Which connections carry a message, and what is spent on its latency. The exchange compresses a
+   * control message; above 64 KiB it travels as bulk. The caller compresses bulk data.
+   */
   enum Priority {
-    /** Latency-sensitive and compressed here. Above 64 KiB it travels as bulk. */
+    /** A control message that a query waits for. On a long link it is always sent twice. */
+    URGENT,
+    /** A control message that is sent twice while a long link loses packets. */
     CONTROL,
-    /** Data that the caller has already compressed. Up to 12 KiB it skips the bulk queue. */
-    BULK
+    /** A control message that is sent once, because its sender also sends it to other nodes. */
+    REPLICATED,
+    /** A control message that is sent once, and may wait 30 ms to share a packet. */
+    BACKGROUND,
+    /** Data. Up to 12 KiB it skips the bulk queue. */
+    BULK,
+    /**
+     * Data that a query waits for. Up to 48 KiB it is sent twice while a long link loses packets.
+     */
+    URGENT_BULK;
+
+    boolean isBulk() {
+      return this == BULK || this == URGENT_BULK;
+    }
   }
 
   /**

@@ -17,6 +17,10 @@ final class Lane {
 
   static final int SMALL_COPY = 3;
   static final int FIRST_BULK = 4;
+
+  /** The second bulk connection, which also carries the copies of urgent bulk messages. */
+  static final int BULK_COPY = FIRST_BULK + 1;
+
   static final int COUNT = 16;
 
   private static final int FIRST_WARMUP_BYTE_COUNT = 16 << 10;
@@ -24,7 +28,16 @@ final class Lane {
 
   private static final long MAX_BURST_RTT_COUNT = 3;
 
+  private static final long FLUSH_DELAY_MILLIS = 30;
+  private static final long RESTART_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** Over {@link #RESTART_INTERVAL_NANOS}, this is 1 Mbit/s. */
+  private static final long MAX_QUIET_BYTE_COUNT = 500_000;
+
   private final Channel channel;
+  private long restartNanos = System.nanoTime();
+  private long restartAckedByteCount;
+  private boolean isFlushScheduled;
   private long burstNanos;
   private int warmupByteCount = FIRST_WARMUP_BYTE_COUNT;
   private final boolean usesBbr;
@@ -44,8 +57,27 @@ final class Lane {
   }
 
   void restartRateSearch() {
-    if (usesBbr && channel.isActive()) {
+    if (usesBbr && channel.isActive() && TcpSocket.hasFullWindow(channel)) {
       TcpSocket.restartBbr(channel);
+      restartNanos = System.nanoTime();
+      restartAckedByteCount = statistics.ackedByteCount();
+    }
+  }
+
+  /**
+   * Every 10 s BBR limits a connection to 4 packets in flight for 200 ms and a round trip, which
+   * delays the fifth message by that round trip. A restart resets the timer. A connection that is
+   * busy enough to build a queue keeps its state. See journal/exchange-transport.md.
+   */
+  void postponeRttProbe() {
+    if (System.nanoTime() - restartNanos < RESTART_INTERVAL_NANOS) {
+      return;
+    }
+    if (statistics.ackedByteCount() - restartAckedByteCount < MAX_QUIET_BYTE_COUNT) {
+      restartRateSearch();
+    } else {
+      restartNanos = System.nanoTime();
+      restartAckedByteCount = statistics.ackedByteCount();
     }
   }
 
@@ -55,11 +87,30 @@ final class Lane {
   }
 
   void writeFrame(Frame frame) {
+    var _ = channel.writeAndFlush(encodeFrame(frame), channel.voidPromise());
+  }
+
+  /** Sends {@code frame} with the next other one, or after {@link #FLUSH_DELAY_MILLIS}. */
+  void queueFrame(Frame frame) {
+    var _ = channel.write(encodeFrame(frame), channel.voidPromise());
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::flushQueuedFrames, FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void flushQueuedFrames() {
+    isFlushScheduled = false;
+    channel.flush();
+  }
+
+  private ByteBuf encodeFrame(Frame frame) {
     byte[] bytes = RecordCodec.encodeValue(Frame.class, frame);
     ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + bytes.length);
-    var _ =
-        channel.writeAndFlush(
-            buffer.writeInt(bytes.length).writeBytes(bytes), channel.voidPromise());
+    return buffer.writeInt(bytes.length).writeBytes(bytes);
   }
 
   /**

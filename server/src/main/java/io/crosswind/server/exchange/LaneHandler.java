@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Exchanges greetings on a new connection, then passes its frames to the link. */
 final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(LaneHandler.class);
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
   private static final int MAX_FRAME_BYTE_COUNT = 128 << 10;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
   private static final long UNSENT_BULK_BYTE_COUNT = 32 << 10;

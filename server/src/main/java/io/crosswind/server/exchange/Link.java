@@ -29,6 +29,7 @@ final class Link {
   private static final int UNHEARD_TICK_COUNT = 10;
   private static final int RECONNECT_TICK_COUNT = 24;
   private static final int MIN_ACKED_BYTE_COUNT = 4 << 10;
+  private static final int MAX_COPIED_BYTE_COUNT = 48 << 10;
   private static final int BULK_LANE_COUNT = Lane.COUNT - Lane.FIRST_BULK;
 
   /** Near what Linux's default send buffer lets one connection deliver in a round trip. */
@@ -183,11 +184,15 @@ final class Link {
     long nowNanos = System.nanoTime();
     reassembler.removeExpired(nowNanos);
     counters = meter.pollCounters(lanes, countBulkLanes(), nowNanos - lastReceiveNanos);
-    if (isResponsive() && !recentRttNanos.isEmpty() && minRttMillis >= MIN_LONG_LINK_RTT_MILLIS) {
+    if (isResponsive() && !recentRttNanos.isEmpty() && isLong()) {
       Stream.of(lanes)
-          .limit(Lane.FIRST_BULK + 1)
+          .limit(Lane.BULK_COPY + 1)
           .filter(Objects::nonNull)
           .forEach(lane -> lane.continueWarmup(minRttMillis));
+      Stream.of(lanes)
+          .limit(Lane.FIRST_BULK)
+          .filter(Objects::nonNull)
+          .forEach(Lane::postponeRttProbe);
     }
   }
 
@@ -203,18 +208,51 @@ final class Link {
 
   void sendEnvelope(Envelope envelope) {
     byte[] bytes = RecordCodec.encodeValue(Envelope.class, envelope);
+    Exchange.Priority priority = envelope.payload().priority();
+    Lane control = lanes[Lane.CONTROL];
+    if (priority.isBulk()) {
+      sendBulk(bytes, priority == Exchange.Priority.URGENT_BULK);
+    } else if (priority != Exchange.Priority.BACKGROUND || !isLong()) {
+      boolean shouldCopy =
+          (priority == Exchange.Priority.URGENT && isLong())
+              || (priority == Exchange.Priority.CONTROL && isLongAndLossy());
+      sendWhole(Lane.CONTROL, Lane.CONTROL_COPY, shouldCopy, 0, bytes);
+    } else if (control != null && control.isWritable()) {
+      control.queueFrame(new Frame.Whole(0, 0, bytes));
+    }
+  }
+
+  private void sendBulk(byte[] bytes, boolean isUrgent) {
     Lane smallLane = lanes[Lane.SMALL];
-    if (!envelope.payload().isBulk()) {
-      sendWhole(Lane.CONTROL, Lane.CONTROL_COPY, 0, bytes);
-    } else if (bytes.length <= BulkQueue.FRAGMENT_BYTE_COUNT
+    if (bytes.length <= BulkQueue.FRAGMENT_BYTE_COUNT
         && smallLane != null
         && smallLane.isWritable()) {
       long ackId = bytes.length < MIN_ACKED_BYTE_COUNT ? 0 : meter.recordSend(bytes.length);
-      sendWhole(Lane.SMALL, Lane.SMALL_COPY, ackId, bytes);
+      sendWhole(Lane.SMALL, Lane.SMALL_COPY, isUrgent && isLongAndLossy(), ackId, bytes);
+    } else if (isUrgent && canCopyInBulk(bytes.length)) {
+      sendWhole(Lane.FIRST_BULK, Lane.BULK_COPY, true, meter.recordSend(bytes.length), bytes);
     } else if (!bulkQueue.isFull()) {
       bulkQueue.addEnvelope(meter.recordSend(bytes.length), bytes);
       sendQueuedBulk();
     }
+  }
+
+  /** A copy must not compete with other data. Without BBR, striping is faster than a copy. */
+  private boolean canCopyInBulk(int byteCount) {
+    Lane lane = lanes[Lane.FIRST_BULK];
+    return isLongAndLossy()
+        && meter.getUnackedByteCount() + byteCount <= MAX_COPIED_BYTE_COUNT
+        && lane != null
+        && lane.usesBbr()
+        && lane.isWritable();
+  }
+
+  private boolean isLong() {
+    return minRttMillis >= MIN_LONG_LINK_RTT_MILLIS;
+  }
+
+  private boolean isLongAndLossy() {
+    return isLong() && (meter.isLossy() || lastHeartbeat.isLossy());
   }
 
   /** Moves fragments to the bulk connections, in turn, until their send queues are full. */
@@ -286,9 +324,8 @@ final class Link {
    * TCP needs two round trips and more to repair the loss of a message's last packet, so on a lossy
    * link a small message is sent on two connections. See journal/exchange-transport.md.
    */
-  private void sendWhole(int laneIndex, int copyLaneIndex, long ackId, byte[] bytes) {
-    boolean shouldCopy =
-        (meter.isLossy() || lastHeartbeat.isLossy()) && minRttMillis >= MIN_LONG_LINK_RTT_MILLIS;
+  private void sendWhole(
+      int laneIndex, int copyLaneIndex, boolean shouldCopy, long ackId, byte[] bytes) {
     Frame frame = new Frame.Whole(shouldCopy ? ++lastCopyId : 0, ackId, bytes);
     writeFrame(laneIndex, frame);
     if (shouldCopy) {

@@ -60,6 +60,10 @@ final class LinkMeter {
     return lastLossNanos != 0 && System.nanoTime() - lastLossNanos < LOSS_MEMORY_NANOS;
   }
 
+  long getUnackedByteCount() {
+    return unackedByteCount;
+  }
+
   /** Returns the goodput of the bulk connections between the last two polls. */
   double getBulkBytesPerSecond() {
     return bulkBytesPerSecond;

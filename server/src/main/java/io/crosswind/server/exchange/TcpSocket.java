@@ -1,6 +1,7 @@
 package io.crosswind.server.exchange;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -20,6 +21,8 @@ final class TcpSocket {
   private static final int TCP_CONGESTION = 13;
   private static final int TCP_INFO_BYTE_COUNT = 232;
   private static final int HEADER_BYTE_COUNT = 52;
+  private static final byte CONGESTION_STATE_OPEN = 0;
+  private static final int PROBE_RTT_SEGMENT_COUNT = 4;
   private static final MethodHandle GETSOCKOPT = linkFunction("getsockopt", ADDRESS);
   private static final MethodHandle SETSOCKOPT = linkFunction("setsockopt", JAVA_INT);
 
@@ -57,12 +60,28 @@ final class TcpSocket {
     var _ = selectBbr(channel);
   }
 
+  /**
+   * Returns whether the connection has its whole congestion window, which BBR shrinks while it
+   * repairs a loss and while it probes the round trip. A restart would then keep the small window.
+   */
+  static boolean hasFullWindow(Channel channel) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment info = readInfo(channel, arena);
+      return info.get(JAVA_BYTE, 1) == CONGESTION_STATE_OPEN
+          && readUnsignedInt(info, 80) > PROBE_RTT_SEGMENT_COUNT;
+    }
+  }
+
+  private static MemorySegment readInfo(Channel channel, Arena arena) {
+    MemorySegment info = arena.allocate(TCP_INFO_BYTE_COUNT, Long.BYTES);
+    invoke(GETSOCKOPT, channel, TCP_INFO, info, arena.allocateFrom(JAVA_INT, TCP_INFO_BYTE_COUNT));
+    return info;
+  }
+
   /** The offsets are those of {@code struct tcp_info} in linux/tcp.h. */
   static Statistics readStatistics(Channel channel) {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment info = arena.allocate(TCP_INFO_BYTE_COUNT, Long.BYTES);
-      invoke(
-          GETSOCKOPT, channel, TCP_INFO, info, arena.allocateFrom(JAVA_INT, TCP_INFO_BYTE_COUNT));
+      MemorySegment info = readInfo(channel, arena);
       long segmentByteCount = readUnsignedInt(info, 16);
       long segmentCount = readUnsignedInt(info, 136);
       return new Statistics(

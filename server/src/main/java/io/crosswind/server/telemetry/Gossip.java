@@ -44,6 +44,6 @@ final class Gossip {
     }
     peer.scheduler
         .chooseUpdate(MonotonicClock.readSeconds(), link.bytesPerSecond(), changeCount, reports)
-        .ifPresent(update -> exchange.send(node, update, Exchange.Priority.CONTROL));
+        .ifPresent(update -> exchange.send(node, update, Exchange.Priority.BACKGROUND));
   }
 }

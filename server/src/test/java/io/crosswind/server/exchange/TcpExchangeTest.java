@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterators;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.config.CertificateAuthority;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -52,16 +54,14 @@ class TcpExchangeTest {
             Numbered.class, (_, message) -> received.put(message.number(), message.bytes()));
     await().atMost(TIMEOUT).until(() -> sender.isReachable("n0"));
 
+    Iterator<Exchange.Priority> priorities = Iterators.cycle(Exchange.Priority.values());
     Random random = new Random(1);
     List<byte[]> sent = new ArrayList<>();
     for (int number = 0; number < 200; number++) {
       byte[] bytes = new byte[random.nextInt(1 << random.nextInt(22))];
       random.nextBytes(bytes);
       sent.add(bytes);
-      sender.send(
-          "n0",
-          new Numbered(number, bytes),
-          number % 2 == 0 ? Exchange.Priority.CONTROL : Exchange.Priority.BULK);
+      sender.send("n0", new Numbered(number, bytes), priorities.next());
     }
 
     await().atMost(TIMEOUT).until(() -> received.size() == sent.size());

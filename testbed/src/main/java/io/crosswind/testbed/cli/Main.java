@@ -2,6 +2,7 @@ package io.crosswind.testbed.cli;
 
 import io.crosswind.testbed.benchmark.BenchmarkCommand;
 import io.crosswind.testbed.benchmark.ExportCommand;
+import io.crosswind.testbed.benchmark.PlotCommand;
 import io.crosswind.testbed.differential.DifferentialCommand;
 import io.crosswind.testbed.experiment.ExperimentCommand;
 import io.crosswind.testbed.faults.FaultsCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       DifferentialCommand.class,
       ExportCommand.class,
       BenchmarkCommand.class,
+      PlotCommand.class,
       ServeSourcesCommand.class,
       WriteConfigCommand.class,
       DurabilityCommand.class,

@@ -104,7 +104,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   void sendAppend(String follower, AppendEntriesRequestProto request) {
     byte[] proto = request.toBuilder().clearCommitInfos().build().toByteArray();
-    exchange.send(follower, new Append(proto), Exchange.Priority.CONTROL);
+    exchange.send(follower, new Append(proto), Exchange.Priority.REPLICATED);
   }
 
   @Override
@@ -194,7 +194,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       var _ =
           reply.thenAccept(result ->
               exchange.send(
-                  leader, new AppendReply(result.toByteArray()), Exchange.Priority.CONTROL));
+                  leader, new AppendReply(result.toByteArray()), Exchange.Priority.REPLICATED));
     } catch (IOException failure) {
       LOG.debug("dropped an append from node {}", leader, failure);
     }

@@ -171,7 +171,7 @@ final class Dispatcher {
       if (node.equals(localNode)) {
         services.worker().releaseExecution(executionId);
       } else {
-        services.exchange().send(node, new Release(executionId), Exchange.Priority.CONTROL);
+        services.exchange().send(node, new Release(executionId), Exchange.Priority.BACKGROUND);
       }
     }
   }
@@ -200,7 +200,7 @@ final class Dispatcher {
     if (node.equals(localNode)) {
       services.worker().applyAssignment(localNode, assignment);
     } else {
-      services.exchange().send(node, assignment, Exchange.Priority.CONTROL);
+      services.exchange().send(node, assignment, Exchange.Priority.URGENT);
     }
   }
 }

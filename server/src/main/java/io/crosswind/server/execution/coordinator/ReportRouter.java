@@ -31,7 +31,7 @@ final class ReportRouter {
             // A report that does not fit is repeated by the worker's next full report.
             mailbox.offer(new ReceivedReport(node, report, System.nanoTime()));
           } else if (!isClosed) {
-            exchange.send(node, new Release(report.executionId()), Exchange.Priority.CONTROL);
+            exchange.send(node, new Release(report.executionId()), Exchange.Priority.BACKGROUND);
           }
         });
     exchange.registerHandler(

@@ -26,7 +26,10 @@ final class StreamRoute implements SendWindow.Link {
 
   @Override
   public void sendChunk(StreamChunk chunk, @Nullable String relay) {
-    exchange.sendThrough(node, relay, chunk, Exchange.Priority.BULK);
+    // TCP repairs a loss in the middle of a long stream while it sends the rest.
+    boolean isUrgent = chunk.sequence() == 0 || chunk.isLast();
+    exchange.sendThrough(
+        node, relay, chunk, isUrgent ? Exchange.Priority.URGENT_BULK : Exchange.Priority.BULK);
   }
 
   @Override

@@ -154,7 +154,7 @@ public final class Worker implements AutoCloseable {
       execution.receiveChunk(chunk);
     }
     // Acknowledging last limits the sender to the rate at which this node decodes and spools.
-    services.exchange().send(sender, chunk.getId(), Exchange.Priority.CONTROL);
+    services.exchange().send(sender, chunk.getId(), Exchange.Priority.BACKGROUND);
   }
 
   private @Nullable WorkerExecution findOrCreateExecution(long executionId) {
