@@ -27,6 +27,12 @@ public final class Replanner {
   private static final double GAIN_FRACTION_PER_SWITCH = 0.05;
   private static final int MAX_SWITCH_COUNT = 6;
 
+  /** The gain must also cover this fraction of the candidate's additional spread up to p90. */
+  private static final double UNCERTAINTY_FRACTION = 0.5;
+
+  private static final double REPORT_DELAY_SECONDS = 0.05;
+  private static final double MAX_DEFERRAL_FRACTION = 0.5;
+
   /** A new plan's time is not reviewed for this fraction of it, while its first reports arrive. */
   private static final double DWELL_FRACTION = 0.25;
 
@@ -52,6 +58,8 @@ public final class Replanner {
   private double lastPredictionSeconds;
   private double lastSearchSeconds;
   private double dwellEndSeconds;
+  private double plannedFinishSeconds;
+  private double deferralEndSeconds = Double.POSITIVE_INFINITY;
   private int switchCount;
 
   /**
@@ -63,8 +71,14 @@ public final class Replanner {
     this.forceSwitches = forceSwitches;
   }
 
-  /** Starts new validity ranges for time. */
+  /** Records the prediction of a plan that starts now. */
   public void expectRemainder(Prediction prediction, double elapsedSeconds) {
+    plannedFinishSeconds = elapsedSeconds + prediction.seconds();
+    deferralEndSeconds = Double.POSITIVE_INFINITY;
+    startRanges(prediction, elapsedSeconds);
+  }
+
+  private void startRanges(Prediction prediction, double elapsedSeconds) {
     ranges.expectRemainder(prediction, elapsedSeconds);
     lastPredictionSeconds = elapsedSeconds;
     lastSearchSeconds = elapsedSeconds;
@@ -104,7 +118,8 @@ public final class Replanner {
       return rowViolation != null;
     }
     double unpredictedSeconds = elapsedSeconds - lastPredictionSeconds;
-    return (hasUnpredictedChange && unpredictedSeconds >= PREDICTION_INTERVAL_SECONDS / 2)
+    return elapsedSeconds >= deferralEndSeconds
+        || (hasUnpredictedChange && unpredictedSeconds >= PREDICTION_INTERVAL_SECONDS / 2)
         || (unpredictedSeconds >= PREDICTION_INTERVAL_SECONDS
             && (isSearchDue(elapsedSeconds) || ranges.isLate(elapsedSeconds)));
   }
@@ -113,22 +128,33 @@ public final class Replanner {
   public Optional<PlanSwitch> reviewPlan(
       Plan plan, ExecutionProgress progress, CostModel costModel, double elapsedSeconds) {
     String reason = rowViolation;
+    boolean isTimeViolation = reason == null;
     rowViolation = null;
     hasUnpredictedChange = false;
     lastPredictionSeconds = elapsedSeconds;
     Prediction remainder = costModel.predictPlan(plan, progress);
     if (reason == null) {
       double finishSeconds = elapsedSeconds + remainder.seconds();
-      if (remainder.seconds() < 2 * MIN_GAIN_SECONDS
-          || !(ranges.hasSlipped(finishSeconds) || isSearchDue(elapsedSeconds))) {
+      if (remainder.seconds() < 2 * MIN_GAIN_SECONDS) {
+        deferralEndSeconds = Double.POSITIVE_INFINITY;
+        lastSearchSeconds = elapsedSeconds;
+        return Optional.empty();
+      }
+      if (!ranges.hasSlipped(finishSeconds) && !isSearchDue(elapsedSeconds)) {
         return Optional.empty();
       }
       reason = ranges.describeFinish(finishSeconds);
     }
-    expectRemainder(remainder, elapsedSeconds);
+    startRanges(remainder, elapsedSeconds);
+    deferralEndSeconds = Double.POSITIVE_INFINITY;
     Optional<PlanSwitch> planSwitch =
         searchPlans(
             planSpace.reestimatePlan(plan, costModel, progress), progress, costModel, reason);
+    if (isTimeViolation
+        && planSwitch.isPresent()
+        && deferSwitch(planSwitch.get(), elapsedSeconds)) {
+      return Optional.empty();
+    }
     planSwitch
         .map(PlanSwitch::prediction)
         .ifPresent(prediction -> {
@@ -141,9 +167,25 @@ public final class Replanner {
     return planSwitch;
   }
 
+  /**
+   * Reports and link states lag, so a plan that seems stuck just before its planned end has often
+   * finished. Waiting for that end costs little next to the candidate's time.
+   */
+  private boolean deferSwitch(PlanSwitch planSwitch, double elapsedSeconds) {
+    double candidateSeconds = planSwitch.prediction().seconds();
+    double endSeconds = plannedFinishSeconds + REPORT_DELAY_SECONDS;
+    if (elapsedSeconds >= endSeconds
+        || endSeconds - elapsedSeconds > MAX_DEFERRAL_FRACTION * candidateSeconds) {
+      return false;
+    }
+    deferralEndSeconds = endSeconds;
+    return true;
+  }
+
   private boolean isSearchDue(double elapsedSeconds) {
-    return elapsedSeconds - lastSearchSeconds
-        >= (hasUnsearchedChange ? CHANGE_SEARCH_INTERVAL_SECONDS : SEARCH_INTERVAL_SECONDS);
+    return elapsedSeconds >= deferralEndSeconds
+        || elapsedSeconds - lastSearchSeconds
+            >= (hasUnsearchedChange ? CHANGE_SEARCH_INTERVAL_SECONDS : SEARCH_INTERVAL_SECONDS);
   }
 
   private Optional<PlanSwitch> searchPlans(
@@ -164,7 +206,9 @@ public final class Replanner {
     }
     Prediction prediction = costModel.predictPlan(candidate, progress);
     double gainFraction = MIN_GAIN_FRACTION + switchCount * GAIN_FRACTION_PER_SWITCH;
-    double minGainSeconds = Math.max(MIN_GAIN_SECONDS, gainFraction * remainder.objectiveSeconds());
+    double minGainSeconds =
+        Math.max(MIN_GAIN_SECONDS, gainFraction * remainder.objectiveSeconds())
+            + UNCERTAINTY_FRACTION * Math.max(0, getSpread(prediction) - getSpread(remainder));
     double overrunSeconds = sumAbandonedOverruns(plan, candidate, progress);
     if (remainder.objectiveSeconds() - prediction.objectiveSeconds() - overrunSeconds
             < minGainSeconds
@@ -178,6 +222,10 @@ public final class Replanner {
             prediction,
             reason,
             remainder.seconds() - prediction.seconds() - overrunSeconds));
+  }
+
+  private static double getSpread(Prediction prediction) {
+    return prediction.p90Seconds() - prediction.seconds();
   }
 
   /** A new stage at a server whose snapshot is closed makes the finished ones there run again. */

@@ -54,6 +54,7 @@ final class PlanSimulator {
     final StageProgress progress;
     final List<Output> outputs = new ArrayList<>(2);
     WorkEstimate.Work work = new WorkEstimate.Work(0, 0, 0);
+    boolean isEmpty;
     int pendingInputCount = 1;
     double inputByteCount;
     double startSeconds;
@@ -122,6 +123,10 @@ final class PlanSimulator {
                 stage.work().expected(),
                 simulated.progress,
                 RemainingWork.getAttainedSeconds(model, stage.site(), simulated.progress));
+    simulated.isEmpty = isKnownEmpty(stage, simulated.progress);
+    if (simulated.isEmpty) {
+      simulated.work = new WorkEstimate.Work(0, 0, 0);
+    }
     if (simulated.progress.state() == StageProgress.State.WAITING) {
       for (Input input : stage.inputs()) {
         connectInput(input, simulated, stage.site().node());
@@ -130,6 +135,19 @@ final class PlanSimulator {
     }
     double delaySeconds = dispatched == null ? getDispatchSeconds(stage.site().node()) : 0;
     events.scheduleAfter(delaySeconds, () -> completeInput(simulated));
+  }
+
+  /** A stage whose required input has ended without rows does not run. */
+  private boolean isKnownEmpty(Stage stage, StageProgress stageProgress) {
+    if (stageProgress.state() == StageProgress.State.FINISHED) {
+      return stageProgress.rowCount() == 0;
+    }
+    return !progress.stages().isEmpty()
+        && stage.inputs().stream()
+            .anyMatch(input ->
+                input.isRequired()
+                    && input.producerIds().stream()
+                        .allMatch(id -> requireNonNull(stages.get(id)).isEmpty));
   }
 
   /**

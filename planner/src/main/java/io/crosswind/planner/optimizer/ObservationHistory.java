@@ -4,6 +4,7 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.TableName;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** What a query has shown so far. It outlives the stages that a switch cancels. */
 final class ObservationHistory {
@@ -12,8 +13,13 @@ final class ObservationHistory {
 
   record StepSite(long key, Site site) {}
 
-  /** The ratio of rows to statistics, by family of steps, where it is far above the estimate. */
-  final Map<Long, Double> surplusRatios = new HashMap<>();
+  /** The steps with the same tables and key filters, whatever they compute from them. */
+  record RowFamily(long tablesHash, Set<Integer> keySourceIds) {}
+
+  /** A ratio of rows to statistics that is far above 1, and whether the plan did not expect it. */
+  record RowSurplus(double ratio, boolean isSurprise) {}
+
+  final Map<RowFamily, RowSurplus> surpluses = new HashMap<>();
 
   final Map<Long, Double> idleSecondsByKey = new HashMap<>();
 

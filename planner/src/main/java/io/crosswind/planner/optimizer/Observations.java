@@ -1,6 +1,8 @@
 package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.optimizer.ObservationHistory.RowFamily;
+import io.crosswind.planner.optimizer.ObservationHistory.RowSurplus;
 import io.crosswind.planner.optimizer.ObservationHistory.StepSite;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
@@ -20,7 +22,7 @@ final class Observations {
   private static final double MIN_SURPLUS_FACTOR = 3;
 
   private final ExecutionProgress progress;
-  private final Map<Long, Double> surplusRatios;
+  private final Map<RowFamily, RowSurplus> surpluses;
   private final ObservedWork work;
 
   /** The stages of each step at each site, where the step still has all of them. */
@@ -28,7 +30,7 @@ final class Observations {
 
   Observations(ExecutionProgress progress, ObservationHistory history, CostModel costModel) {
     this.progress = progress;
-    surplusRatios = history.surplusRatios;
+    surpluses = history.surpluses;
     work = new ObservedWork(history, costModel);
     progress.stages().values().stream()
         .collect(
@@ -64,15 +66,17 @@ final class Observations {
 
   /**
    * Returns the ratio of a step's rows to {@code priorRowCount}, its estimate from statistics for
-   * all partitions. A step that has not run takes the surplus of one that read the same rows.
-   *
-   * @param family identifies the tables and key filters of a step, whatever it computes from them
+   * all partitions. A step that has not run takes the surplus of one that read the same rows, or
+   * the same tables without key filters.
    */
-  double findRowRatio(long key, long family, double priorRowCount, double expectedRatio) {
-    List<DispatchedStage> stages = listStagesOnce(key);
+  double findRowRatio(Step step, double priorRowCount, double expectedRatio) {
+    long tablesHash = step.vertex().tablesHash();
+    RowFamily family =
+        new RowFamily(tablesHash == 0 ? step.key() : tablesHash, step.keys().keySet());
+    List<DispatchedStage> stages = listStagesOnce(step.key());
     double totalWeight =
         stages.stream().mapToDouble(each -> each.stage().work().prior().rowCount()).sum();
-    double assumedRatio = Math.max(expectedRatio, surplusRatios.getOrDefault(family, 0.0));
+    double assumedRatio = inheritSurplus(family, expectedRatio);
     if (totalWeight == 0) {
       return assumedRatio;
     }
@@ -89,10 +93,30 @@ final class Observations {
       }
     }
     double ratio = Math.max(0.5, totalRowCount) / priorRowCount;
-    if (ratio > MIN_SURPLUS_FACTOR * expectedRatio) {
-      surplusRatios.put(family, ratio);
+    if (ratio > MIN_SURPLUS_FACTOR) {
+      // The work model may have learned from these very stages, so it cannot show a surprise.
+      double plannedRowCount =
+          stages.stream().mapToDouble(each -> each.stage().work().expected().rowCount()).sum();
+      surpluses.merge(
+          family,
+          new RowSurplus(ratio, totalRowCount > MIN_SURPLUS_FACTOR * plannedRowCount),
+          (old, current) -> new RowSurplus(ratio, old.isSurprise() || current.isSurprise()));
     }
     return ratio;
+  }
+
+  /** A learned shape already knows the surplus that earlier queries had too. */
+  private double inheritSurplus(RowFamily family, double expectedRatio) {
+    if (surpluses.isEmpty()) {
+      return expectedRatio;
+    }
+    RowSurplus surplus = surpluses.get(family);
+    if (surplus == null) {
+      surplus = surpluses.get(new RowFamily(family.tablesHash(), Set.of()));
+    }
+    return surplus != null && (surplus.isSurprise() || expectedRatio == 1)
+        ? Math.max(expectedRatio, surplus.ratio())
+        : expectedRatio;
   }
 
   /** Returns the stages without inputs at {@code site} whose rows have all reached a consumer. */

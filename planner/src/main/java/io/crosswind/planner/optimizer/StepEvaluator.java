@@ -301,22 +301,26 @@ final class StepEvaluator {
     double learnedRowCount = Math.max(0.01, learned.rowCount());
     double rowRatio =
         observations.findRowRatio(
-            step.key(),
-            step.vertex().tablesHash() == 0
-                ? step.key()
-                : FragmentGraph.mixHashes(
-                    step.vertex().tablesHash(),
-                    step.keys().keySet().hashCode() + 64L * step.keys().size()),
+            step,
             prior.rowCount() * getPartitionFactor(step.vertex()),
             learnedRowCount / prior.rowCount());
     double rowCount = prior.rowCount() * rowRatio;
+    // Rows beyond the learned count explain some of the time, which other steps need not inherit.
+    double surplusSeconds =
+        step.getFragment().isAtSources()
+            ? WorkFormulas.estimateOutputSeconds(
+                Math.max(0, rowCount - learnedRowCount), step.rows().columns().size())
+            : 0;
     return step.withWork(
         step.rows().scaleRows(rowRatio * getPartitionFactor(step.vertex())),
         prior,
         new Work(
             rowCount,
             learned.byteCount() * rowCount / learnedRowCount,
-            observations.findIdleSeconds(step, prior.idleSeconds(), learned.idleSeconds())));
+            observations.findIdleSeconds(
+                step,
+                prior.idleSeconds() + surplusSeconds,
+                learned.idleSeconds() + surplusSeconds)));
   }
 
   private static double getPartitionFactor(FragmentGraph.Vertex vertex) {

@@ -113,6 +113,13 @@ class ReplannerTest {
   }
 
   @Test
+  void defersSwitchUntilPlannedEndIfThatIsNear() {
+    assertThat(reviewPlan(9.5, 20, 5, 0)).isEmpty();
+    assertThat(replanner.isReviewDue(modelChangeCount, 10)).isFalse();
+    assertThat(reviewPlan(10.1, 20, 5, 0)).isPresent();
+  }
+
+  @Test
   void noticesFasterPlanWithoutViolation() {
     assertThat(reviewPlan(1.0, 9, 2, 0)).isPresent();
   }

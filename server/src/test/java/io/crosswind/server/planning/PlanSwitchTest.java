@@ -85,6 +85,19 @@ class PlanSwitchTest {
         .allMatch(stage -> stage.work().expected().rowCount() >= 20_000);
   }
 
+  @Test
+  void keepsFinishedStageThatHasShownItsSurplus() {
+    startQuery(LOOKUP_SQL, PlanFixtures.createCostModel(1));
+    report("crm", createProgress(State.FINISHED, 90_000, 0.01, 0.01));
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    planSpace.reestimatePlan(plan, costModel, getProgress());
+    Plan candidate = planSpace.choosePlan(costModel, getProgress(), new SplittableRandom(1));
+    assertThat(candidate.stages())
+        .filteredOn(stage -> stage.site().getName().equals("crm"))
+        .hasSize(1)
+        .allMatch(stage -> stages.containsKey(stage.id()));
+  }
+
   private void startQuery(String sql, CostModel costModel) {
     planSpace = PlanFixtures.createPlanSpace(database, CATALOG, SETTINGS, sql, Set.of());
     plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, new SplittableRandom(1));

@@ -10,6 +10,7 @@ import io.crosswind.testbed.engine.Engine;
 import io.crosswind.testbed.engine.EngineSpec;
 import io.crosswind.testbed.engine.ExternalEngine;
 import io.crosswind.testbed.fleet.FleetSpec;
+import io.crosswind.testbed.switching.AdaptationMetrics;
 import io.crosswind.testbed.workload.Query;
 import io.crosswind.testbed.workload.Workload;
 import java.io.IOException;
@@ -128,7 +129,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
           int warmupCount = benchmark.warmUp(Duration.ofSeconds(warmupSeconds));
           System.out.printf("Warmed up with %d queries%n", warmupCount);
           for (Scenario scenario : scenarios) {
+            var metrics = AdaptationMetrics.readMetrics(deployment.fleet());
             runScenario(benchmark, scenario, new TailPrinter(System.out, deployment.fleet()));
+            AdaptationMetrics.readMetrics(deployment.fleet()).printIncrease(metrics);
           }
           if (savesPlans) {
             savePlans(benchmark, workload, outputDirectory.resolve(spec.getLabel() + "-plans"));

@@ -28,8 +28,8 @@ final class LedgerWorkload {
   static QueryRunner.Query createScanQuery(int length) {
     String template =
         """
-        SELECT a.tier, count(*) FROM events e JOIN accounts a ON a.id = e.amount
-        WHERE length(repeat(e.token, %d)) > 1 GROUP BY a.tier\
+        SELECT e.id, a.tier FROM events e JOIN accounts a ON a.id = e.account_id
+        WHERE length(repeat(e.token, %1$d)) / %1$d + e.amount = 39\
         """;
     return new QueryRunner.Query(template.formatted(4 * length - 3), template.formatted(1));
   }

@@ -9,7 +9,6 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -45,14 +44,7 @@ final class StatementLog {
     Multiset<String> ranges = HashMultiset.create();
     for (String entry : Splitter.on(ENTRY_START).split(log)) {
       if (COMPLETION.matcher(entry).find()) {
-        List<String> matches =
-            PAGE_RANGE
-                .matcher(entry)
-                .results()
-                .map(match ->
-                    match.group().replaceAll("'[^'(),]*'", " ").replaceAll("[^<>0-9, ]", ""))
-                .toList();
-        ranges.addAll(matches);
+        PAGE_RANGE.matcher(entry).results().forEach(match -> ranges.add(match.group()));
       }
     }
     return ranges;

@@ -119,6 +119,7 @@ public final class SwitchCommand implements Callable<Integer> {
           deployment
               .createClusterSpec(layout)
               .withConfiguration("planner", mode.getPlannerSettings()));
+      var metrics = AdaptationMetrics.readMetrics(fleet);
       try (var suite = new SwitchSuite(fleet, layout, mode, parameters, table)) {
         for (WrongEstimate estimate : estimates) {
           suite.measureWrongEstimate(estimate);
@@ -127,6 +128,7 @@ public final class SwitchCommand implements Callable<Integer> {
           suite.measureEvent(event);
         }
       }
+      AdaptationMetrics.readMetrics(fleet).printIncrease(metrics);
     }
     table.printTable();
   }

@@ -22,16 +22,17 @@ enum WrongEstimate {
   /** The 20 keys arrive during a long scan, whose remaining chunks should become lookups. */
   FEW_KEYS_ARRIVE_LATE(
       """
-      SELECT count(*), sum(e.amount) FROM accounts a JOIN events e ON e.account_id = a.id
-      WHERE a.id %% 10000 + length(md5(repeat(a.name, 40))) > 10030
-        AND length(repeat(e.token, 8)) > 1 %s\
+      SELECT e.id, a.tier FROM accounts a JOIN events e ON e.account_id = a.id
+      WHERE a.id %% 10000 + length(md5(repeat(a.name, 200))) NOT BETWEEN 0 AND 10030
+        AND length(repeat(e.token, 8)) + e.amount = 257 %s\
       """),
 
   /** No account passes the filter, so the long scan beside it should be cancelled. */
   EMPTY_INPUT(
       """
-      SELECT count(*), sum(e.amount) FROM accounts a JOIN events e ON e.amount = a.id
-      WHERE a.id %% 10000 > 9999 AND length(repeat(e.token, 8)) > 1 %s\
+      SELECT e.id, a.tier FROM accounts a JOIN events e ON e.account_id = a.id
+      WHERE a.id %% 10000 NOT BETWEEN 0 AND 9999
+        AND length(repeat(e.token, 8)) + e.amount = 257 %s\
       """),
 
   /** Account 1 has a tenth of all events, and its name does not show that. */
