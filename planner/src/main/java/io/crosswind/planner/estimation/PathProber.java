@@ -16,6 +16,10 @@ public final class PathProber {
 
   private static final double MAX_SLOW_BYTES_PER_SECOND = 400_000;
   private static final double PADDING_INTERVAL_SECONDS = 0.9;
+
+  /** With only small results, the path is measured just for the budget of its censuses. */
+  private static final double LIGHT_PADDING_INTERVAL_SECONDS = 8;
+
   private static final double PADDING_LINK_FRACTION = 0.001;
 
   /** The bytes of one census in one direction, with TCP headers and acknowledgements. */
@@ -24,7 +28,9 @@ public final class PathProber {
   private static final double CENSUS_LINK_FRACTION = 0.003;
 
   /** Nothing measures an unused path, so its probes must fit a congested link. */
-  private static final double UNUSED_BYTES_PER_SECOND = 250_000;
+  private static final double UNUSED_BYTES_PER_SECOND = 80_000;
+
+  private static final double UNUSED_SECONDS = 30;
 
   private static final double MIN_WAN_ROUND_TRIP_SECONDS = 0.01;
 
@@ -37,12 +43,14 @@ public final class PathProber {
   private final TokenBucket budget = new TokenBucket(5 * PADDING_BYTE_COUNT);
   private final RecentTraffic traffic = new RecentTraffic(MIN_TRAFFIC_BYTE_COUNT);
   private double lastPaddingSeconds = Double.NEGATIVE_INFINITY;
+  private double lastResultSeconds = Double.NEGATIVE_INFINITY;
   private double unconfirmedSecondsPerByte = Double.NaN;
   private boolean isConfirmationDue;
   private boolean isWindowSmall;
 
   public void recordResult(double nowSeconds, double byteCount) {
     traffic.addBytes(nowSeconds, byteCount);
+    lastResultSeconds = nowSeconds;
   }
 
   /** Returns the least interval between the censuses of each of the region's servers. */
@@ -52,7 +60,7 @@ public final class PathProber {
       return 0;
     }
     double bytesPerSecond =
-        traffic.isLinkInUse(nowSeconds)
+        nowSeconds - lastResultSeconds < UNUSED_SECONDS
             ? path.bytesPerSecond()
             : Math.min(path.bytesPerSecond(), UNUSED_BYTES_PER_SECOND);
     return serverCount * CENSUS_BYTE_COUNT / (CENSUS_LINK_FRACTION * bytesPerSecond);
@@ -62,11 +70,15 @@ public final class PathProber {
   public int choosePadding(double nowSeconds, LinkEstimator estimator) {
     LinkState path = estimator.getState(nowSeconds);
     double balance = budget.refillTokens(nowSeconds, PADDING_LINK_FRACTION * path.bytesPerSecond());
+    double intervalSeconds =
+        nowSeconds - lastResultSeconds < UNUSED_SECONDS
+            ? LIGHT_PADDING_INTERVAL_SECONDS
+            : Double.POSITIVE_INFINITY;
+    if (traffic.isLinkInUse(nowSeconds) || estimator.isSlowerThanAssumed()) {
+      intervalSeconds = PADDING_INTERVAL_SECONDS;
+    }
     boolean isDue =
-        isConfirmationDue
-            || (nowSeconds - lastPaddingSeconds >= PADDING_INTERVAL_SECONDS
-                && balance > 0
-                && (traffic.isLinkInUse(nowSeconds) || estimator.isSlowerThanAssumed()));
+        isConfirmationDue || (nowSeconds - lastPaddingSeconds > intervalSeconds && balance > 0);
     if (!isDue
         || !estimator.hasSettledRoundTrip()
         || path.roundTripSeconds() < MIN_WAN_ROUND_TRIP_SECONDS) {
