@@ -13,8 +13,10 @@ enum Fault {
   OLD_DISK(Scope.ONE_NODE),
   STOP_NODE(Scope.ONE_NODE),
   KILL_PRIVATE_POSTGRES(Scope.ONE_NODE),
-  /** Every file write of the JVM fails, as on a full disk, because its size limit is 0. */
+  /** The disk of the node and its private PostgreSQL has no free block. Needs root. */
   FULL_DISK(Scope.ONE_NODE),
+  /** Every file write of the JVM fails while the disk shows free space: its size limit is 0. */
+  FAILED_WRITES(Scope.ONE_NODE),
   /** The node restarts with its wall clock two minutes ahead or behind. Needs libfaketime. */
   CLOCK_SKEW(Scope.ONE_NODE),
   /** Two nodes cannot reach each other, while both reach the others. */

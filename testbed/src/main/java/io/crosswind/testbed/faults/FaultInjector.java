@@ -1,10 +1,12 @@
 package io.crosswind.testbed.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.MemoryDisk;
 import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.process.Commands;
 import io.crosswind.testbed.process.Parallel;
@@ -22,9 +24,11 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Applies one fault at a time to a random target, holds it, and undoes it. */
+/** Applies one fault at a time to a target, holds it, and undoes it. */
 record FaultInjector(
     Fleet fleet,
+    Map<String, MemoryDisk> disks,
+    FaultTargeting targeting,
     List<VersionedTable> tables,
     FaultTimeline timeline,
     EventLog log,
@@ -36,6 +40,9 @@ record FaultInjector(
   Optional<String> findUnavailabilityReason(Fault fault) {
     if (fault.needsWan() && !fleet.getNetwork().isSimulated()) {
       return Optional.of("it needs the WAN");
+    }
+    if (fault == Fault.FULL_DISK && disks.size() < fleet.getNodes().size()) {
+      return Optional.of("it needs the right to mount file systems");
     }
     if (fault == Fault.CLOCK_SKEW && findFaketimeLibrary().isEmpty()) {
       return Optional.of("it needs libfaketime");
@@ -50,7 +57,7 @@ record FaultInjector(
     if (fault.scope == Fault.Scope.SOURCE) {
       injectSourceFault(fault, hold);
     } else {
-      injectNodeFault(fault, drawItem(fleet.getNodes()), hold);
+      injectNodeFault(fault, targeting.chooseTarget(drawItem(fleet.getNodes())), hold);
     }
     log.recordEvent(fault.name(), "undone", "");
     Parallel.runForEach(fleet.getNodes(), CrosswindNode::waitUntilHealthy);
@@ -58,7 +65,8 @@ record FaultInjector(
     log.recordEvent(fault.name(), "all nodes healthy", "");
   }
 
-  private void injectNodeFault(Fault fault, CrosswindNode node, Duration hold) {
+  private void injectNodeFault(Fault fault, FaultTargeting.Target target, Duration hold) {
+    CrosswindNode node = target.node();
     Network network = fleet.getNetwork();
     List<Site> self = List.of(node.getSite());
     List<Site> peers = excludeSites(fleet.getNodes().stream().map(CrosswindNode::getSite), self);
@@ -66,7 +74,8 @@ record FaultInjector(
     if (fault == Fault.OLD_DISK) {
       copyDisk(node, oldDisk);
     }
-    beginFault(fault, node.getId(), hold);
+    targeting.loadTarget(target);
+    beginFault(fault, node.getId(), target.role(), hold);
     Runnable undo = network::healPartitions;
     switch (fault) {
       case KILL_NODE -> node.kill();
@@ -79,7 +88,8 @@ record FaultInjector(
       case EMPTY_DISK, OLD_DISK -> {
         node.destroy();
         if (fault == Fault.OLD_DISK) {
-          Commands.runCommand("mv", oldDisk.toString(), node.getDataDirectory().toString());
+          Commands.runCommand("cp", "-aT", oldDisk.toString(), node.getDataDirectory().toString());
+          Commands.runCommand("rm", "-rf", oldDisk.toString());
         }
       }
       case KILL_PRIVATE_POSTGRES ->
@@ -89,6 +99,10 @@ record FaultInjector(
               .toList()
               .forEach(ProcessHandle::destroyForcibly);
       case FULL_DISK -> {
+        requireNonNull(disks.get(node.getId())).keepFull(hold);
+        return;
+      }
+      case FAILED_WRITES -> {
         node.setFileWritesAllowed(false);
         undo = () -> node.setFileWritesAllowed(true);
       }
@@ -126,7 +140,7 @@ record FaultInjector(
   }
 
   private void copyDisk(CrosswindNode node, Path copy) {
-    beginFault(Fault.KILL_NODE, node.getId(), Duration.ZERO);
+    beginFault(Fault.KILL_NODE, node.getId(), TargetRole.ANY, Duration.ZERO);
     node.killWithDescendants();
     Commands.runCommand("cp", "-a", node.getDataDirectory().toString(), copy.toString());
     node.start();
@@ -160,7 +174,7 @@ record FaultInjector(
           case REWRITE_TABLE -> fleet.getServer(table.source());
           default -> drawItem(fleet.getServers());
         };
-    beginFault(fault, server.getName(), hold);
+    beginFault(fault, server.getName(), TargetRole.ANY, hold);
     switch (fault) {
       case CRASH_SOURCE -> {
         server.crash();
@@ -225,9 +239,10 @@ record FaultInjector(
     }
   }
 
-  private void beginFault(Fault fault, String target, Duration hold) {
-    timeline.beginFault(fault, target);
-    log.printEvent(fault.name(), "on " + target, "for " + hold.toMillis() + " ms");
+  private void beginFault(Fault fault, String target, TargetRole role, Duration hold) {
+    timeline.beginFault(fault, target, role);
+    log.printEvent(
+        fault.name(), "on %s (%s)".formatted(target, role), "for " + hold.toMillis() + " ms");
   }
 
   private <T> T drawItem(List<T> items) {

@@ -10,6 +10,7 @@ import io.crosswind.testbed.fleet.BackgroundClient;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.MemoryDisk;
 import io.crosswind.testbed.process.Parallel;
 import io.crosswind.testbed.process.TestbedException;
 import java.time.Duration;
@@ -41,7 +42,8 @@ final class FaultRun implements AutoCloseable {
       Maps.toMap(generator.listAllTables(), TableWriter::new);
   private final FaultTimeline timeline = new FaultTimeline();
   private final HttpObserver http = new HttpObserver(timeline);
-  private final List<QueryHistory> histories = new ArrayList<>();
+  private final List<QueryHistory> histories = Collections.synchronizedList(new ArrayList<>());
+  private final Map<String, MemoryDisk> disks;
   private final QueryDriver driver;
 
   /** Loads the tables and starts the cluster. */
@@ -50,6 +52,7 @@ final class FaultRun implements AutoCloseable {
     this.log = log;
     Parallel.runForEach(
         writers.keySet(), t -> fleet.getServer(t.source()).executeSql(t.buildCreateSql()));
+    disks = fleet.mountNodeDisks(cluster.layout());
     fleet.startCluster(cluster);
     driver = new QueryDriver(fleet.getNodes(), http, timeline);
   }
@@ -61,12 +64,20 @@ final class FaultRun implements AutoCloseable {
                 fleet.getServer(e.getKey().source()).startWriter(WRITES_PER_SECOND, e.getValue()))
             .toList();
     var random = new SplittableRandom(seed);
-    var injector =
-        new FaultInjector(fleet, generator.listAllTables(), timeline, log, random.split());
-    CompletableFuture<Boolean> isRecovered =
-        CompletableFuture.supplyAsync(
-            () -> injectFaults(injector, schedule), Thread.ofPlatform()::start);
+    CompletableFuture<Boolean> isRecovered;
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      var targeting =
+          new FaultTargeting(
+              new RoleFinder(fleet.getNodes(), http),
+              generator,
+              (protocol, query, node) -> startClient(clients, protocol, query, node),
+              new SplittableRandom(~seed));
+      var injector =
+          new FaultInjector(
+              fleet, disks, targeting, generator.listAllTables(), timeline, log, random.split());
+      isRecovered =
+          CompletableFuture.supplyAsync(
+              () -> injectFaults(injector, schedule), Thread.ofPlatform()::start);
       while (!isRecovered.isDone()) {
         startQuery(clients, random);
         startAudit(clients, random);
@@ -112,9 +123,14 @@ final class FaultRun implements AutoCloseable {
 
   private void startQuery(ExecutorService clients, RandomGenerator random) {
     Protocol protocol = random.nextDouble() < HTTP_SHARE ? Protocol.HTTP : Protocol.WIRE;
-    QueryHistory history = createHistory(protocol, generator.drawQuery(random));
-    CrosswindNode node = drawNode(random);
+    startClient(clients, protocol, generator.drawQuery(random), drawNode(random));
+  }
+
+  private QueryHistory startClient(
+      ExecutorService clients, Protocol protocol, CheckedQuery query, CrosswindNode node) {
+    QueryHistory history = createHistory(protocol, query);
     clients.execute(() -> driver.runQuery(history, node));
+    return history;
   }
 
   /** Asks a random node, which may be failing or just back, about an earlier query. */
@@ -146,11 +162,11 @@ final class FaultRun implements AutoCloseable {
   private void auditAllQueries() {
     log.printEvent("audit", "of all queries on all nodes:", histories.size());
     Parallel.runForEach(
-        Lists.partition(histories, Math.ceilDiv(histories.size(), AUDIT_CONCURRENCY)),
+        Lists.partition(List.copyOf(histories), Math.ceilDiv(histories.size(), AUDIT_CONCURRENCY)),
         batch -> batch.forEach(driver::auditQueryOnAllNodes));
   }
 
-  private QueryHistory createHistory(Protocol protocol, CheckedQuery query) {
+  private synchronized QueryHistory createHistory(Protocol protocol, CheckedQuery query) {
     var versions = Map.copyOf(Maps.transformValues(writers, TableWriter::getCommittedVersion));
     var history = new QueryHistory("query-" + histories.size(), protocol, query, versions, log);
     histories.add(history);

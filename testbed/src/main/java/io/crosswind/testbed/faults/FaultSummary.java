@@ -6,6 +6,7 @@ import com.google.common.collect.Multisets;
 import com.google.common.math.Quantiles;
 import java.io.PrintStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ record FaultSummary(
     int faultCount;
     int hitCount;
     int succeededCount;
+    int adoptionCount;
     final List<Double> takeoverSeconds = new ArrayList<>();
   }
 
@@ -29,17 +31,28 @@ record FaultSummary(
 
   void printSummary(PrintStream output) {
     Map<Fault, Impact> impactByFault = new TreeMap<>();
+    Map<TargetRole, Impact> impactByRole = new TreeMap<>();
     var oneNodeImpact = new Impact();
     for (FaultTimeline.Entry entry : faults) {
       addImpact(entry, impactByFault.computeIfAbsent(entry.fault(), _ -> new Impact()));
       if (entry.fault().scope == Fault.Scope.ONE_NODE) {
+        addImpact(entry, impactByRole.computeIfAbsent(entry.role(), _ -> new Impact()));
         addImpact(entry, oneNodeImpact);
       }
     }
     output.printf(
-        "%n%-22s %6s %8s %9s %9s %12s %12s%n",
-        "fault", "count", "http_hit", "succeeded", "takeovers", "takeover_p50", "takeover_p99");
+        "%n%-22s %6s %8s %9s %9s %8s %12s %12s %12s%n",
+        "fault",
+        "count",
+        "http_hit",
+        "succeeded",
+        "takeovers",
+        "adopted",
+        "takeover_p50",
+        "takeover_p99",
+        "takeover_max");
     impactByFault.forEach((fault, impact) -> printImpact(output, fault.name(), impact));
+    impactByRole.forEach((role, impact) -> printImpact(output, "one node: " + role, impact));
     printImpact(output, "all on one node", oneNodeImpact);
     printErrors(output);
     output.printf(
@@ -75,19 +88,31 @@ record FaultSummary(
           && takeoverNanos != null
           && takeoverNanos > fault.startNanos()) {
         impact.takeoverSeconds.add((takeoverNanos - fault.startNanos()) / 1e9);
+        impact.adoptionCount += hasAdoptedStages(report) ? 1 : 0;
       }
     }
+  }
+
+  private static boolean hasAdoptedStages(QueryHistory.FinalReport report) {
+    return report.body().path("switches").path(0).path("reason").asText().startsWith("takeover");
   }
 
   private static void printImpact(PrintStream output, String label, Impact impact) {
     List<Double> seconds = impact.takeoverSeconds;
     output.printf(
-        "%-22s %6d %8d %9d %9d",
-        label, impact.faultCount, impact.hitCount, impact.succeededCount, seconds.size());
+        "%-22s %6d %8d %9d %9d %8d",
+        label,
+        impact.faultCount,
+        impact.hitCount,
+        impact.succeededCount,
+        seconds.size(),
+        impact.adoptionCount);
     if (!seconds.isEmpty()) {
       output.printf(
-          " %10.1f s %10.1f s",
-          Quantiles.median().compute(seconds), Quantiles.percentiles().index(99).compute(seconds));
+          " %10.1f s %10.1f s %10.1f s",
+          Quantiles.median().compute(seconds),
+          Quantiles.percentiles().index(99).compute(seconds),
+          Collections.max(seconds));
     }
     output.println();
   }

@@ -7,14 +7,14 @@ import java.util.stream.Stream;
 /** When each fault began. Some promises have limits that depend on it. */
 final class FaultTimeline {
   /** The start of one fault. */
-  record Entry(Fault fault, String target, long startNanos) {}
+  record Entry(Fault fault, String target, TargetRole role, long startNanos) {}
 
   private final List<Entry> entries = new CopyOnWriteArrayList<>();
   private volatile String activeTarget = "";
 
-  void beginFault(Fault fault, String target) {
+  void beginFault(Fault fault, String target, TargetRole role) {
     activeTarget = target;
-    entries.add(new Entry(fault, target, System.nanoTime()));
+    entries.add(new Entry(fault, target, role, System.nanoTime()));
   }
 
   void endFault() {

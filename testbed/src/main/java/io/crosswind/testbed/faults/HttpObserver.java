@@ -17,6 +17,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Sends single HTTP requests, without retries, and adds the responses to a query's history. */
 final class HttpObserver implements AutoCloseable {
@@ -114,6 +118,19 @@ final class HttpObserver implements AutoCloseable {
     return false;
   }
 
+  /** Returns the body of a resource that belongs to no query, if the node serves it. */
+  Optional<String> readResource(CrosswindNode node, String path) {
+    try {
+      return Optional.of(
+              sendRequest(
+                  HttpRequest.newBuilder(node.getHttpUri().resolve(path)).timeout(REQUEST_TIMEOUT)))
+          .filter(response -> response.statusCode() == 200)
+          .map(HttpResponse::body);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
   /** Returns whether more disks were lost than a result is promised to survive. */
   boolean mayResultBeLost(QueryHistory history) {
     return timeline.streamDiskLossesSince(history.submitNanos).count() > 1;
@@ -143,7 +160,14 @@ final class HttpObserver implements AutoCloseable {
 
   private HttpResponse<String> sendRequest(HttpRequest.Builder request) throws IOException {
     try {
-      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      // The request's own timeout ends with the headers.
+      return client
+          .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+          .get(2 * REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    } catch (TimeoutException e) {
+      throw new IOException("the response stopped before its end", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException(e.toString());

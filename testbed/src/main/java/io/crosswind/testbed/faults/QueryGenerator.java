@@ -50,6 +50,7 @@ record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
     return List.of(
         createExport(accounts),
         createSlowScan(table),
+        createSlowJoin(table),
         createAggregate(),
         createFanOut(0),
         createLookup(table, owners, 0),
@@ -79,7 +80,7 @@ record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
         "owners o JOIN accounts a ON a.owner_id = o.id WHERE " + formatRange("o.id", firstId),
         listAllTables(),
         versions ->
-            streamJoinedRows(versions)
+            streamJoinedRows(accounts.stream(), versions)
                 .filter(row -> row.owner.id() >= firstId && row.owner.id() < firstId + RANGE_SIZE)
                 .map(row ->
                     List.of(
@@ -96,7 +97,7 @@ record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
         "accounts a JOIN owners o ON o.id = a.owner_id GROUP BY 1, 2",
         listAllTables(),
         versions ->
-            streamJoinedRows(versions)
+            streamJoinedRows(accounts.stream(), versions)
                 .collect(
                     Collectors.groupingBy(
                         row -> Map.entry(row.branch, row.owner.getAmount() % TIER_COUNT),
@@ -126,6 +127,24 @@ record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
                         .streamRows(versions.applyAsLong(table))
                         .mapToLong(Row::getAmount)
                         .sum())));
+  }
+
+  /** Has finished, running and waiting stages at once, at two sources. */
+  CheckedQuery createSlowJoin(VersionedTable table) {
+    return createWithVersionColumns(
+        "slow_join",
+        "count(*), sum(a.amount), sum(o.amount)",
+        "accounts a JOIN owners o ON o.id = a.owner_id WHERE a.branch = '%s' AND md5(repeat(a.note, 12)) <> ''"
+            .formatted(table.source()),
+        List.of(table, owners),
+        versions -> {
+          List<JoinedRow> rows = streamJoinedRows(Stream.of(table), versions).toList();
+          return Stream.of(
+              List.of(
+                  rows.size(),
+                  rows.stream().mapToLong(row -> row.account.getAmount()).sum(),
+                  rows.stream().mapToLong(row -> row.owner.getAmount()).sum()));
+        });
   }
 
   /** A plain scan, which can stream. Its rows carry their own versions. */
@@ -191,15 +210,15 @@ record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
 
   private record JoinedRow(String branch, Row account, Row owner) {}
 
-  private Stream<JoinedRow> streamJoinedRows(ToLongFunction<VersionedTable> versions) {
+  private Stream<JoinedRow> streamJoinedRows(
+      Stream<VersionedTable> tables, ToLongFunction<VersionedTable> versions) {
     long ownersVersion = versions.applyAsLong(owners);
-    return accounts.stream()
-        .flatMap(table ->
-            table
-                .streamRows(versions.applyAsLong(table))
-                .map(row ->
-                    new JoinedRow(
-                        table.source(), row, owners.getRow(row.getOwnerId(), ownersVersion))));
+    return tables.flatMap(table ->
+        table
+            .streamRows(versions.applyAsLong(table))
+            .map(row ->
+                new JoinedRow(
+                    table.source(), row, owners.getRow(row.getOwnerId(), ownersVersion))));
   }
 
   List<VersionedTable> listAllTables() {

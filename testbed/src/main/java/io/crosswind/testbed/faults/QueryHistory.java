@@ -94,6 +94,9 @@ final class QueryHistory {
         && acknowledgement != null
         && (isFinal || !report.path("node").asText().equals(acknowledgement.nodeId()))) {
       takeoverNanos = System.nanoTime();
+      if (report.path("attempt").asInt() > 1) {
+        recordEvent("takeover seen at " + nodeId, report.path("node").asText());
+      }
     }
     if (!isFinal) {
       return false;

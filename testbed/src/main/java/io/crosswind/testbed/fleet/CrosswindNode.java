@@ -203,10 +203,12 @@ public final class CrosswindNode {
     }
   }
 
-  /** Kills the node with its descendants and deletes its data directory. */
+  /** Kills the node with its descendants and empties its data directory. */
   public synchronized void destroy() {
     killWithDescendants();
-    Commands.runCommand("rm", "-rf", getDataDirectory().toString());
+    // The directory may be a mount point, and a killed process may still be deleting its files.
+    Commands.runCommand(
+        "bash", "-c", "shopt -s dotglob; rm -rf \"$0\"/*", getDataDirectory().toString());
   }
 
   private ManagedProcess getProcess() {

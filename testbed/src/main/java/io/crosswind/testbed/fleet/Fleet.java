@@ -5,6 +5,7 @@ import io.crosswind.testbed.process.ManagedProcess;
 import io.crosswind.testbed.process.Parallel;
 import io.crosswind.testbed.process.PortAllocator;
 import io.crosswind.testbed.process.ProcessScope;
+import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.wan.LoopbackNetwork;
 import io.crosswind.testbed.wan.Network;
 import io.crosswind.testbed.wan.SimulatedNetwork;
@@ -145,6 +146,24 @@ public final class Fleet implements AutoCloseable {
       node.start();
     }
     Parallel.runForEach(nodes, node -> node.waitUntilHealthy(CLUSTER_START_TIMEOUT));
+  }
+
+  /**
+   * Puts the data directory of each node of {@code layout} on a disk of its own, before the cluster
+   * starts. Returns the disks by node ID, or none if this user may not mount file systems.
+   */
+  public Map<String, MemoryDisk> mountNodeDisks(Layout layout) {
+    var disks = new HashMap<String, MemoryDisk>();
+    for (Site site : layout.listNodeSites(getSpec().topology())) {
+      Path mountPoint = getDirectory().resolve(site.name());
+      try {
+        context.scope().mountMemoryDisk(mountPoint, MemoryDisk.CAPACITY_BYTE_COUNT);
+      } catch (TestbedException _) {
+        break;
+      }
+      disks.put(site.name(), new MemoryDisk(mountPoint));
+    }
+    return disks;
   }
 
   /** Kills all nodes and deletes their data directories. The databases keep running. */

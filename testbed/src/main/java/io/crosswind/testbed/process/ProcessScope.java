@@ -99,6 +99,14 @@ public final class ProcessScope implements AutoCloseable {
     reaperInput.println("cgroup " + cgroup);
   }
 
+  /** Mounts a memory file system that is removed when this scope ends. Needs root. */
+  public void mountMemoryDisk(Path mountPoint, long byteCount) {
+    Commands.runCommand("mkdir", "-p", mountPoint.toString());
+    reaperInput.println("mount " + mountPoint);
+    Commands.runCommand(
+        "mount", "-t", "tmpfs", "-o", "mode=755,size=" + byteCount, "tmpfs", mountPoint.toString());
+  }
+
   @Override
   public void close() {
     waitForCleanup();

@@ -1,14 +1,17 @@
 # Removes a testbed's processes, cgroups and directory ($1) when standard input closes, which also
-# happens when the testbed receives SIGKILL. Input lines: "add PID", "remove PID", "cgroup PATH".
+# happens when the testbed receives SIGKILL. Input lines: "add PID", "remove PID", "cgroup PATH",
+# "mount PATH".
 trap '' INT TERM HUP PIPE
 directory=$1
 declare -A process_ids
 cgroups=()
+mounts=()
 while read -r action argument; do
   case $action in
     add) process_ids[$argument]=1 ;;
     remove) unset "process_ids[$argument]" ;;
     cgroup) cgroups+=("$argument") ;;
+    mount) mounts+=("$argument") ;;
   esac
 done
 
@@ -45,4 +48,5 @@ done
 for cgroup in "${cgroups[@]}"; do
   until rmdir "$cgroup" || ((SECONDS >= deadline)); do sleep 0.05; done
 done
+for mount in "${mounts[@]}"; do umount --lazy "$mount"; done
 rm -rf "$directory"
