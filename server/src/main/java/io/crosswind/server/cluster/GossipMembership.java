@@ -126,7 +126,8 @@ final class GossipMembership implements Membership {
     notifyListeners();
   }
 
-  boolean hasDiskProblem() {
+  @Override
+  public boolean hasDiskProblem() {
     return diskProblem.isPresent();
   }
 
@@ -227,8 +228,6 @@ final class GossipMembership implements Membership {
             ++lastSequenceNumber,
             role,
             getHighestCommittedIndex(),
-            raft.lastTerm(),
-            raft.lastIndex(),
             nodeRttMillis,
             regionRttMillis);
     receiveStatus(localNode, status);
@@ -255,10 +254,7 @@ final class GossipMembership implements Membership {
       notifyListeners();
     } else {
       peers.put(node, new Peer(status, previous.aliveSinceNanos()));
-      if (previous.status().role().leaderTerm() > status.role().leaderTerm()) {
-        // The voters are about to compare their logs.
-        isStatusDue.set(true);
-      }
+
       if (previous.status().role().isDraining() != status.role().isDraining()) {
         notifyListeners();
       }

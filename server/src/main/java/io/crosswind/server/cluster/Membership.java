@@ -19,6 +19,9 @@ public interface Membership {
    */
   boolean isDraining(String node);
 
+  /** Returns whether this node cannot write to its data directory. */
+  boolean hasDiskProblem();
+
   /** Returns why this node is draining, if it is. */
   Optional<String> findDrainReason();
 

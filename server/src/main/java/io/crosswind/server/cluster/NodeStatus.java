@@ -7,7 +7,6 @@ import java.util.Set;
  * What a node tells every other node, each second and whenever its {@code role} changes.
  *
  * @param highestCommittedIndex the highest log index that the node has heard to be committed
- * @param lastTerm the term of the entry at {@code lastIndex}, which is the last in the node's log
  * @param nodeRttMillis the recent minimum round trip to each other node
  * @param regionRttMillis the round trip to the source servers of each other region
  */
@@ -16,8 +15,6 @@ record NodeStatus(
     long sequenceNumber,
     Role role,
     long highestCommittedIndex,
-    long lastTerm,
-    long lastIndex,
     Map<String, Integer> nodeRttMillis,
     Map<String, Integer> regionRttMillis) {
   /**

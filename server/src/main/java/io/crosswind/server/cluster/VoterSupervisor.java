@@ -1,9 +1,10 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.server.cluster.raft.ElectionPolicy;
 import io.crosswind.server.cluster.raft.RaftVoter;
+import io.crosswind.server.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,29 +16,24 @@ final class VoterSupervisor {
   private static final Duration COMMIT_STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
 
-  /** Covers the statuses that voters send on losing the leader, and a leadership transfer. */
-  private static final Duration ELECTION_DELAY = Duration.ofMillis(150);
-
-  private static final Duration ELECTION_INTERVAL = Duration.ofMillis(500);
-
   private final RaftVoter voter;
   private final GossipMembership membership;
-  private final GossipElectionPolicy electionPolicy;
+  private final ElectionPolicy electionPolicy;
+  private final ElectionTimer electionTimer = new ElectionTimer(System::nanoTime);
   private long nextStartNanos = System.nanoTime();
-  private long nextElectionNanos = System.nanoTime();
+
   private long committedIndex;
   private long progressNanos;
   private boolean isClosed;
 
-  VoterSupervisor(
-      RaftVoter voter, GossipMembership membership, GossipElectionPolicy electionPolicy) {
+  VoterSupervisor(RaftVoter voter, GossipMembership membership, ElectionPolicy electionPolicy) {
     this.voter = voter;
     this.electionPolicy = electionPolicy;
     this.membership = membership;
   }
 
   synchronized void superviseVoter() {
-    long leaderlessNanos = electionPolicy.getLeaderlessNanos();
+
     if (isClosed || System.nanoTime() < nextStartNanos) {
       return;
     }
@@ -58,7 +54,7 @@ final class VoterSupervisor {
             "the leader has committed nothing for %d s"
                 .formatted(COMMIT_STALL_TIMEOUT.toSeconds()));
       } else if (voter.isStarted()) {
-        replaceDeadLeader(leaderlessNanos);
+        replaceDeadLeader();
       } else {
         startVoter();
       }
@@ -125,18 +121,28 @@ final class VoterSupervisor {
     }
   }
 
-  private void replaceDeadLeader(long leaderlessNanos) throws IOException {
+  private void replaceDeadLeader() throws IOException {
     RaftVoter.State state = voter.getState();
+    String localNode = membership.getLocalNode();
     // A new leader claims its role only once it has committed an entry.
-    boolean isFollowingLiveLeader =
-        state.followedLeader() != null && isVoterRunning(state.followedLeader());
-    if (leaderlessNanos >= ELECTION_DELAY.toNanos()
-        && !isFollowingLiveLeader
-        && System.nanoTime() - nextElectionNanos >= 0
-        && membership.isViewComplete(FOUNDING_DELAY)
-        && isMajorityAlive(state.voters())
-        && electionPolicy.isPreferredCandidate()) {
-      nextElectionNanos = System.nanoTime() + ELECTION_INTERVAL.toNanos();
+    if (membership.findLeader().isPresent()
+        || (state.followedLeader() != null && isVoterRunning(state.followedLeader()))) {
+      electionTimer.recordLeader(state.term());
+      return;
+    }
+    List<String> runningVoters =
+        membership.listNodes().stream()
+            .map(NodeConfig::id)
+            .filter(node -> state.voters().contains(node) && isVoterRunning(node))
+            .toList();
+    if (runningVoters.contains(localNode)
+        && runningVoters.size() > state.voters().size() / 2
+        && electionPolicy.isElectable(state.lastIndex())
+        && electionTimer.tryStartAttempt(
+            state.term(),
+            runningVoters.indexOf(localNode),
+            runningVoters.stream().mapToInt(membership::getRttMillis).max().orElseThrow())) {
+      LOG.info("campaigning for the leadership of the query log after term {}", state.term());
       voter.startElection();
     }
   }
@@ -147,9 +153,5 @@ final class VoterSupervisor {
         .findStatus(node)
         .filter(status -> !status.role().activeVoters().isEmpty())
         .isPresent();
-  }
-
-  private boolean isMajorityAlive(Collection<String> voters) {
-    return voters.stream().filter(membership::isAlive).count() > voters.size() / 2;
   }
 }

@@ -41,6 +41,11 @@ public final class FakeMembership implements Membership {
   }
 
   @Override
+  public boolean hasDiskProblem() {
+    return false;
+  }
+
+  @Override
   public Optional<String> findDrainReason() {
     return Optional.empty();
   }

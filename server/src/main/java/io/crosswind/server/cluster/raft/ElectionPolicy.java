@@ -5,9 +5,6 @@ public interface ElectionPolicy {
   /** Returns whether a log that ends at {@code lastIndex} may win. */
   boolean isElectable(long lastIndex);
 
-  /** Returns whether this node should campaign when its election timeout expires. */
-  boolean shouldCampaign();
-
   /** Returns false if waiting for the vote of {@code node} would only delay the outcome. */
   boolean canAnswer(String node);
 }

@@ -121,9 +121,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       // Ratis treats a failed request as a lost election and waits for the next timeout.
       throw new IOException("this node's log lacks committed entries");
     }
-    if (request.getPreVote() && !electionPolicy.shouldCampaign()) {
-      throw new IOException("another voter is the better candidate");
-    }
+
     if (!electionPolicy.canAnswer(request.getServerRequest().getReplyId().toStringUtf8())) {
       throw new IOException("the voter is down");
     }

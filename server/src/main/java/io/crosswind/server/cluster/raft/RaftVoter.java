@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -35,10 +32,8 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -57,13 +52,12 @@ public final class RaftVoter {
    *
    * @param leaderTerm the term if this node is the leader and has applied all earlier terms, else 0
    * @param followedLeader the leader, if this node is a follower that knows one
-   * @param lastTerm the term of the entry at {@code lastIndex}
    * @param voters the old voters until a change of voters is complete
    */
   public record State(
       long leaderTerm,
       @Nullable String followedLeader,
-      long lastTerm,
+      long term,
       long lastIndex,
       long committedIndex,
       Set<String> voters) {
@@ -162,7 +156,7 @@ public final class RaftVoter {
     instance = null;
     transport.setServer(null);
     if (stopped != null) {
-      RatisShutdown.closeServer(stopped.server(), stopped.division());
+      RatisInternals.closeServer(stopped.server(), stopped.division());
     }
   }
 
@@ -195,11 +189,10 @@ public final class RaftVoter {
     RaftConfiguration configuration = division.getRaftConf();
     long term = division.getInfo().getCurrentTerm();
     RaftPeerId leader = division.getInfo().isFollower() ? division.getInfo().getLeaderId() : null;
-    TermIndex lastEntry = findLastEntry(current);
     return new State(
         division.getInfo().isLeaderReady() ? term : 0,
         leader == null ? null : leader.toString(),
-        lastEntry == null ? 0 : lastEntry.getTerm(),
+        term,
         division.getRaftLog().getNextIndex() - 1,
         division.getRaftLog().getLastCommittedIndex(),
         (configuration.getPreviousPeers().isEmpty()
@@ -283,33 +276,9 @@ public final class RaftVoter {
     awaitReply(server -> server.setConfigurationAsync(request));
   }
 
-  /**
-   * Campaigns now instead of after the election timeout, as if the leader had asked for it. Has no
-   * effect unless this node is a follower with an entry of the current term.
-   */
+  /** Campaigns now instead of after the election timeout, if this node is a follower. */
   public void startElection() throws IOException {
-    Instance current = getInstance();
-    TermIndex lastEntry = findLastEntry(current);
-    RaftPeerId leader =
-        Objects.requireNonNullElse(current.division().getInfo().getLeaderId(), localId);
-    if (lastEntry != null) {
-      current
-          .server()
-          .startLeaderElection(
-              StartLeaderElectionRequestProto.newBuilder()
-                  .setServerRequest(
-                      RaftRpcRequestProto.newBuilder()
-                          .setRequestorId(leader.toByteString())
-                          .setReplyId(localId.toByteString())
-                          .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
-                  .setLeaderLastEntry(lastEntry.toProto())
-                  .build());
-    }
-  }
-
-  private static @Nullable TermIndex findLastEntry(Instance instance) {
-    TermIndex lastEntry = instance.division().getRaftLog().getLastEntryTermIndex();
-    return lastEntry == null ? instance.stateMachine().getLastAppliedTermIndex() : lastEntry;
+    RatisInternals.startElection(getInstance().division());
   }
 
   private RaftClientReply awaitReply(

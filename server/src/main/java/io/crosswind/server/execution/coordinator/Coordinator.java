@@ -43,6 +43,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
     reportRouter = new ReportRouter(services.exchange());
     directory = new QueryDirectory(services);
     supersessionMonitor = new SupersessionMonitor(services, directory);
+    QueryHandover.watchDisk(directory, services);
     services
         .queryLog()
         .onTakeover(
@@ -69,7 +70,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   @Override
   public void close() {
     supersessionMonitor.close();
-    reportRouter.close();
+
     directory
         .listAttempts()
         .forEach(attempt ->

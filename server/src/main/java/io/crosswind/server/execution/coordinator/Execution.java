@@ -128,6 +128,7 @@ final class Execution {
 
   /** Stops without releasing the workers. */
   synchronized void abandon() {
+    reportRouter.abandonExecution(id);
     isStopped = true;
   }
 

@@ -95,6 +95,10 @@ final class QueryAttempt {
     return savedReport;
   }
 
+  boolean isStoredAndRunning() {
+    return context.storedAttempt() > 0 && outcome == null;
+  }
+
   List<ResultColumn> getColumns() {
     return query.request().query().columns();
   }
@@ -178,9 +182,11 @@ final class QueryAttempt {
     }
   }
 
-  /** Discards the attempt, and leaves its stages on the workers for the next attempt to adopt. */
+  /** Discards the attempt. A stored query's stages stay on the workers for the next attempt. */
   synchronized void abandon(QueryError reason) {
-    execution.abandon();
+    if (isStoredAndRunning()) {
+      execution.abandon();
+    }
     discard(reason);
   }
 

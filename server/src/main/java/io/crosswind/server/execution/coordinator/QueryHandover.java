@@ -4,8 +4,9 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.query.QueryReport;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Moves a stored query to another node if it has failed because of this one. */
+/** Moves a stored query to another node if this one cannot finish it. */
 final class QueryHandover {
   /** A result that has filled this many disks is too large for the cluster. */
   private static final int MAX_ATTEMPT = 3;
@@ -14,6 +15,28 @@ final class QueryHandover {
   private static final Set<String> NODE_ERROR_CLASSES = Set.of("08", "53", "57", "58", "XX");
 
   private QueryHandover() {}
+
+  /** Hands over every running stored query as soon as this node's disk fails. */
+  static void watchDisk(QueryDirectory directory, CoordinatorServices services) {
+    AtomicBoolean hadProblem = new AtomicBoolean();
+    QueryError error = QueryError.of(SqlState.DISK_FULL, "the node cannot store results");
+    services
+        .membership()
+        .addListener(() -> {
+          boolean hasProblem = services.membership().hasDiskProblem();
+          if (hadProblem.getAndSet(hasProblem) || !hasProblem) {
+            return;
+          }
+          for (QueryAttempt attempt : directory.listAttempts()) {
+            Thread.startVirtualThread(() -> {
+              if (attempt.isStoredAndRunning()
+                  && tryHandOver(attempt.getSavedReport(), error, services)) {
+                attempt.abandon(error);
+              }
+            });
+          }
+        });
+  }
 
   /** Blocks. Returns whether the log has given the query to another attempt. */
   static boolean tryHandOver(QueryReport report, QueryError error, CoordinatorServices services) {

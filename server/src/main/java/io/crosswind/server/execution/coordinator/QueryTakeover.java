@@ -7,6 +7,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.optimizer.PlannerOptions;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.SavedQuery;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -16,9 +17,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finishes a query that the log has moved to this node from one that failed. */
 final class QueryTakeover {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryTakeover.class);
+
   /** A query that has been on this many failed nodes may be what makes them fail. */
   private static final int MAX_ATTEMPT = 5;
 
@@ -64,6 +69,17 @@ final class QueryTakeover {
       AdoptableStages adoptable = offers.selectStages(newQuery.request().query().catalog());
       PlannedQuery query = planRemainder(newQuery, adoptable);
       offers.rejectUnusedOffers(query.plan().stages());
+      LOGGER
+          .atInfo()
+          .addKeyValue("query_id", report.id())
+          .log(
+              "attempt {} adopts {} of {} surviving stages",
+              report.attempt(),
+              query.plan().stages().stream()
+                  .map(Stage::id)
+                  .filter(adoptable.runs()::containsKey)
+                  .count(),
+              adoptable.runs().size());
       QueryAttempt attempt =
           attemptStarter.startAttempt(
               report,

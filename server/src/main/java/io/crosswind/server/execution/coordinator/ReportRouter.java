@@ -1,9 +1,12 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.server.balancing.RebindOffer;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.worker.Release;
 import io.crosswind.server.execution.worker.WorkerReport;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -14,13 +17,16 @@ import java.util.function.Consumer;
 
 /** Passes each worker report to its execution, and releases executions that no longer exist. */
 final class ReportRouter {
+  private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(10);
+
   /** A report, with this node's {@code System.nanoTime()} on its arrival. */
   record ReceivedReport(String node, WorkerReport report, long receivedNanos) {}
 
   private final Map<Long, Queue<ReceivedReport>> mailboxes = new ConcurrentHashMap<>();
   private final Map<Long, Consumer<RebindOffer>> offerHandlers = new ConcurrentHashMap<>();
 
-  private volatile boolean isClosed;
+  private final Cache<Long, Boolean> abandonedIds =
+      Caffeine.newBuilder().expireAfterWrite(ADOPTION_TIMEOUT).build();
 
   ReportRouter(Exchange exchange) {
     exchange.registerHandler(
@@ -30,7 +36,7 @@ final class ReportRouter {
           if (mailbox != null) {
             // A report that does not fit is repeated by the worker's next full report.
             mailbox.offer(new ReceivedReport(node, report, System.nanoTime()));
-          } else if (!isClosed) {
+          } else if (abandonedIds.getIfPresent(report.executionId()) == null) {
             exchange.send(node, new Release(report.executionId()), Exchange.Priority.BACKGROUND);
           }
         });
@@ -48,9 +54,9 @@ final class ReportRouter {
     return mailbox;
   }
 
-  /** Stops releasing executions, so that another node can adopt their stages. */
-  void close() {
-    isClosed = true;
+  /** Delays the release of an execution, so that another node can adopt its stages. */
+  void abandonExecution(long executionId) {
+    abandonedIds.put(executionId, true);
   }
 
   void closeMailbox(long executionId) {

@@ -37,11 +37,6 @@ class RaftVoterTest {
     }
 
     @Override
-    public boolean shouldCampaign() {
-      return true;
-    }
-
-    @Override
     public boolean canAnswer(String node) {
       return true;
     }
@@ -163,6 +158,23 @@ class RaftVoterTest {
       startVoter(voter, List.of());
 
       assertThat(state.commandCount).isEqualTo(1);
+      voter.stop();
+    }
+  }
+
+  @Test
+  void campaignsOnRequestInEachNewTerm() throws IOException {
+    try (TcpExchange exchange = createExchange()) {
+      RaftVoter voter = createVoter(exchange, new CommandCounter());
+      // The other voter does not exist, so a campaign with a pre-vote never raises the term.
+      voter.start(List.of("n0", "n1"), 0);
+
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> {
+            voter.startElection();
+            return voter.getState().term() >= 2;
+          });
       voter.stop();
     }
   }

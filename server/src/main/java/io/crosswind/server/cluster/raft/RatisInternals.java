@@ -9,18 +9,32 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Closes a Ratis server even after its log has failed.
- *
- * <p>Ratis waits until every committed entry has been applied. If applying one throws during that
- * wait, as reading a failed log does, its updater thread spins forever and the storage stays
- * locked. No public method ends that thread, so this class calls a private one.
- */
-final class RatisShutdown {
+/** The two operations for which Ratis has no public method. Tests cover both against upgrades. */
+final class RatisInternals {
   private static final long APPLY_TIMEOUT_MILLIS = 1_000;
 
-  private RatisShutdown() {}
+  private RatisInternals() {}
 
+  /** The public request for a leadership transfer is refused after one election has failed. */
+  static void startElection(RaftServer.Division division) throws IOException {
+    try {
+      Method method = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+      method.setAccessible(true);
+      synchronized (division) {
+        if (division.getInfo().isFollower()) {
+          method.invoke(division, /* skipPreVote */ true);
+        }
+      }
+    } catch (ReflectiveOperationException failure) {
+      throw new IOException("cannot start an election", failure);
+    }
+  }
+
+  /**
+   * Closes a server even after its log has failed. Ratis waits until every committed entry has been
+   * applied. If applying one throws during that wait, as reading a failed log does, its updater
+   * thread spins forever and the storage stays locked.
+   */
   static void closeServer(RaftServer server, RaftServer.Division division) throws IOException {
     var close =
         new FutureTask<@Nullable Void>(() -> {
