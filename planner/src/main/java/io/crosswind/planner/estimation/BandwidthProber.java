@@ -7,12 +7,10 @@ import java.util.Optional;
  * Decides when to send padding over a link that real transfers have not measured lately.
  *
  * <p>After connecting, probes double until one takes measurable time, which also takes TCP's own
- * rate estimate up to the link's rate before a query needs it. Later probes are small. Their budget
- * follows the link's real traffic, so an unused link costs almost nothing, and part of it is saved
- * for the moment when something hints at a change.
- *
- * <p>A link in use also carries a sentinel each second: the smallest message that a tenfold drop
- * delays measurably. A late sentinel is a hint.
+ * rate estimate up to the link's rate before a query needs it. After that a link carries only
+ * sentinels: the smallest messages whose delay shows a tenfold drop, or a recovery. A probe that
+ * measures the rate follows a hint, such as a late sentinel. The budget follows the link's real
+ * traffic, so an unused link costs almost nothing, and part of it is saved for hints.
  */
 public final class BandwidthProber {
   private static final int MIN_PROBE_BYTE_COUNT = 14 << 10;
@@ -23,13 +21,15 @@ public final class BandwidthProber {
   private static final int SLOW_LINK_PROBE_BYTE_COUNT = 4200;
 
   private static final double IDLE_BUDGET_BYTES_PER_SECOND = 120;
-  private static final double ACTIVE_BUDGET_BYTES_PER_SECOND = 3000;
-  private static final double TRAFFIC_BUDGET_FRACTION = 0.2;
+  private static final double DEGRADED_BUDGET_BYTES_PER_SECOND = 800;
+  private static final double TRAFFIC_BUDGET_FRACTION = 1;
   private static final double MAX_LINK_FRACTION = 0.003;
-  private static final double BUDGET_CAPACITY = 5 * MIN_PROBE_BYTE_COUNT;
+  private static final double BUDGET_CAPACITY = 6 * MIN_PROBE_BYTE_COUNT;
+  private static final double HINT_RESERVE_BYTE_COUNT = 1.5 * MIN_PROBE_BYTE_COUNT;
+  private static final double DEGRADED_INTERVAL_SECONDS = 15;
   private static final double MIN_INTERVAL_SECONDS = 1;
-  private static final double SENTINEL_INTERVAL_SECONDS = 0.8;
-  private static final double MIN_TRAFFIC_BYTE_COUNT = 2_000;
+  private static final double SENTINEL_INTERVAL_SECONDS = 1;
+
   private static final int MAX_SENTINEL_BYTE_COUNT = 12 << 10;
 
   /** At a tenth of the estimated rate, a sentinel takes this many times the least visible delay. */
@@ -50,7 +50,7 @@ public final class BandwidthProber {
   private final double repeatDelaySeconds;
   private final TokenBucket budget = new TokenBucket(BUDGET_CAPACITY);
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
-  private final RecentTraffic traffic = new RecentTraffic(MIN_TRAFFIC_BYTE_COUNT);
+
   private double lastSentinelSeconds = Double.NEGATIVE_INFINITY;
   private int unackedProbeByteCount;
   private double lastRestartSeconds = Double.NEGATIVE_INFINITY;
@@ -108,10 +108,11 @@ public final class BandwidthProber {
       handledHintCount = link.getHintCount();
       unackedProbeByteCount = searchByteCount > 0 ? 0 : byteCount;
       creditedByteCount += byteCount;
-    } else if (isSentinelDue(nowSeconds, state)) {
+    } else if (balance > HINT_RESERVE_BYTE_COUNT && isSentinelDue(nowSeconds, state)) {
+      byteCount = computeSentinelByteCount(state);
       lastSentinelSeconds = nowSeconds;
-      creditedByteCount += computeSentinelByteCount(state);
-      return Optional.of(new Probe(computeSentinelByteCount(state), false));
+      creditedByteCount += byteCount;
+      budget.spendTokens(byteCount);
     }
     // A restart costs no bytes, and lets the next real transfer discover a recovery too.
     boolean restartsRateSearch =
@@ -136,15 +137,13 @@ public final class BandwidthProber {
   private double refillBudget(double nowSeconds, LinkState state) {
     double trafficByteCount = Math.max(0, link.getDeliveredByteCount() - creditedByteCount);
     creditedByteCount += trafficByteCount;
-    traffic.addBytes(nowSeconds, trafficByteCount);
+
     budget.addTokens(TRAFFIC_BUDGET_FRACTION * trafficByteCount);
     return budget.refillTokens(
         nowSeconds,
         Math.min(
             MAX_LINK_FRACTION * state.bytesPerSecond(),
-            link.isDegraded() || traffic.isLinkInUse(nowSeconds)
-                ? ACTIVE_BUDGET_BYTES_PER_SECOND
-                : IDLE_BUDGET_BYTES_PER_SECOND));
+            link.isDegraded() ? DEGRADED_BUDGET_BYTES_PER_SECOND : IDLE_BUDGET_BYTES_PER_SECOND));
   }
 
   private boolean isSentinelDue(double nowSeconds, LinkState state) {
@@ -152,25 +151,19 @@ public final class BandwidthProber {
         Math.max(
             lastSentinelSeconds,
             Math.max(lastProbeSeconds, link.getLastTransferSeconds() - state.roundTripSeconds()));
-    return nowSeconds - lastSampleSeconds >= SENTINEL_INTERVAL_SECONDS
-        && needsSentinels(nowSeconds, state);
-  }
-
-  private boolean needsSentinels(double nowSeconds, LinkState state) {
     double byteCount = computeSentinelByteCount(state);
-    return traffic.isLinkInUse(nowSeconds)
-        && !link.isDegraded()
-        && byteCount / SENTINEL_INTERVAL_SECONDS <= MAX_LINK_FRACTION * state.bytesPerSecond()
-        // On a fast or noisy link even the largest sentinel would show nothing.
-        && byteCount * 8 / state.bytesPerSecond() > link.getMinLateSeconds();
+    return nowSeconds - lastSampleSeconds
+        >= Math.max(
+            SENTINEL_INTERVAL_SECONDS, byteCount / (MAX_LINK_FRACTION * state.bytesPerSecond()));
   }
 
   private int computeSentinelByteCount(LinkState state) {
-    return (int)
-        Math.clamp(
-            SENTINEL_DELAY_FACTOR * link.getMinLateSeconds() * state.bytesPerSecond() / 10,
-            SLOW_LINK_PROBE_BYTE_COUNT,
-            MAX_SENTINEL_BYTE_COUNT);
+    double byteCount =
+        SENTINEL_DELAY_FACTOR * link.getMinLateSeconds() * state.bytesPerSecond() / 10;
+    // On a fast or noisy link no small message shows a tenfold drop, but any shows a collapse.
+    return byteCount > MAX_SENTINEL_BYTE_COUNT
+        ? SLOW_LINK_PROBE_BYTE_COUNT
+        : (int) Math.max(byteCount, SLOW_LINK_PROBE_BYTE_COUNT);
   }
 
   /** The search is not charged to the budget: it grows only while the link proves to be faster. */
@@ -205,12 +198,11 @@ public final class BandwidthProber {
     boolean isHinted =
         link.getHintCount() > handledHintCount
             && nowSeconds - lastProbeSeconds > byteCount / maxBytesPerSecond;
+    // A sentinel cannot show the recovery from a moderate drop.
     boolean isDue =
-        !needsSentinels(nowSeconds, state)
-            && idleSeconds > Math.max(MIN_INTERVAL_SECONDS, byteCount / maxBytesPerSecond)
-            && (balance > BUDGET_CAPACITY / 2 + Math.min(byteCount, MIN_PROBE_BYTE_COUNT)
-                || (link.isDegraded() && balance > 0));
-    if (isDue || ((isHinted || link.isStepSuspected()) && balance > 0)) {
+        link.isDegraded()
+            && idleSeconds > Math.max(DEGRADED_INTERVAL_SECONDS, byteCount / maxBytesPerSecond);
+    if ((isDue || isHinted || link.isStepSuspected()) && balance > 0) {
       budget.spendTokens(byteCount);
       return (int) byteCount;
     }

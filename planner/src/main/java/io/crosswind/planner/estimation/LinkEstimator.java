@@ -105,11 +105,11 @@ public final class LinkEstimator {
       lastSmallAckSeconds = nowSeconds;
       double linkSeconds = byteCount / getBytesPerSecond();
       double delaySeconds = excessSeconds - linkSeconds;
-      hintCount +=
-          delaySeconds
-                  > smallMessageDelays.computeQuantile(0.5, 0) + getMinLateSeconds() + linkSeconds
-              ? 1
-              : 0;
+      double surpriseSeconds = delaySeconds - smallMessageDelays.computeQuantile(0.5, 0);
+      boolean isLate = surpriseSeconds > getMinLateSeconds() + linkSeconds;
+      boolean isEarly =
+          isDegraded() && -surpriseSeconds > Math.max(getMinLateSeconds(), linkSeconds / 2);
+      hintCount += isLate || isEarly ? 1 : 0;
       smallMessageDelays.addSample(delaySeconds);
       recordLowerBound(nowSeconds, byteCount, excessSeconds);
       return;
@@ -295,7 +295,7 @@ public final class LinkEstimator {
     return Math.max(MIN_TIMING_NOISE_SECONDS, 1.5 * jitters.computeQuantile(0.5, 0));
   }
 
-  /** Returns by how much a small message must exceed its usual delay to be a hint. */
+  /** Returns by how much a small message must differ from its usual delay to be a hint. */
   double getMinLateSeconds() {
     return Math.max(MIN_LATE_SECONDS, 3 * jitters.computeQuantile(0.5, 0));
   }

@@ -38,10 +38,9 @@ public final class PathProber {
   private static final double MAX_DELAY_FRACTION = 0.8;
 
   private static final double MIN_LATE_SECONDS = 0.004;
-  private static final double MIN_TRAFFIC_BYTE_COUNT = 30_000;
 
   private final TokenBucket budget = new TokenBucket(5 * PADDING_BYTE_COUNT);
-  private final RecentTraffic traffic = new RecentTraffic(MIN_TRAFFIC_BYTE_COUNT);
+  private final RecentTraffic traffic = new RecentTraffic();
   private double lastPaddingSeconds = Double.NEGATIVE_INFINITY;
   private double lastResultSeconds = Double.NEGATIVE_INFINITY;
   private double unconfirmedSecondsPerByte = Double.NaN;

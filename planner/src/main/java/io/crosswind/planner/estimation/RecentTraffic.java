@@ -5,28 +5,21 @@ package io.crosswind.planner.estimation;
  */
 final class RecentTraffic {
   private static final double HALF_LIFE_SECONDS = 10;
+  private static final double MIN_BYTE_COUNT = 30_000;
 
   /** Bounds the time for which one large transfer keeps the link in use, to 30 s. */
-  private static final double MAX_THRESHOLD_MULTIPLE = 8;
+  private static final double MAX_BYTE_COUNT = 8 * MIN_BYTE_COUNT;
 
-  private final double minByteCount;
   private double byteCount;
   private double updateSeconds;
 
-  /** A link is in use while its exponentially decayed bytes exceed {@code minByteCount}. */
-  RecentTraffic(double minByteCount) {
-    this.minByteCount = minByteCount;
-  }
-
   void addBytes(double nowSeconds, double addedByteCount) {
-    byteCount =
-        Math.min(
-            MAX_THRESHOLD_MULTIPLE * minByteCount, decayByteCount(nowSeconds) + addedByteCount);
+    byteCount = Math.min(MAX_BYTE_COUNT, decayByteCount(nowSeconds) + addedByteCount);
     updateSeconds = nowSeconds;
   }
 
   boolean isLinkInUse(double nowSeconds) {
-    return decayByteCount(nowSeconds) > minByteCount;
+    return decayByteCount(nowSeconds) > MIN_BYTE_COUNT;
   }
 
   private double decayByteCount(double nowSeconds) {
