@@ -7,7 +7,7 @@ import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
-import io.crosswind.server.source.QueuedWork;
+import io.crosswind.server.scheduling.QueuedWork;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.telemetry.Telemetry;

@@ -1,8 +1,9 @@
 package io.crosswind.server.config;
 
 /**
- * A mechanism that spreads queries over the copies of a source. All are on by default; turning one
- * off serves only to measure it. See journal/admission-herding-and-overload.md.
+ * A mechanism that spreads a burst over the copies of a source, or reduces its work. All are on by
+ * default; turning one off serves only to measure it. See
+ * journal/admission-herding-and-overload.md.
  */
 public enum HerdRemedy {
   /** Plans see each change of a backlog and this node's reservations, not a view up to 2 s old. */
@@ -15,5 +16,11 @@ public enum HerdRemedy {
   DRAIN_RATE,
 
   /** A query that is still queued moves to a copy that would start it sooner. */
-  LATE_BINDING
+  LATE_BINDING,
+
+  /** Queries that were queued when a snapshot was exported all read it. */
+  SHARED_SNAPSHOTS,
+
+  /** Queued statements that differ only in their keys share one scan of their table. */
+  MERGED_SCANS
 }

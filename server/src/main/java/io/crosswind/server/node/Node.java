@@ -15,6 +15,7 @@ import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.execution.coordinator.Coordinator;
 import io.crosswind.server.execution.coordinator.CoordinatorServices;
 import io.crosswind.server.execution.coordinator.HedgeBudget;
+import io.crosswind.server.execution.worker.LocalSlots;
 import io.crosswind.server.execution.worker.Worker;
 import io.crosswind.server.execution.worker.WorkerServices;
 import io.crosswind.server.local.LocalDatabase;
@@ -69,7 +70,7 @@ public final class Node implements AutoCloseable {
         nodeConfig.memoryMb() == null
             ? (long) (DEFAULT_SPOOL_HEAP_FRACTION * (double) Runtime.getRuntime().maxMemory())
             : (long) nodeConfig.memoryMb() << 20;
-    int localSlotCount = Math.max(4, Runtime.getRuntime().availableProcessors());
+    var localSlots = new LocalSlots(Runtime.getRuntime().availableProcessors());
 
     var metrics = ClientInterfaces.createMetrics();
     localDatabase =
@@ -77,7 +78,7 @@ public final class Node implements AutoCloseable {
             new LocalDatabase.Options(
                 dataDirectory.resolve("postgres"),
                 initialConfig.postgres().binDirectory(),
-                localSlotCount,
+                localSlots.getConnectionCount(),
                 scratchBytes,
                 initialConfig.postgres().timeZone()));
     closer.register(localDatabase::close);
@@ -111,6 +112,7 @@ public final class Node implements AutoCloseable {
                 membership,
                 gateway,
                 localDatabase,
+                localSlots,
                 new Operators(spoolFactory),
                 spoolFactory,
                 telemetry,

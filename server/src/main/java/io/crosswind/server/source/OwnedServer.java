@@ -7,6 +7,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.scheduling.SlotScheduler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,7 @@ final class OwnedServer implements AutoCloseable {
   private final Supplier<ServerSession> connector;
   private final Supplier<ServerSession.PrimaryState> primaryStateReader;
   private final SlotScheduler scheduler = new SlotScheduler(System::nanoTime);
+  private final ScanMerger merger;
   private final CancellationToken shutdown = new CancellationToken();
 
   /** Pending during the first attempt after a loss; failed while further attempts go on. */
@@ -56,6 +58,7 @@ final class OwnedServer implements AutoCloseable {
       Supplier<ServerSession.PrimaryState> primaryStateReader) {
     this.config = config;
     this.epoch = epoch;
+    merger = new ScanMerger(config.name());
     this.connector = connector;
     this.primaryStateReader = primaryStateReader;
   }
@@ -73,6 +76,10 @@ final class OwnedServer implements AutoCloseable {
 
   long getEpoch() {
     return epoch;
+  }
+
+  ScanMerger getMerger() {
+    return merger;
   }
 
   SlotScheduler getScheduler() {

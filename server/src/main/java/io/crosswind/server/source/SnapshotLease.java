@@ -6,13 +6,17 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.HerdRemedy;
 import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.scheduling.QueuedWork;
+import io.crosswind.server.scheduling.SlotScheduler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -29,9 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotLease implements AutoCloseable {
   private final Supplier<OwnedServer> serverFinder;
   private final double maxLagSeconds;
+  private final Set<HerdRemedy> remedies;
   private final long openNanos = System.nanoTime();
   private boolean isSingleStatement;
   private ServerSession.@Nullable Snapshot snapshot;
+  private volatile @Nullable SnapshotReport mergedReport;
   private boolean isClosed;
   private volatile long queryStartNanos = openNanos;
   private @Nullable QueuedWork queuedWork;
@@ -41,10 +47,14 @@ public final class SnapshotLease implements AutoCloseable {
   private boolean isBound;
 
   /** Incomplete while the lease is suspended. */
-  private CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
+  private volatile CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
 
   SnapshotLease(
-      Supplier<OwnedServer> serverFinder, boolean isSingleStatement, double maxLagSeconds) {
+      Supplier<OwnedServer> serverFinder,
+      boolean isSingleStatement,
+      double maxLagSeconds,
+      Set<HerdRemedy> remedies) {
+    this.remedies = remedies;
     this.serverFinder = serverFinder;
     this.isSingleStatement = isSingleStatement;
     this.maxLagSeconds = maxLagSeconds;
@@ -103,7 +113,7 @@ public final class SnapshotLease implements AutoCloseable {
 
   /** Returns the report, which is present once a statement has produced a row or finished. */
   public synchronized Optional<SnapshotReport> findReport() {
-    return snapshot == null ? Optional.empty() : snapshot.findReport();
+    return snapshot == null ? Optional.ofNullable(mergedReport) : snapshot.findReport();
   }
 
   @Override
@@ -174,14 +184,12 @@ public final class SnapshotLease implements AutoCloseable {
           output.accept(batch);
           isInOutput.set(false);
         };
-    try (var slot = awaitSlot(server, statement, cancellation)) {
-      ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
-      onStart.run();
-      double queueSeconds = (System.nanoTime() - startNanos) / 1e9;
-      SourceTiming timing = current.executeStatement(statement, trackedOutput, cancellation);
-      slot.markFinished();
+    try {
+      SourceTiming timing =
+          executeMergedOrAlone(server, statement, onStart, trackedOutput, cancellation);
+      double queueSeconds = (System.nanoTime() - startNanos) / 1e9 - timing.executionSeconds();
       return new SourceTiming(
-          queueSeconds + timing.queueSeconds(),
+          queueSeconds,
           timing.executionSeconds(),
           timing.networkSeconds(),
           timing.storageSeconds());
@@ -195,9 +203,87 @@ public final class SnapshotLease implements AutoCloseable {
     }
   }
 
-  /** A suspended lease returns the slot, and asks again with the same priority when it resumes. */
+  private SourceTiming executeMergedOrAlone(
+      OwnedServer server,
+      SourceStatement statement,
+      Runnable onStart,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
+    ScanMerger merger = server.getMerger();
+    ScanMerger.Member member =
+        server.getScheduler().getQueuedCount() > 0 && isMergeable()
+            ? merger.addStatement(statement, this::tryBind).orElse(null)
+            : null;
+    if (member != null) {
+      List<ScanMerger.Member> members;
+      try (member;
+          var slot = awaitSlot(server, statement, member.claim, cancellation)) {
+        members = merger.claimMembers(member);
+        if (members.size() == 1) {
+          SourceTiming timing =
+              executeInSlot(server, slot, statement, onStart, output, cancellation);
+          merger.recordSeparateRun(member, timing);
+          return timing;
+        } else if (members.size() > 1) {
+          merger.executeMembers(members, () -> awaitUsableSession(server), onStart);
+          slot.markFinished(member.result.join().isPresent() ? members.size() : 0);
+        }
+      }
+      ScanMerger.Result result = cancellation.await(member.result).orElse(null);
+      if (result != null) {
+        mergedReport = result.snapshot();
+        result.batches().forEach(output);
+        // The server's time counts once, for the statement that had the slot.
+        return members.isEmpty() ? new SourceTiming(0, 0, 0, 0) : result.timing();
+      }
+    }
+    try (var slot = awaitSlot(server, statement, new CompletableFuture<>(), cancellation)) {
+      return executeInSlot(server, slot, statement, onStart, output, cancellation);
+    }
+  }
+
+  private SourceTiming executeInSlot(
+      OwnedServer server,
+      SlotScheduler.Slot slot,
+      SourceStatement statement,
+      Runnable onStart,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
+    ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
+    onStart.run();
+    SourceTiming timing = current.executeStatement(statement, output, cancellation);
+    slot.markFinished(1);
+    return timing;
+  }
+
+  private synchronized boolean isMergeable() {
+    return isSingleStatement && isUnbound() && remedies.contains(HerdRemedy.MERGED_SCANS);
+  }
+
+  private ServerSession awaitUsableSession(OwnedServer server) {
+    checkLag(server);
+    return server.awaitSession(new CancellationToken());
+  }
+
+  private void checkLag(OwnedServer server) {
+    if (server.getLagSeconds() > maxLagSeconds) {
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.SERIALIZATION_FAILURE,
+              "the replica lags by %.1f s; the limit is %.1f s"
+                  .formatted(server.getLagSeconds(), maxLagSeconds)));
+    }
+  }
+
+  /**
+   * Waits for a slot, or returns an ungranted one once {@code claim} completes. A suspended lease
+   * returns its slot, and asks again with the same priority when it resumes.
+   */
   private SlotScheduler.Slot awaitSlot(
-      OwnedServer server, SourceStatement statement, CancellationToken cancellation) {
+      OwnedServer server,
+      SourceStatement statement,
+      CompletableFuture<?> claim,
+      CancellationToken cancellation) {
     while (true) {
       SlotScheduler.Slot slot =
           server
@@ -207,23 +293,24 @@ public final class SnapshotLease implements AutoCloseable {
                   statement.expectedIdleSeconds(),
                   server.awaitSessionForQuery(cancellation).getConnectionShare(statement),
                   queryStartNanos);
-      CompletableFuture<Boolean> pendingResumption;
       try {
-        cancellation.await(slot.granted);
+        cancellation.await(CompletableFuture.anyOf(slot.granted, claim));
       } catch (RuntimeException failure) {
         slot.close();
         throw failure;
       }
-      synchronized (this) {
-        if (resumption.isDone()) {
-          isBound = true;
-          return slot;
-        }
-        pendingResumption = resumption;
+      if (tryBind()) {
+        return slot;
       }
       slot.close();
-      cancellation.await(pendingResumption);
+      cancellation.await(resumption);
     }
+  }
+
+  /** Returns false while the lease is suspended. */
+  private synchronized boolean tryBind() {
+    isBound |= resumption.isDone();
+    return isBound;
   }
 
   private synchronized void addQueuedWork(SourceStatement statement) {
@@ -240,20 +327,17 @@ public final class SnapshotLease implements AutoCloseable {
 
   private synchronized ServerSession.Snapshot getSnapshot(
       OwnedServer server, ServerSession session) {
-    if (isClosed || (isSingleStatement && snapshot != null)) {
+    if (isClosed || (isSingleStatement && (snapshot != null || mergedReport != null))) {
       throw new QueryException(
           SourceErrors.createTransientError(
               SqlState.SERIALIZATION_FAILURE, "the snapshot has been released"));
     }
     if (snapshot == null) {
-      if (server.getLagSeconds() > maxLagSeconds) {
-        throw new QueryException(
-            SourceErrors.createTransientError(
-                SqlState.SERIALIZATION_FAILURE,
-                "the replica lags by %.1f s; the limit is %.1f s"
-                    .formatted(server.getLagSeconds(), maxLagSeconds)));
-      }
-      snapshot = session.acquireSnapshot(openNanos, isSingleStatement);
+      checkLag(server);
+      snapshot =
+          session.acquireSnapshot(
+              remedies.contains(HerdRemedy.SHARED_SNAPSHOTS) ? openNanos : System.nanoTime(),
+              isSingleStatement);
     }
     return snapshot;
   }

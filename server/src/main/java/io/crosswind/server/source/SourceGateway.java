@@ -9,6 +9,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.scheduling.QueuedWork;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -60,7 +61,10 @@ public final class SourceGateway implements AutoCloseable {
    */
   public SnapshotLease openSnapshot(String server, boolean isSingleStatement) {
     return new SnapshotLease(
-        () -> getServer(server), isSingleStatement, config.limits().maxReplicaLagMs() / 1e3);
+        () -> getServer(server),
+        isSingleStatement,
+        config.limits().maxReplicaLagMs() / 1e3,
+        config.planner().herdRemedies());
   }
 
   /** Runs {@code action} in a slot, which is queued like a statement of {@code idleSeconds}. */

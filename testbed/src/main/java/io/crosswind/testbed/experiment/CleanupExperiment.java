@@ -2,7 +2,6 @@ package io.crosswind.testbed.experiment;
 
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.workload.DashboardWorkload;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -27,7 +26,7 @@ final class CleanupExperiment implements AutoCloseable {
   private final Session session;
   private final SourceActivity activity;
 
-  CleanupExperiment(Session session) throws SQLException {
+  CleanupExperiment(Session session) {
     this.session = session;
     activity = new SourceActivity(session.getFleet().getServers());
   }
@@ -109,7 +108,7 @@ final class CleanupExperiment implements AutoCloseable {
   }
 
   @Override
-  public void close() throws SQLException {
+  public void close() {
     activity.close();
   }
 }

@@ -68,8 +68,9 @@ public final class ExperimentCommand implements Callable<Integer> {
   @Option(
       names = "--policy",
       split = ",",
-      description = "Sets of remedies that HERDING compares: ${COMPLETION-CANDIDATES}")
-  private List<HerdingExperiment.Policy> policies = List.of(HerdingExperiment.Policy.ALL);
+      description =
+          "Sets of remedies under which HERDING, OVERLOAD, BURST, NODE_LOSS and FAIRNESS run in turn: ${COMPLETION-CANDIDATES}")
+  private List<Policy> policies = List.of(Policy.ALL);
 
   @Option(names = "--duration-s", description = "Length of each run.")
   private int durationSeconds = 250;
@@ -118,9 +119,14 @@ public final class ExperimentCommand implements Callable<Integer> {
         case HERDING ->
             new HerdingExperiment(session, durationSeconds)
                 .comparePolicies(policies, outputDirectory.resolve("herding.svg"));
-        case BURST -> new BurstExperiment(session).measureBursts(BURST_COUNT);
-        case NODE_LOSS -> new NodeLossExperiment(session).measureNodeLoss();
-        case FAIRNESS -> new FairnessExperiment(session, durationSeconds).measureFairness();
+        case BURST ->
+            runUnderEachPolicy(
+                session, () -> new BurstExperiment(session).measureBursts(BURST_COUNT));
+        case NODE_LOSS ->
+            runUnderEachPolicy(session, () -> new NodeLossExperiment(session).measureNodeLoss());
+        case FAIRNESS ->
+            runUnderEachPolicy(
+                session, () -> new FairnessExperiment(session, durationSeconds).measureFairness());
         case CLEANUP -> {
           try (var cleanup = new CleanupExperiment(session)) {
             cleanup.measureCleanup();
@@ -129,8 +135,17 @@ public final class ExperimentCommand implements Callable<Integer> {
         case SOURCE_IMPACT ->
             new SourceImpactExperiment(session, durationSeconds, queriesPerHour).measureImpact();
         case OVERLOAD ->
-            new OverloadExperiment(session).measureOverload(durationSeconds, multiples);
+            runUnderEachPolicy(
+                session,
+                () -> new OverloadExperiment(session).measureOverload(durationSeconds, multiples));
       }
+    }
+  }
+
+  private void runUnderEachPolicy(Session session, Runnable experiment) {
+    for (Policy policy : policies) {
+      policy.applyTo(session);
+      experiment.run();
     }
   }
 }

@@ -1,8 +1,8 @@
 package io.crosswind.testbed.experiment;
 
+import com.google.common.collect.ImmutableMultiset;
 import io.crosswind.testbed.workload.DashboardWorkload;
 import io.crosswind.testbed.workload.Query;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,7 +18,7 @@ record FairnessExperiment(Session session, int seconds) {
   private static final int PROBES_PER_SECOND = 2;
   private static final double PAUSE_SECONDS = 3;
 
-  void measureFairness() throws SQLException {
+  void measureFairness() {
     System.out.println("no other load");
     probeQueries(Session.DEFAULT_USER);
     measureFlood(
@@ -61,8 +61,7 @@ record FairnessExperiment(Session session, int seconds) {
     session.sleepUntil(session.readSeconds() + PAUSE_SECONDS);
   }
 
-  private void measureOpenQueries(String label, String sql, int queryCount, boolean readsRows)
-      throws SQLException {
+  private void measureOpenQueries(String label, String sql, int queryCount, boolean readsRows) {
     System.out.println(queryCount + " " + label);
     List<OpenQuery> queries =
         IntStream.range(0, queryCount)
@@ -73,7 +72,9 @@ record FairnessExperiment(Session session, int seconds) {
       probeQueries(Session.DEFAULT_USER);
       System.out.printf(
           "  that load: %s; %d transactions at the sources; %d MB in the largest data directory%n",
-          queries.stream().map(OpenQuery::formatOutcome).distinct().toList(),
+          queries.stream()
+              .map(OpenQuery::formatOutcome)
+              .collect(ImmutableMultiset.toImmutableMultiset()),
           activity.countTransactions(),
           session.getFleet().getNodes().stream()
               .mapToLong(DiskUsage::readMegabytes)

@@ -3,7 +3,6 @@ package io.crosswind.testbed.experiment;
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import io.crosswind.testbed.benchmark.Disturbance;
@@ -27,25 +26,6 @@ record HerdingExperiment(Session session, int seconds) {
   /** Clients go on for this long after the last measured second, so that the queues stay full. */
   private static final int TAIL_SECONDS = 6;
 
-  /** The remedies that are on. */
-  enum Policy {
-    GREEDY("Greedy, on a view up to 2 s old"),
-    RANDOM_TIES("Old view, random ties", "random_ties"),
-    LATE_BINDING("Old view, late binding", "late_binding"),
-    LIVE_BACKLOG("Live backlog, random ties", "live_backlog", "random_ties"),
-    DRAIN_RATE(
-        "Live backlog, random ties, drain rate", "live_backlog", "random_ties", "drain_rate"),
-    ALL("All remedies", "live_backlog", "random_ties", "drain_rate", "late_binding");
-
-    private final String title;
-    private final ImmutableList<String> remedies;
-
-    Policy(String title, String... remedies) {
-      this.title = title;
-      this.remedies = ImmutableList.copyOf(remedies);
-    }
-  }
-
   void comparePolicies(List<Policy> policies, Path plotFile) throws IOException {
     String source =
         Collections.max(
@@ -53,11 +33,9 @@ record HerdingExperiment(Session session, int seconds) {
             .getKey();
     var plot = new SharePlot(seconds, seconds / 2);
     for (Policy policy : policies) {
-      session.configurePlanner(Map.of("herd_remedies", policy.remedies));
-      System.out.println(policy.title);
+      policy.applyTo(session);
       measureShares(source, policy, plot);
     }
-    session.configurePlanner(Map.of());
     plot.writeFile(plotFile);
     System.out.println("plot: " + plotFile);
   }
@@ -107,7 +85,7 @@ record HerdingExperiment(Session session, int seconds) {
         percents.subList(SETTLING_SECONDS, Math.max(SETTLING_SECONDS, firstAffectedSecond)));
     printSpread("from 3 s after it", percents.subList(stepSecond + SETTLING_SECONDS, seconds));
     plot.addPanel(
-        "%s: %.0f queries/s, p99 %.1f s".formatted(policy.title, goodput, p99Seconds),
+        "%s: %.0f queries/s, p99 %.1f s".formatted(policy.getTitle(), goodput, p99Seconds),
         percentsByServer);
   }
 

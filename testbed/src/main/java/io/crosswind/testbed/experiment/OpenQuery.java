@@ -41,7 +41,9 @@ final class OpenQuery implements AutoCloseable {
             } else {
               copyManager.copyOut(copySql);
             }
-          } catch (SQLException | IOException failure) {
+          } catch (SQLException failure) {
+            outcome.complete("SQLSTATE " + failure.getSQLState());
+          } catch (IOException failure) {
             outcome.complete(failure.toString());
           }
         });

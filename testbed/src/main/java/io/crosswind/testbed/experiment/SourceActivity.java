@@ -19,9 +19,13 @@ final class SourceActivity implements AutoCloseable {
 
   private final List<Connection> connections = new ArrayList<>();
 
-  SourceActivity(List<PostgresServer> servers) throws SQLException {
+  SourceActivity(List<PostgresServer> servers) {
     for (PostgresServer server : servers) {
-      connections.add(server.openAdminConnection());
+      try {
+        connections.add(server.openAdminConnection());
+      } catch (SQLException failure) {
+        throw new TestbedException("cannot connect to server " + server.getName(), failure);
+      }
     }
   }
 
@@ -41,9 +45,13 @@ final class SourceActivity implements AutoCloseable {
   }
 
   @Override
-  public void close() throws SQLException {
+  public void close() {
     for (Connection connection : connections) {
-      connection.close();
+      try {
+        connection.close();
+      } catch (SQLException failure) {
+        throw new TestbedException("cannot close a connection to a source", failure);
+      }
     }
   }
 }

@@ -205,16 +205,20 @@ final class StageRun {
   }
 
   private void executeLocally(Operation.LocalSql sql, List<List<Spool>> inputs) {
-    services
-        .localDatabase()
-        .executeStage(
-            sql,
-            stage.inputs(),
-            inputs,
-            context.settings(),
-            clock::markRunning,
-            output::append,
-            cancellation);
+    try (var slot =
+        services.localSlots().requestSlot(context.user(), stage.work().expected().idleSeconds())) {
+      cancellation.await(slot.granted);
+      services
+          .localDatabase()
+          .executeStage(
+              sql,
+              stage.inputs(),
+              inputs,
+              context.settings(),
+              clock::markRunning,
+              output::append,
+              cancellation);
+    }
   }
 
   /** An operator starts before its inputs are complete; time spent waiting for them is not work. */

@@ -64,6 +64,7 @@ public final class Worker implements AutoCloseable {
             Duration.ofMillis(50),
             () -> {
               streamSender.resendOverdueChunks();
+              services.localSlots().checkRunningStages();
               releaseOrphans();
               offers.releaseOlderThan(OfferedExecutions.TIMEOUT_NANOS);
             });

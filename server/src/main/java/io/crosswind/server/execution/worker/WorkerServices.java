@@ -15,6 +15,7 @@ public record WorkerServices(
     Membership membership,
     SourceGateway gateway,
     LocalDatabase localDatabase,
+    LocalSlots localSlots,
     Operators operators,
     SpoolFactory spoolFactory,
     Telemetry telemetry,

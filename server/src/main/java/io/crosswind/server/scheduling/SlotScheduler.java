@@ -1,4 +1,4 @@
-package io.crosswind.server.source;
+package io.crosswind.server.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,20 +23,29 @@ import org.jspecify.annotations.Nullable;
  * weighs {@code idleSeconds / (idleSeconds + roundTripSeconds)} of a slot. Long statements leave a
  * quarter of the slots and connections to short ones. The user with the fewest running statements
  * goes first, and within that the earliest deadline, so short statements overtake long ones for a
- * bounded time.
+ * bounded time. Much shorter statements overtake a queue of any age, with up to half of the work.
+ * When every long statement has run for a second, another may start beyond the limit.
  */
-final class SlotScheduler {
+public final class SlotScheduler {
   private static final int MAX_QUEUED_COUNT = 20_000;
   private static final double MAX_SHORT_IDLE_SECONDS = 0.1;
   private static final double MIN_IDLE_SECONDS = 0.001;
   private static final long MAX_SHORT_RUNNING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final double DEADLINE_FACTOR = 10;
   private static final double MAX_DEADLINE_SECONDS = 30;
+  private static final double MIN_OVERTAKING_RATIO = 4;
   private static final int DEFAULT_SLOT_LIMIT = 8;
 
   private final LongSupplier clock;
   private final Map<String, UserQueue> users = new HashMap<>();
   private final Set<Slot> runningSlots = new HashSet<>();
+
+  /** In ascending order of work. */
+  private final NavigableSet<Slot> queuedSlots =
+      new TreeSet<>(
+          Comparator.<Slot>comparingDouble(slot -> slot.idleSeconds)
+              .thenComparing(UserQueue.ORDER));
+
   private final DrainRateMeter drainRate = new DrainRateMeter();
   private final TransferBudget shortTransfers = new TransferBudget();
   private final TransferBudget longTransfers = new TransferBudget();
@@ -44,12 +53,14 @@ final class SlotScheduler {
   private int connectionLimit = 1;
   private double roundTripSeconds;
   private double usedConnectionCount;
-  private int queuedCount;
   private long nextSequence;
 
+  /** The work that has overtaken the queue since a statement last started in its turn. */
+  private double overtakingSeconds;
+
   /** A request for a slot. Closing it frees the slot or leaves the queue. */
-  final class Slot implements AutoCloseable {
-    final CompletableFuture<Boolean> granted = new CompletableFuture<>();
+  public final class Slot implements AutoCloseable {
+    public final CompletableFuture<Boolean> granted = new CompletableFuture<>();
     private final String user;
     private final double idleSeconds;
     private final double connectionShare;
@@ -57,7 +68,7 @@ final class SlotScheduler {
     private final long sequence = nextSequence++;
     private long startNanos;
     private DrainRateMeter.@Nullable Reading startReading;
-    private boolean isFinished;
+    private int finishedCount;
 
     private Slot(String user, double idleSeconds, double connectionShare, long queryStartNanos) {
       this.connectionShare = connectionShare;
@@ -66,9 +77,12 @@ final class SlotScheduler {
       deadlineNanos = queryStartNanos + (long) (computeDeadlineSeconds(this.idleSeconds) * 1e9);
     }
 
-    /** Notes, before {@link #close}, that the statement has run to its end. */
-    void markFinished() {
-      isFinished = true;
+    /**
+     * Notes, before {@link #close}, that {@code statementCount} such statements have run to their
+     * end.
+     */
+    public void markFinished(int statementCount) {
+      finishedCount = statementCount;
     }
 
     private boolean isExpectedLong() {
@@ -95,7 +109,7 @@ final class SlotScheduler {
     }
   }
 
-  SlotScheduler(LongSupplier clock) {
+  public SlotScheduler(LongSupplier clock) {
     this.clock = clock;
   }
 
@@ -105,17 +119,17 @@ final class SlotScheduler {
   }
 
   /** Queues a request, which {@link Slot#granted} reports as running. */
-  synchronized Slot requestSlot(
+  public synchronized Slot requestSlot(
       String user, double idleSeconds, double connectionShare, long queryStartNanos) {
-    if (queuedCount >= MAX_QUEUED_COUNT) {
+    if (queuedSlots.size() >= MAX_QUEUED_COUNT) {
       throw new QueryException(
           SqlState.INSUFFICIENT_RESOURCES,
-          "%d statements are already queued".formatted(queuedCount));
+          "%d statements are already queued".formatted(queuedSlots.size()));
     }
     advanceClock();
     Slot slot = new Slot(user, idleSeconds, connectionShare, queryStartNanos);
     users.computeIfAbsent(user, _ -> new UserQueue()).getQueue(slot.isExpectedLong()).add(slot);
-    queuedCount++;
+    queuedSlots.add(slot);
     grantSlots();
     return slot;
   }
@@ -124,7 +138,7 @@ final class SlotScheduler {
    * Returns whether {@code work}, which waits at another copy of the source, should move here: it
    * would be the next of its class to start, and slots of that class are free or turning over.
    */
-  synchronized boolean acceptTransfer(QueuedWork work) {
+  public synchronized boolean acceptTransfer(QueuedWork work) {
     long nowNanos = clock.getAsLong();
     long deadlineNanos = nowNanos - (long) (work.getOverdueSeconds() * 1e9);
     boolean isLong = work.idleSeconds() > MAX_SHORT_IDLE_SECONDS;
@@ -140,43 +154,43 @@ final class SlotScheduler {
       }
     }
     int freeSlotCount =
-        (isLong ? getLongSlotLimit() : getSlotLimit()) - runningSlots.size() - queuedCount;
+        (isLong ? getLongSlotLimit() : getSlotLimit()) - runningSlots.size() - queuedSlots.size();
     return getTransferBudget(isLong).tryAcceptTransfer(nowNanos, Math.max(0, freeSlotCount));
   }
 
   /** See {@link DrainRateMeter#getDrainSlowdown}. */
-  synchronized double getDrainSlowdown() {
+  public synchronized double getDrainSlowdown() {
     return drainRate.getDrainSlowdown();
   }
 
-  synchronized void setSlotLimit(int slotCount) {
+  public synchronized void setSlotLimit(int slotCount) {
     advanceClock();
     slotLimit = Math.max(1, slotCount);
     grantSlots();
   }
 
   /** Call this periodically: it also notices short statements that have turned out long. */
-  synchronized void updateConnections(int newConnectionLimit, double newRoundTripSeconds) {
+  public synchronized void updateConnections(int newConnectionLimit, double newRoundTripSeconds) {
     advanceClock();
     connectionLimit = newConnectionLimit;
     roundTripSeconds = newRoundTripSeconds;
     grantSlots();
   }
 
-  synchronized int getSlotLimit() {
+  public synchronized int getSlotLimit() {
     return Math.min(slotLimit, connectionLimit);
   }
 
-  synchronized int getRunningCount() {
+  public synchronized int getRunningCount() {
     return runningSlots.size();
   }
 
-  synchronized int getFreeConnectionCount() {
-    return Math.max(0, connectionLimit - runningSlots.size() - queuedCount);
+  public synchronized int getFreeConnectionCount() {
+    return Math.max(0, connectionLimit - runningSlots.size() - queuedSlots.size());
   }
 
-  synchronized int getQueuedCount() {
-    return queuedCount;
+  public synchronized int getQueuedCount() {
+    return queuedSlots.size();
   }
 
   private synchronized void releaseSlot(Slot slot) {
@@ -186,15 +200,17 @@ final class SlotScheduler {
     }
     advanceClock();
     if (runningSlots.remove(slot)) {
-      if (slot.isFinished) {
+      if (slot.finishedCount > 0) {
         drainRate.recordCompletion(
-            requireNonNull(slot.startReading), slot.idleSeconds, queuedCount);
+            requireNonNull(slot.startReading),
+            slot.idleSeconds * slot.finishedCount,
+            queuedSlots.size());
         getTransferBudget(slot.isExpectedLong()).recordCompletion(clock.getAsLong());
       }
       user.runningCount--;
       usedConnectionCount -= slot.connectionShare;
     } else if (user.getQueue(slot.isExpectedLong()).remove(slot)) {
-      queuedCount--;
+      queuedSlots.remove(slot);
     }
     if (user.runningCount == 0 && user.shortSlots.isEmpty() && user.longSlots.isEmpty()) {
       users.remove(slot.user);
@@ -203,7 +219,7 @@ final class SlotScheduler {
   }
 
   private void advanceClock() {
-    drainRate.advanceClock(clock.getAsLong(), runningSlots.size(), queuedCount);
+    drainRate.advanceClock(clock.getAsLong(), runningSlots.size(), queuedSlots.size());
   }
 
   private TransferBudget getTransferBudget(boolean isLong) {
@@ -219,16 +235,22 @@ final class SlotScheduler {
   }
 
   private void grantSlots() {
-    while (queuedCount > 0 && usedConnectionCount < connectionLimit) {
-      Slot slot = chooseNextSlot();
-      if (slot == null || usedConnectionCount + slot.connectionShare > connectionLimit) {
+    while (!queuedSlots.isEmpty() && usedConnectionCount < connectionLimit) {
+      Slot nextInTurn = chooseNextSlot();
+      if (nextInTurn == null) {
         return;
       }
+      boolean isOvertaken = canOvertake(queuedSlots.first(), nextInTurn);
+      Slot slot = isOvertaken ? queuedSlots.first() : nextInTurn;
+      if (usedConnectionCount + slot.connectionShare > connectionLimit) {
+        return;
+      }
+      overtakingSeconds = isOvertaken ? overtakingSeconds + slot.idleSeconds : 0;
+      queuedSlots.remove(slot);
       UserQueue user = requireNonNull(users.get(slot.user));
       user.getQueue(slot.isExpectedLong()).remove(slot);
       user.runningCount++;
       usedConnectionCount += slot.connectionShare;
-      queuedCount--;
       slot.startNanos = clock.getAsLong();
       slot.startReading = drainRate.getReading();
       runningSlots.add(slot);
@@ -236,13 +258,22 @@ final class SlotScheduler {
     }
   }
 
+  private boolean canOvertake(Slot slot, Slot nextInTurn) {
+    return MIN_OVERTAKING_RATIO * slot.idleSeconds <= nextInTurn.idleSeconds
+        && overtakingSeconds + slot.idleSeconds <= nextInTurn.idleSeconds
+        && requireNonNull(users.get(slot.user)).runningCount
+            <= requireNonNull(users.get(nextInTurn.user)).runningCount;
+  }
+
   private @Nullable Slot chooseNextSlot() {
     long nowNanos = clock.getAsLong();
     int longCount = 0;
     double shortWeight = 0;
+    long youngestLongNanos = Long.MAX_VALUE;
     for (Slot slot : runningSlots) {
       if (slot.isExpectedLong() || nowNanos - slot.startNanos > MAX_SHORT_RUNNING_NANOS) {
         longCount++;
+        youngestLongNanos = Math.min(youngestLongNanos, nowNanos - slot.startNanos);
       } else {
         shortWeight += slot.idleSeconds / (slot.idleSeconds + roundTripSeconds);
       }
@@ -251,6 +282,9 @@ final class SlotScheduler {
     boolean hasFreeSlot = longCount + shortWeight < limit;
     boolean admitsLong = hasFreeSlot && longCount < getLongSlotLimit();
     boolean admitsShort = hasFreeSlot || shortWeight < getReservedSlotCount();
+    boolean hasExtraSlot =
+        youngestLongNanos > MAX_SHORT_RUNNING_NANOS
+            && longCount < Math.min(2 * limit, connectionLimit - getReservedSlotCount());
     Slot best = null;
     int bestRunningCount = Integer.MAX_VALUE;
     for (UserQueue user : users.values()) {
@@ -258,7 +292,14 @@ final class SlotScheduler {
       boolean isAboveShare = longCount >= limit && user.runningCount >= limit;
       for (boolean isLong : new boolean[] {false, true}) {
         NavigableSet<Slot> queue = user.getQueue(isLong);
-        if (queue.isEmpty() || isAboveShare || !(isLong ? admitsLong : admitsShort)) {
+        if (queue.isEmpty() || isAboveShare) {
+          continue;
+        }
+        // Long statements may run for hours, and must not hold up another user or a brief one.
+        boolean deservesExtraSlot =
+            user.runningCount == 0
+                || MIN_OVERTAKING_RATIO * queue.first().idleSeconds * 1e9 < youngestLongNanos;
+        if (!(isLong ? admitsLong || (hasExtraSlot && deservesExtraSlot) : admitsShort)) {
           continue;
         }
         if (best == null

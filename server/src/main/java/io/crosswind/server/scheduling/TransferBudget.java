@@ -1,4 +1,4 @@
-package io.crosswind.server.source;
+package io.crosswind.server.scheduling;
 
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,4 +1,4 @@
-package io.crosswind.server.source;
+package io.crosswind.server.scheduling;
 
 /**
  * The statements that wait for the first slot of a lease.

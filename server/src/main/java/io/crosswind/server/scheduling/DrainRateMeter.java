@@ -1,4 +1,4 @@
-package io.crosswind.server.source;
+package io.crosswind.server.scheduling;
 
 /**
  * Measures how fast one server works off its queue, in the units in which its backlog is counted.

@@ -1,8 +1,10 @@
-package io.crosswind.server.source;
+package io.crosswind.server.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
-import io.crosswind.server.source.SlotScheduler.Slot;
+import io.crosswind.server.scheduling.SlotScheduler.Slot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -27,6 +29,88 @@ class SlotSchedulerTest {
         .filteredOn(SlotSchedulerTest::isGranted)
         .hasSize(6);
     assertThat(requestSlots("a", SHORT_SECONDS, 1)).allMatch(SlotSchedulerTest::isGranted);
+  }
+
+  @Test
+  void lookupsOvertakeAnOldQueueWithAtMostHalfOfTheWork() {
+    scheduler.updateConnections(1, 0);
+    List<Slot> scans = requestSlots("a", 0.0105, 100);
+    clock.addAndGet(Duration.ofSeconds(10).toNanos());
+    List<Slot> lookups = requestSlots("a", SHORT_SECONDS, 6);
+
+    scans.getFirst().close();
+    for (Slot lookup : lookups.subList(0, 5)) {
+      assertThat(isGranted(lookup)).isTrue();
+      lookup.close();
+    }
+    assertThat(isGranted(lookups.getLast())).isFalse();
+    assertThat(isGranted(scans.get(1))).isTrue();
+  }
+
+  @Test
+  void measuresTheDrainRateOnlyBehindAQueue() {
+    scheduler.updateConnections(2, 0);
+    for (int index = 0; index < 20; index++) {
+      finishSlot(requestSlots("a", 0.01, 1).getFirst(), 30);
+    }
+    assertThat(scheduler.getDrainSlowdown()).isZero();
+
+    requestSlots("a", 0.01, 60).subList(0, 50).forEach(slot -> finishSlot(slot, 30));
+    assertThat(scheduler.getDrainSlowdown()).isCloseTo(3, within(0.1));
+
+    clock.addAndGet(Duration.ofMinutes(1).toNanos());
+    scheduler.updateConnections(2, 0);
+    assertThat(scheduler.getDrainSlowdown()).isZero();
+  }
+
+  @Test
+  void idleServerAcceptsOneTransferForEachFreeSlot() {
+    scheduler.updateConnections(3, 0);
+
+    assertThat(countAcceptedTransfers(5)).isEqualTo(3);
+  }
+
+  @Test
+  void busyServerAcceptsOneOlderTransferForEachCompletion() {
+    scheduler.updateConnections(2, 0);
+    List<Slot> slots = requestSlots("a", SHORT_SECONDS, 10);
+    clock.addAndGet(Duration.ofMillis(900).toNanos());
+    assertThat(countAcceptedTransfers(5)).isZero();
+
+    slots.subList(0, 2).forEach(slot -> finishSlot(slot, 1));
+    assertThat(countAcceptedTransfers(0.5)).isZero();
+    assertThat(countAcceptedTransfers(5)).isEqualTo(2);
+  }
+
+  private long countAcceptedTransfers(double ageSeconds) {
+    return Stream.generate(() -> new QueuedWork("a", SHORT_SECONDS, 0, ageSeconds))
+        .limit(100)
+        .filter(scheduler::acceptTransfer)
+        .count();
+  }
+
+  private void finishSlot(Slot slot, long elapsedMillis) {
+    clock.addAndGet(Duration.ofMillis(elapsedMillis).toNanos());
+    slot.markFinished(1);
+    slot.close();
+  }
+
+  @Test
+  void endlessStatementsHoldUpNeitherAnotherUserNorABriefStatement() {
+    scheduler.setSlotLimit(4);
+    scheduler.updateConnections(17, 0);
+    List<Slot> endless = requestSlots("runaway", 1e6, 10);
+    Slot brief = requestSlots("runaway", 0.2, 1).getFirst();
+    List<Slot> others = requestSlots("other", LONG_SECONDS, 2);
+    assertThat(isGranted(brief) || isGranted(others.getFirst())).isFalse();
+
+    clock.addAndGet(Duration.ofSeconds(2).toNanos());
+    scheduler.updateConnections(17, 0);
+    assertThat(others).map(SlotSchedulerTest::isGranted).containsExactly(true, false);
+    clock.addAndGet(Duration.ofSeconds(2).toNanos());
+    scheduler.updateConnections(17, 0);
+    assertThat(isGranted(brief)).isTrue();
+    assertThat(endless).filteredOn(SlotSchedulerTest::isGranted).hasSize(3);
   }
 
   @Test

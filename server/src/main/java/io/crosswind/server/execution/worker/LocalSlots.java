@@ -1,0 +1,33 @@
+package io.crosswind.server.execution.worker;
+
+import io.crosswind.server.scheduling.SlotScheduler;
+
+/** Queues the stages of the node's private PostgreSQL by the same rules as those of a source. */
+public final class LocalSlots {
+  private static final int MIN_LONG_STAGE_COUNT = 4;
+
+  private final SlotScheduler scheduler = new SlotScheduler(System::nanoTime);
+  private final int connectionCount;
+
+  /** Long stages can fill every core, and short ones get a third as many slots again. */
+  public LocalSlots(int coreCount) {
+    int slotCount = Math.max(MIN_LONG_STAGE_COUNT, coreCount) * 4 / 3;
+    connectionCount = 2 * slotCount;
+    scheduler.setSlotLimit(slotCount);
+    checkRunningStages();
+  }
+
+  /** Returns the most stages that ever run at once. */
+  public int getConnectionCount() {
+    return connectionCount;
+  }
+
+  SlotScheduler.Slot requestSlot(String user, double idleSeconds) {
+    return scheduler.requestSlot(user, idleSeconds, 1, System.nanoTime());
+  }
+
+  /** Call this periodically, so that stages which have turned out long free their slots. */
+  void checkRunningStages() {
+    scheduler.updateConnections(connectionCount, 0);
+  }
+}

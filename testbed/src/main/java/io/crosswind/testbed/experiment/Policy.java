@@ -1,0 +1,41 @@
+package io.crosswind.testbed.experiment;
+
+import java.util.List;
+import java.util.Map;
+
+/** A set of the remedies against herds that are on. */
+enum Policy {
+  GREEDY("Greedy, on a view up to 2 s old", ""),
+  RANDOM_TIES("Old view, random ties", "random_ties"),
+  LATE_BINDING("Old view, late binding", "late_binding"),
+  LIVE_BACKLOG("Live backlog, random ties", "live_backlog random_ties"),
+  DRAIN_RATE("Live backlog, random ties, drain rate", "live_backlog random_ties drain_rate"),
+  UNSHARED(
+      "Live backlog, random ties, drain rate, late binding",
+      "live_backlog random_ties drain_rate late_binding"),
+  UNMERGED(
+      "All remedies but merged scans",
+      "live_backlog random_ties drain_rate late_binding shared_snapshots"),
+  ALL(
+      "All remedies",
+      "live_backlog random_ties drain_rate late_binding shared_snapshots merged_scans");
+
+  private final String title;
+  private final String remedies;
+
+  Policy(String title, String remedies) {
+    this.title = title;
+    this.remedies = remedies;
+  }
+
+  String getTitle() {
+    return title;
+  }
+
+  /** Reconfigures the running cluster, and prints the title. */
+  void applyTo(Session session) {
+    session.configurePlanner(
+        Map.of("herd_remedies", remedies.isEmpty() ? List.of() : List.of(remedies.split(" "))));
+    System.out.println(title);
+  }
+}
