@@ -106,6 +106,14 @@ public final class ClusterCostModel implements CostModel {
   }
 
   @Override
+  public double predictLossRiskSeconds(String fromNode, String toNode, double byteCount) {
+    double wireByteCount = computeWireByteCount(byteCount);
+    return fromNode.equals(toNode)
+        ? 0
+        : findRoute(fromNode, toNode, wireByteCount).link().predictLossRiskSeconds(wireByteCount);
+  }
+
+  @Override
   public Prediction predictPlan(Plan plan, ExecutionProgress progress) {
     return new PlanSimulator(this, progress).simulatePlan(plan);
   }

@@ -34,6 +34,9 @@ public interface CostModel {
    */
   double predictTransferSeconds(String fromNode, String toNode, double byteCount);
 
+  /** Returns {@link LinkState#predictLossRiskSeconds} for uncompressed text between nodes. */
+  double predictLossRiskSeconds(String fromNode, String toNode, double byteCount);
+
   /** Simulates what is left of a bound plan, including the dispatch of stages that are new. */
   Prediction predictPlan(Plan plan, ExecutionProgress progress);
 }

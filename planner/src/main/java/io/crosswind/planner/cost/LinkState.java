@@ -26,6 +26,9 @@ public record LinkState(
 
   private static final double SEGMENT_BYTE_COUNT = 1400;
 
+  /** A quiet link carries too few segments to tell this loss rate from 0. */
+  private static final double UNSEEN_LOSS_RATE = 0.002;
+
   /** Returns an idle path without loss, on which TCP has already reached the full rate. */
   public static LinkState of(double roundTripSeconds, double bytesPerSecond) {
     return new LinkState(true, roundTripSeconds, bytesPerSecond, bytesPerSecond, 0, 0, 0.1);
@@ -41,6 +44,14 @@ public record LinkState(
     // A lost segment holds back the stream for about one round trip. Losses in one window overlap.
     double lossProbability = 1 - Math.exp(-lossRate * Math.ceil(byteCount / SEGMENT_BYTE_COUNT));
     return roundTripSeconds * (0.5 + lossProbability) + predictRampUpSeconds(byteCount);
+  }
+
+  /**
+   * Returns the expected delay from losses that the measured rate does not show yet. It is part of
+   * a plan's objective and not of its estimate, because it moves the tail and not the median.
+   */
+  public double predictLossRiskSeconds(double byteCount) {
+    return roundTripSeconds * -Math.expm1(-UNSEEN_LOSS_RATE * byteCount / SEGMENT_BYTE_COUNT);
   }
 
   /** Returns the time lost while the sender's rate is below {@code bytesPerSecond}. */

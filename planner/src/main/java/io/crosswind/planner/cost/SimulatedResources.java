@@ -86,7 +86,8 @@ final class SimulatedResources {
     SharedResource pipe = pipes.computeIfAbsent(regions, _ -> createPipe(link));
     imposedDelaySeconds +=
         (LINK_SECOND_PRICE * byteCount + Math.min(byteCount, link.queuedByteCount()))
-            / link.bytesPerSecond();
+                / link.bytesPerSecond()
+            + link.predictLossRiskSeconds(byteCount);
     return new SimulatedFlow(
         events,
         pipe,

@@ -24,9 +24,10 @@ import java.util.Optional;
  */
 record GatewayFilter(Map<Integer, Integer> columnsByKeySource, boolean isBloom) {
   /** The uncompressed text that takes as long on a link as one key's part of a Bloom filter. */
-  private static final double BLOOM_TEXT_BYTES_PER_KEY = 6;
+  private static final double BLOOM_TEXT_BYTES_PER_KEY = 7;
 
-  static final double BLOOM_FALSE_POSITIVE_RATE = 0.01;
+  /** Of one filter. A row is tested against the filter of each node that has keys. */
+  private static final double BLOOM_FALSE_POSITIVE_RATE = 0.005;
 
   /** Returns the exact filter for the largest key set of {@code step} that a gateway can apply. */
   static Optional<GatewayFilter> findFilter(QueryContext context, Step step) {
@@ -106,6 +107,15 @@ record GatewayFilter(Map<Integer, Integer> columnsByKeySource, boolean isBloom) 
       combinationCount *= keys.getValues().distinctCount();
     }
     return Math.min(combinationCount, getKeyStep(step).rows().rowCount());
+  }
+
+  /** Returns the fraction of the rows without a key that pass. */
+  double computeFalsePositiveRate(Step step) {
+    return isBloom
+        ? BLOOM_FALSE_POSITIVE_RATE
+            * (double)
+                getKeyStep(step).locations().stream().map(Step.Location::node).distinct().count()
+        : 0;
   }
 
   /** Returns what each gateway receives, as uncompressed text. */

@@ -176,8 +176,7 @@ final class StepEvaluator {
       Step step, Map<Integer, Step.Keys> keys, RowEstimate exactRows, Step.Filtering filtering) {
     GatewayFilter filter = filtering.filter();
     Work scanned = filtering.scan().prior();
-    double falseRowCount =
-        filter.isBloom() ? GatewayFilter.BLOOM_FALSE_POSITIVE_RATE * scanned.rowCount() : 0;
+    double falseRowCount = filter.computeFalsePositiveRate(step) * scanned.rowCount();
     RowEstimate rows = exactRows.scaleRows(1 + falseRowCount / exactRows.rowCount());
     Work prior =
         new Work(
@@ -237,8 +236,7 @@ final class StepEvaluator {
               Observations.listDeliveredNodes(dispatched)));
       costSeconds +=
           remaining
-              * (LINK_WEIGHT * predictLinkSeconds(keyStep, keyByteCount, scanned.node())
-                  + WORK_WEIGHT * runSeconds);
+              * (computeLinkCost(keyStep, keyByteCount, scanned.node()) + WORK_WEIGHT * runSeconds);
     }
     return finishStep(step, locations, costSeconds);
   }
@@ -398,15 +396,15 @@ final class StepEvaluator {
             ? costModel.predictTransferSeconds(costModel.getCoordinatorNode(), node, MESSAGE_BYTES)
             : 0;
     double inputByteCount = 0;
-    double linkSeconds = 0;
+    double linkCost = 0;
     for (Step input : step.inputs().values()) {
       startSeconds = Math.max(startSeconds, predictArrival(input, input.getByteCount(), node));
-      linkSeconds += predictLinkSeconds(input, input.getByteCount(), node);
+      linkCost += computeLinkCost(input, input.getByteCount(), node);
       inputByteCount += input.getByteCount();
     }
     for (Step.Keys keys : step.listSentKeys()) {
       startSeconds = Math.max(startSeconds, predictArrival(keys.step(), keys.getByteCount(), node));
-      linkSeconds += predictLinkSeconds(keys.step(), keys.getByteCount(), node);
+      linkCost += computeLinkCost(keys.step(), keys.getByteCount(), node);
       inputByteCount += keys.getByteCount();
     }
     double runSeconds =
@@ -418,8 +416,9 @@ final class StepEvaluator {
         && inputByteCount + step.expected().byteCount() > MESSAGE_BYTES) {
       // The path from a gateway to its servers may be a WAN link too.
       Work withoutRows = new Work(0, 0, step.expected().idleSeconds());
-      linkSeconds +=
-          serverCount
+      linkCost +=
+          LINK_WEIGHT
+              * serverCount
               * Math.max(0, runSeconds - costModel.predictStageSeconds(site, withoutRows, 0));
     }
     double remaining = runSeconds == 0 ? 1 : observations.getRemainingFraction(step.key(), site);
@@ -427,7 +426,7 @@ final class StepEvaluator {
     return new Placement(
         new Step.Location(
             node, share, nodeShare, finishSeconds, Observations.listDeliveredNodes(dispatched)),
-        LINK_WEIGHT * remaining * linkSeconds,
+        remaining * linkCost,
         WORK_WEIGHT * remaining * step.expected().idleSeconds());
   }
 
@@ -476,14 +475,17 @@ final class StepEvaluator {
     return meanSeconds;
   }
 
-  /** Returns for how long the transfer occupies links, not counting their latency. */
-  private double predictLinkSeconds(Step producer, double byteCount, String node) {
+  /** Returns what a transfer costs besides its latency: the links' time and the risk of a loss. */
+  private double computeLinkCost(Step producer, double byteCount, String node) {
     double seconds = 0;
     for (Step.Location location : producer.locations()) {
       if (byteCount > MESSAGE_BYTES && !location.deliveredNodes().contains(node)) {
+        double ownByteCount = byteCount * location.share();
         seconds +=
-            costModel.predictTransferSeconds(location.node(), node, byteCount * location.share())
-                - costModel.predictTransferSeconds(location.node(), node, MESSAGE_BYTES);
+            LINK_WEIGHT
+                    * (costModel.predictTransferSeconds(location.node(), node, ownByteCount)
+                        - costModel.predictTransferSeconds(location.node(), node, MESSAGE_BYTES))
+                + costModel.predictLossRiskSeconds(location.node(), node, ownByteCount);
       }
     }
     return Math.max(0, seconds);

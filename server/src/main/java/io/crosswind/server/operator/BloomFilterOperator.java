@@ -16,8 +16,8 @@ import java.util.List;
  * every key.
  */
 final class BloomFilterOperator {
-  /** With 6 bits set for each key, about 1% of the other keys pass. */
-  private static final int KEYS_PER_WORD = 5;
+  /** With 6 bits set for each key, about 0.5% of the other keys pass. */
+  private static final int KEYS_PER_WORD = 4;
 
   private static final int BITS_PER_KEY = 6;
   private static final int BIT_INDEX_BIT_COUNT = 6;

@@ -5,12 +5,17 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Builds configurations of loopback nodes for tests. */
 public final class TestConfigs {
   private static final int MIN_PORT = 10_000;
   private static final int MAX_PORT = 30_000;
+
+  /** A port is still free between its choice and its use, so it could be chosen twice. */
+  private static final Set<Integer> CHOSEN_PORTS = ConcurrentHashMap.newKeySet();
 
   private TestConfigs() {}
 
@@ -32,7 +37,9 @@ public final class TestConfigs {
     while (true) {
       int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return port;
+        if (CHOSEN_PORTS.add(port)) {
+          return port;
+        }
       } catch (IOException inUse) {
         // The next iteration tries another port.
       }

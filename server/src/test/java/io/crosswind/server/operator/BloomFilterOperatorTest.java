@@ -32,7 +32,7 @@ class BloomFilterOperatorTest {
     assertThat(countPassedRows(context, createRows(0, 2 * keyCount), filters))
         .isEqualTo(2 * keyCount);
     assertThat(countPassedRows(context, createRows(1_000_000, 1_100_000), filters))
-        .isLessThan(3_000);
+        .isLessThan(1_500);
   }
 
   @Test
