@@ -8,6 +8,7 @@ package io.crosswind.planner.cost;
  * @param modelSeconds the remainder that the models predicted, before calibration
  * @param logSpread the logarithm of the models' p90 divided by their median
  * @param concurrencyLevel 0 if few other queries had just started, and higher within a burst
+ * @param overheadScale how slow the coordinator was, as a factor of that level's overhead
  */
 public record QueryEstimate(
     double seconds,
@@ -16,4 +17,5 @@ public record QueryEstimate(
     double elapsedSeconds,
     double modelSeconds,
     double logSpread,
-    int concurrencyLevel) {}
+    int concurrencyLevel,
+    double overheadScale) {}

@@ -35,7 +35,12 @@ public final class EstimateCalibrator {
 
   private static final int MIN_SAMPLE_COUNT = 10;
 
-  /** The history of one level of concurrency. */
+  /** Below the median, because the relative error of an overestimate has no bound. */
+  private static final double BURST_OVERHEAD_QUANTILE = 0.35;
+
+  private static final double PREPARATION_GAIN = 1 / 16.0;
+
+  /** The history of one level of concurrency. Overheads are divided by their query's scale. */
   private record Level(
       SampleWindow commitSeconds, SampleWindow overheadSeconds, SampleWindow scores) {
     /** A burst's first queries to finish are its fastest, so its window must span a whole one. */
@@ -51,6 +56,9 @@ public final class EstimateCalibrator {
   private final Cache<Long, SampleWindow> logErrorsByShape =
       Caffeine.newBuilder().maximumSize(MAX_PLAN_SHAPE_COUNT).executor(Runnable::run).build();
 
+  /** The recent time of analysis and planning, which shows how long threads wait for a core. */
+  private double meanPreparationSeconds = DEFAULT_OVERHEAD_SECONDS;
+
   public void recordCommit(double seconds) {
     levels.get(findLevelIndex()).commitSeconds().addSample(seconds);
   }
@@ -58,6 +66,8 @@ public final class EstimateCalibrator {
   /** Records that the query with {@code estimate} was accepted. */
   public void recordStart(double nowSeconds, QueryEstimate estimate) {
     startSecondsByQuery.put(estimate, nowSeconds);
+    meanPreparationSeconds +=
+        PREPARATION_GAIN * (Math.max(1e-4, estimate.elapsedSeconds()) - meanPreparationSeconds);
   }
 
   /** A stored result is copied to a second node, which takes about as long as a commit. */
@@ -89,13 +99,17 @@ public final class EstimateCalibrator {
       remainingSeconds *= Math.exp(weight * median);
       logSpread += weight / 2 * (logErrors.computeQuantile(0.9, 0) - median - logSpread);
     }
+    double overheadScale = levelIndex == 0 ? 1 : Math.sqrt(meanPreparationSeconds);
     if (levelIndex > 0) {
       // Without a history, the wait for analysis and planning indicates that of the later steps.
       remainingSeconds +=
           level.overheadSeconds().getSampleCount() < MIN_SAMPLE_COUNT
               ? elapsedSeconds
               : Math.max(
-                  0, level.overheadSeconds().computeQuantile(0.5, 0) - getBaseOverheadSeconds());
+                  0,
+                  overheadScale
+                          * level.overheadSeconds().computeQuantile(BURST_OVERHEAD_QUANTILE, 0)
+                      - getBaseOverheadSeconds());
     }
     logSpread += MIN_LOG_SPREAD;
     double score =
@@ -109,7 +123,8 @@ public final class EstimateCalibrator {
         elapsedSeconds,
         modelSeconds,
         logSpread,
-        levelIndex);
+        levelIndex,
+        overheadScale);
   }
 
   public void recordQuery(QueryEstimate estimate, double actualSeconds) {
@@ -124,7 +139,9 @@ public final class EstimateCalibrator {
     if (estimate.concurrencyLevel() == 0 && findLevelIndex() > 0) {
       return; // A burst that began after this query has delayed it.
     }
-    level.overheadSeconds().addSample(remainingSeconds - estimate.modelSeconds());
+    level
+        .overheadSeconds()
+        .addSample((remainingSeconds - estimate.modelSeconds()) / estimate.overheadScale());
     if (estimate.concurrencyLevel() == 0) {
       logErrorsByShape
           .get(estimate.planShape(), _ -> new SampleWindow(15))

@@ -196,8 +196,10 @@ public final class SiteMonitor {
     advanceClock(nowSeconds);
     boolean isStep = load.recordProbe(nowSeconds, slowdown, ownStageCount);
     for (Sample sample : deferredSamples) {
-      // It is unknown how much of the stage ran before a step, so its time teaches nothing.
-      learnSample(nowSeconds, sample, !isStep);
+      // It is unknown how much of the stage ran before a step, so its time teaches nothing,
+      // unless its shape is so uncertain that the step is the smaller error.
+      learnSample(
+          nowSeconds, sample, !isStep || computeDeviation(sample) > MAX_LOAD_SAMPLE_DEVIATION);
     }
     deferredSamples.clear();
   }
