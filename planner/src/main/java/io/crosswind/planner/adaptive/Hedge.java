@@ -22,7 +22,8 @@ import java.util.Optional;
  * @param idleSeconds the expected work at the second server
  */
 public record Hedge(ServerMove move, String reason, double idleSeconds) {
-  private static final double LATENESS_FACTOR = 1.5;
+  private static final double MIN_LATENESS_FACTOR = 1.5;
+  private static final double LATENESS_DEVIATION_COUNT = 2.5;
   private static final double MIN_LATENESS_SECONDS = 0.1;
 
   /** Returns a hedge for the first late statement whose source has another usable copy. */
@@ -66,12 +67,16 @@ public record Hedge(ServerMove move, String reason, double idleSeconds) {
             .sum());
   }
 
-  /** Statistics alone are too often wrong for the lateness of an unlearned shape to mean much. */
+  /** A shape whose time varies is late only by a larger factor, and an unlearned one never. */
   private static boolean isLate(DispatchedStage stage, CostModel costModel) {
     WorkEstimate work = stage.stage().work();
+    double factor =
+        Math.max(
+            MIN_LATENESS_FACTOR,
+            Math.exp(LATENESS_DEVIATION_COUNT * costModel.getWorkLogDeviation(work.shape())));
     return stage.progress().state() == StageProgress.State.RUNNING
-        && RemainingWork.getAttainedSeconds(costModel, stage.stage().site(), stage.progress())
-            > LATENESS_FACTOR * work.expected().idleSeconds() + MIN_LATENESS_SECONDS
+        && RemainingWork.getAttainedSeconds(costModel, stage.stage(), stage.progress())
+            > factor * work.expected().idleSeconds() + MIN_LATENESS_SECONDS
         && !costModel.correctWork(work.shape(), work.prior()).equals(work.prior());
   }
 

@@ -30,6 +30,7 @@ public final class Replanner {
   /** The gain must also cover this fraction of the candidate's additional spread up to p90. */
   private static final double UNCERTAINTY_FRACTION = 0.5;
 
+  private static final double MIN_OVERTAKING_SECONDS = 0.5;
   private static final double REPORT_DELAY_SECONDS = 0.05;
   private static final double MAX_DEFERRAL_FRACTION = 0.5;
 
@@ -140,6 +141,8 @@ public final class Replanner {
         lastSearchSeconds = elapsedSeconds;
         return Optional.empty();
       }
+      // A plan that is on time is searched only if enough is left for another to overtake it.
+      hasUnsearchedChange &= remainder.seconds() > MIN_OVERTAKING_SECONDS;
       if (!ranges.hasSlipped(finishSeconds) && !isSearchDue(elapsedSeconds)) {
         return Optional.empty();
       }

@@ -119,6 +119,7 @@ public final class ClusterCostModel implements CostModel {
   }
 
   /** Returns a site's load. A site that has left the cluster is so slow that plans avoid it. */
+  @Override
   public LoadState getLoad(Site site) {
     return switch (site) {
       case Site.Server server -> getServer(server).load();
@@ -154,7 +155,8 @@ public final class ClusterCostModel implements CostModel {
         .orElse(1 / Math.max(MIN_CPU_FRACTION, 1 - typicalFraction));
   }
 
-  double getWorkLogDeviation(long shape) {
+  @Override
+  public double getWorkLogDeviation(long shape) {
     return workModel.getLogDeviation(shape);
   }
 

@@ -23,6 +23,11 @@ public interface CostModel {
    */
   WorkEstimate.Work correctWork(long shape, WorkEstimate.Work prior);
 
+  LoadState getLoad(Site site);
+
+  /** Returns the standard deviation of the logarithm of the idle seconds of {@code shape}. */
+  double getWorkLogDeviation(long shape);
+
   /** Returns the time to run a stage at {@code site} now, with its queue and its round trips. */
   double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount);
 

@@ -122,7 +122,7 @@ final class PlanSimulator {
             : RemainingWork.estimateWork(
                 stage.work().expected(),
                 simulated.progress,
-                RemainingWork.getAttainedSeconds(model, stage.site(), simulated.progress));
+                RemainingWork.getAttainedSeconds(model, stage, simulated.progress));
     simulated.isEmpty = isKnownEmpty(stage, simulated.progress);
     if (simulated.isEmpty) {
       simulated.work = new WorkEstimate.Work(0, 0, 0);

@@ -1,6 +1,7 @@
 package io.crosswind.planner.cost;
 
 import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 
@@ -8,6 +9,9 @@ import io.crosswind.planner.plan.WorkEstimate;
 public final class RemainingWork {
   /** The fraction of the attained work that is assumed to be left even when a stage is on time. */
   private static final double MIN_REMAINING_RATIO = 0.15;
+
+  /** The time in which the load model usually notices a step. */
+  private static final double MAX_DETECTION_SECONDS = 1.5;
 
   private RemainingWork() {}
 
@@ -24,15 +28,29 @@ public final class RemainingWork {
    * Returns the idle seconds of work that a stage has received, without the time that its rows have
    * spent between server and gateway. That time is measured only when a statement ends.
    */
-  public static double getAttainedSeconds(CostModel model, Site site, StageProgress progress) {
+  public static double getAttainedSeconds(CostModel model, Stage stage, StageProgress progress) {
+    Site site = stage.site();
     double pathSeconds =
         progress.state() == StageProgress.State.RUNNING && site instanceof Site.Server
             ? model.predictStageSeconds(
                 site, new WorkEstimate.Work(0, (double) progress.byteCount(), 0), 0)
             : progress.networkSeconds();
-    return pathSeconds >= progress.executionSeconds()
-        ? 0
-        : progress.attainedSeconds() * (1 - pathSeconds / progress.executionSeconds());
+    double serverSeconds = progress.executionSeconds() - pathSeconds;
+    if (serverSeconds <= 0) {
+      return 0;
+    }
+    double attainedSeconds =
+        progress.attainedSeconds() * serverSeconds / progress.executionSeconds();
+    double expectedSeconds = stage.work().expected().idleSeconds();
+    if (attainedSeconds <= expectedSeconds / 2 || progress.state() != StageProgress.State.RUNNING) {
+      return attainedSeconds;
+    }
+    // Load is noticed late, and until then the stage was credited the speed of an idle site.
+    double slowdown = model.getLoad(site).computeSlowdown(1);
+    double uncertainSeconds = Math.min(serverSeconds, MAX_DETECTION_SECONDS) * (1 - 1 / slowdown);
+    return Math.max(
+        Math.min(attainedSeconds, Math.max(expectedSeconds / 2, serverSeconds / slowdown)),
+        attainedSeconds - uncertainSeconds);
   }
 
   /** Returns the total output and the remaining idle seconds of a stage. */

@@ -1,18 +1,18 @@
 package io.crosswind.planner.estimation;
 
 /** A budget that refills at a rate. Spending may overdraw it; the debt is repaid first. */
-final class TokenBucket {
+public final class TokenBucket {
   private final double capacity;
   private double balance;
   private double updateSeconds = Double.NaN;
 
-  TokenBucket(double capacity) {
+  public TokenBucket(double capacity) {
     this.capacity = capacity;
     balance = capacity;
   }
 
   /** Adds the tokens earned since the last call and returns the balance. */
-  double refillTokens(double nowSeconds, double tokensPerSecond) {
+  public double refillTokens(double nowSeconds, double tokensPerSecond) {
     if (!Double.isNaN(updateSeconds)) {
       balance = Math.min(capacity, balance + (nowSeconds - updateSeconds) * tokensPerSecond);
     }
@@ -24,7 +24,7 @@ final class TokenBucket {
     balance = Math.min(capacity, balance + tokenCount);
   }
 
-  void spendTokens(double tokenCount) {
+  public void spendTokens(double tokenCount) {
     balance -= tokenCount;
   }
 }

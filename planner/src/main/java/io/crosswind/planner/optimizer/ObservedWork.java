@@ -125,7 +125,7 @@ final class ObservedWork {
   }
 
   private double getAttainedSeconds(DispatchedStage stage) {
-    return RemainingWork.getAttainedSeconds(costModel, stage.stage().site(), stage.progress());
+    return RemainingWork.getAttainedSeconds(costModel, stage.stage(), stage.progress());
   }
 
   private static double sumPriorSeconds(List<DispatchedStage> stages) {

@@ -102,7 +102,12 @@ final class SearchedPlanSpace implements PlanSpace {
       ReductionSearch search = new ReductionSearch(previousChoice.graph(), evaluator);
       candidates.add(search.improvePlan(search.evaluatePlan(previousChoice.reducers())));
     }
-    candidates.addAll(searchGraphs(evaluator));
+    // Another decomposition abandons most of what runs, which a short remainder cannot repay.
+    if (candidates.isEmpty()
+        || progress.stages().isEmpty()
+        || candidates.getFirst().objective() > MIN_FULL_SEARCH_SECONDS) {
+      candidates.addAll(searchGraphs(evaluator));
+    }
     Candidate best = Collections.min(candidates, Comparator.comparingDouble(Candidate::objective));
     Map<String, Site.Server> servers = selector.chooseServersForPlan(best.getRoot());
     if (!servers.equals(evaluator.servers)) {

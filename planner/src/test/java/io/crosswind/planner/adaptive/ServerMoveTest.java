@@ -52,9 +52,11 @@ class ServerMoveTest {
 
   @Test
   void hedgesLearnedStatementOnlyOnceItIsLate() {
-    workModel.recordWork(SHAPE, PRIOR, LEARNED, 1);
+    for (int count = 0; count < 50; count++) {
+      workModel.recordWork(SHAPE, PRIOR, LEARNED, 1);
+    }
     assertThat(findHedge(1.5, 0)).isEmpty();
-    assertThat(findHedge(1.7, 0).orElseThrow().move().target().server()).isEqualTo("first_r1");
+    assertThat(findHedge(2, 0).orElseThrow().move().target().server()).isEqualTo("first_r1");
   }
 
   @Test

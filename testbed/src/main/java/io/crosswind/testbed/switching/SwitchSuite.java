@@ -26,7 +26,7 @@ final class SwitchSuite implements AutoCloseable {
   /** A link's model forgets a collapse only after a probe, which its budget delays. */
   private static final Duration LINK_RECOVERY_TIME = Duration.ofSeconds(8);
 
-  private static final int LEARNING_RUN_COUNT = 3;
+  private static final int LEARNING_RUN_COUNT = 4;
 
   /** Queries this long are run only once to teach the work model. */
   private static final int MIN_LONG_QUERY_SECONDS = 30;
@@ -63,7 +63,7 @@ final class SwitchSuite implements AutoCloseable {
   void measureWrongEstimate(WrongEstimate estimate) throws IOException, InterruptedException {
     runQuery(estimate + "-warm-up", new Query(estimate.formatSql(0)), Disturbance.NONE);
     for (int index = 1; index <= parameters.runCount(); index++) {
-      var query = new Query(estimate.formatSql(index), estimate.formatSql(0));
+      var query = new Query(estimate.formatSql(index), estimate.formatSql(1));
       table.addRun(
           estimate.name(), mode.name(), runQuery(estimate + "-" + index, query, Disturbance.NONE));
       if (isKnownMeasured()) {

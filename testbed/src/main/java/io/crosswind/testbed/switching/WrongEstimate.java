@@ -22,17 +22,20 @@ enum WrongEstimate {
   /** The 20 keys arrive during a long scan, whose remaining chunks should become lookups. */
   FEW_KEYS_ARRIVE_LATE(
       """
-      SELECT e.id, a.tier FROM accounts a JOIN events e ON e.account_id = a.id
-      WHERE a.id %% 10000 + length(md5(repeat(a.name, 200))) NOT BETWEEN 0 AND 10030
-        AND length(repeat(e.token, 8)) + e.amount = 257 %s\
+      SELECT e.id, a.tier FROM events e JOIN (
+        SELECT a.id, a.tier FROM accounts a
+        WHERE a.id %% 10000 + length(md5(repeat(a.name, 320))) NOT BETWEEN 0 AND %2$d + 32 %1$s
+        LIMIT 200000) a ON e.account_id = a.id
+      WHERE length(repeat(e.token, 20)) + e.amount < 645\
       """),
 
   /** No account passes the filter, so the long scan beside it should be cancelled. */
   EMPTY_INPUT(
       """
-      SELECT e.id, a.tier FROM accounts a JOIN events e ON e.account_id = a.id
-      WHERE a.id %% 10000 NOT BETWEEN 0 AND 9999
-        AND length(repeat(e.token, 8)) + e.amount = 257 %s\
+      SELECT e.id, a.tier FROM events e JOIN (
+        SELECT a.id, a.tier FROM accounts a WHERE a.id %% 10000 NOT BETWEEN 0 AND %2$d + 1 %1$s
+        LIMIT 200000) a ON e.account_id = a.id
+      WHERE length(repeat(e.token, 20)) + e.amount < 645\
       """),
 
   /** Account 1 has a tenth of all events, and its name does not show that. */
@@ -48,11 +51,15 @@ enum WrongEstimate {
     this.template = template;
   }
 
-  /** Each {@code shapeIndex} gives the same answer and a shape that the work model has not seen. */
+  /**
+   * Each {@code shapeIndex} from 1 on gives the same answer, and a filter on accounts that the work
+   * model has not seen. Index 0 is the warm-up, in which the late and the empty input have rows.
+   */
   String formatSql(int shapeIndex) {
     return template.formatted(
         IntStream.rangeClosed(1, shapeIndex)
-            .mapToObj(index -> "AND a.risk > -%1$d AND e.amount > -%1$d ".formatted(index))
-            .collect(Collectors.joining()));
+            .mapToObj(index -> "AND a.risk > -%d ".formatted(index))
+            .collect(Collectors.joining()),
+        shapeIndex == 0 ? 0 : 9998);
   }
 }

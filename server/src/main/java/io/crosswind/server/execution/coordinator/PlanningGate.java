@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.estimation.TokenBucket;
 import io.crosswind.server.config.LimitsConfig;
 import java.time.Duration;
 import java.util.Optional;
@@ -20,6 +21,11 @@ final class PlanningGate {
   private static final Semaphore SEARCHES = new Semaphore(Math.max(1, CORE_COUNT * 3 / 4), true);
   private static final Semaphore REVIEWS = new Semaphore(Math.max(1, CORE_COUNT / 4));
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The share of the cores that reviews may use. In a burst, every query is late. */
+  private static final double REVIEW_CPU_FRACTION = 0.02;
+
+  private static final TokenBucket REVIEW_SECONDS = new TokenBucket(0.2);
 
   private PlanningGate() {}
 
@@ -40,22 +46,36 @@ final class PlanningGate {
     }
   }
 
-  /** Reviews a running plan, unless that would delay a search; its next safe point tries again. */
+  /**
+   * Reviews a running plan, unless that would delay a search or exceed the budget; its next safe
+   * point tries again.
+   */
   static <T> Optional<T> tryRunReview(Supplier<Optional<T>> review) {
-    if (SEARCHES.hasQueuedThreads() || !REVIEWS.tryAcquire()) {
+    if (SEARCHES.hasQueuedThreads() || !hasReviewBudget() || !REVIEWS.tryAcquire()) {
       return Optional.empty();
     }
     try {
       if (!SEARCHES.tryAcquire()) {
         return Optional.empty();
       }
+      long startNanos = System.nanoTime();
       try {
         return review.get();
       } finally {
+        chargeReview(System.nanoTime() - startNanos);
         SEARCHES.release();
       }
     } finally {
       REVIEWS.release();
     }
+  }
+
+  private static synchronized boolean hasReviewBudget() {
+    return REVIEW_SECONDS.refillTokens(System.nanoTime() / 1e9, REVIEW_CPU_FRACTION * CORE_COUNT)
+        > 0;
+  }
+
+  private static synchronized void chargeReview(long nanos) {
+    REVIEW_SECONDS.spendTokens(nanos / 1e9);
   }
 }
