@@ -1,6 +1,8 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Operation.AggregateFunction;
+import io.crosswind.planner.plan.Scalar;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
@@ -10,12 +12,16 @@ import io.crosswind.planner.sql.Expression.Constant;
 import io.crosswind.planner.sql.Expression.Operator;
 import io.crosswind.planner.sql.Expression.Template;
 import io.crosswind.planner.sql.Expressions;
+import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.Select;
 import io.crosswind.planner.sql.Trees;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +38,16 @@ final class AggregateLowering {
   private final QueryContext context;
   private final String alias;
   final Map<Partial, Column> partialColumns = new LinkedHashMap<>();
+
+  /** The columns that stand for arithmetic in the arguments of aggregates. */
+  final Map<Scalar, Column> computedColumns = new LinkedHashMap<>();
+
+  private final ScalarLowering scalars;
   private boolean isValid = true;
 
   /** The partial aggregates become columns of the entry {@code alias}. */
-  AggregateLowering(QueryContext context, String alias) {
+  AggregateLowering(QueryContext context, String alias, ScalarLowering scalars) {
+    this.scalars = scalars;
     this.context = context;
     this.alias = alias;
   }
@@ -48,6 +60,66 @@ final class AggregateLowering {
     }
     Select residual = Trees.mapOutputExpressions(block, this::rewriteOutput);
     return isValid ? Optional.of(residual) : Optional.empty();
+  }
+
+  /**
+   * Returns the bounds that HAVING sets on partial aggregates. They apply only if each group of
+   * {@code residual} is one group of the Java aggregate, whose output has {@code groupColumns}
+   * first.
+   */
+  List<Operation.Bound> listBounds(Select residual, List<Expression> groupColumns) {
+    Query.Grouping grouping = Objects.requireNonNull(residual.grouping());
+    if (grouping.hasSets()
+        || groupColumns.isEmpty()
+        || !grouping.keys().containsAll(groupColumns)
+        || !groupColumns.stream()
+            .map(context.types::getType)
+            .allMatch(context.types::isByteComparable)) {
+      return List.of();
+    }
+    List<Column> outputs = List.copyOf(partialColumns.values());
+    List<Operation.Bound> bounds = new ArrayList<>();
+    for (Expression conjunct : grouping.having()) {
+      if (conjunct instanceof Operator(var symbol, var left, var right)
+          && findPartialColumn(left).filter(outputs::contains).isPresent()) {
+        int index = groupColumns.size() + outputs.indexOf(findPartialColumn(left).orElseThrow());
+        ScalarLowering.findDecimal(right)
+            .ifPresent(decimal -> {
+              if (Set.of(">", ">=", "=").contains(symbol)) {
+                bounds.add(new Operation.Bound(index, true, decimal));
+              }
+              if (Set.of("<", "<=", "=").contains(symbol)) {
+                bounds.add(new Operation.Bound(index, false, decimal));
+              }
+            });
+      }
+    }
+    return bounds;
+  }
+
+  /** Returns the column whose value {@code expression} has for a group of one row, unless NULL. */
+  private static Optional<Column> findPartialColumn(Expression expression) {
+    if (expression instanceof Cast(var operand, var type) && type.equals("numeric")) {
+      return findPartialColumn(operand);
+    }
+    // Only sums of integers and counts are cast to bigint directly.
+    Expression value =
+        expression instanceof Cast(Call call, var type)
+                && type.equals("bigint")
+                && !call.name().matches("min|max")
+            ? call
+            : expression;
+    if (value instanceof Call call
+        && call.name().equals("COALESCE")
+        && call.arguments().getFirst() instanceof Call sum
+        && sum.name().equals("sum")) {
+      value = sum;
+    }
+    return value instanceof Call call
+            && call.name().matches("sum|min|max")
+            && call.arguments().getFirst() instanceof Column column
+        ? Optional.of(column)
+        : Optional.empty();
   }
 
   ValueType getType(Partial partial) {
@@ -79,14 +151,8 @@ final class AggregateLowering {
         return combineCounts(new Partial(AggregateFunction.COUNT, column));
       }
       if (Types.isExactNumber(context.types.getType(column))) {
-        Partial sum = new Partial(AggregateFunction.SUM, column);
-        if (call.name().equals("sum")) {
-          return new Cast(combinePartials("sum", sum), context.types.getType(call).name());
-        } else if (call.name().equals("avg")) {
-          return new Operator(
-              "/",
-              combinePartials("sum", sum),
-              combinePartials("sum", new Partial(AggregateFunction.COUNT, column)));
+        if (call.name().equals("sum") || call.name().equals("avg")) {
+          return combineSums(call, column);
         } else if (isExtreme) {
           return combinePartials(
               call.name(),
@@ -96,9 +162,33 @@ final class AggregateLowering {
         }
       }
     }
+    if (isPlain && (call.name().equals("sum") || call.name().equals("avg"))) {
+      Column argument =
+          scalars
+              .lowerNumber(call.arguments().getFirst())
+              .map(this::getComputedColumn)
+              .orElse(null);
+      if (argument != null) {
+        return combineSums(call, argument);
+      }
+    }
     // An aggregate that ignores duplicates stays as it is, and its columns become group columns.
     isValid &= call.isDistinct() || isExtreme;
     return call;
+  }
+
+  private Column getComputedColumn(Scalar scalar) {
+    return computedColumns.computeIfAbsent(
+        scalar, _ -> new Column(alias, "computed_" + computedColumns.size()));
+  }
+
+  /** {@code call} is a sum or an average. */
+  private Expression combineSums(Call call, Column argument) {
+    Expression sum = combinePartials("sum", new Partial(AggregateFunction.SUM, argument));
+    return call.name().equals("sum")
+        ? new Cast(sum, context.types.getType(call).name())
+        : new Operator(
+            "/", sum, combinePartials("sum", new Partial(AggregateFunction.COUNT, argument)));
   }
 
   private Expression combineCounts(Partial partial) {

@@ -37,6 +37,7 @@ final class JoinLowering {
   /**
    * One hash join.
    *
+   * @param unequalPairs each a joined column and a column of {@code entry} that must differ
    * @param conjuncts the WHERE conjuncts that it replaces
    */
   record Join(
@@ -45,6 +46,7 @@ final class JoinLowering {
       Step input,
       List<Column> probeKeys,
       List<Column> buildKeys,
+      List<List<Column>> unequalPairs,
       List<Expression> conjuncts,
       double fanOut) {}
 
@@ -103,7 +105,7 @@ final class JoinLowering {
     if (entry.isInner()) {
       List<Expression> equalities =
           remainingConjuncts.stream()
-              .filter(conjunct -> findKeyPair(conjunct, entry).isPresent())
+              .filter(conjunct -> findColumnPair("=", conjunct, entry).isPresent())
               .toList();
       return createJoin(JoinType.INNER, entry, equalities, equalities);
     }
@@ -113,21 +115,29 @@ final class JoinLowering {
   private Optional<Join> findExistsJoin(Expression conjunct) {
     Expression positive = conjunct instanceof Not(var operand) ? operand : conjunct;
     if (positive instanceof Sublink link
-        && link.kind() == SublinkKind.EXISTS
+        && (link.kind() == SublinkKind.EXISTS
+            || (link.kind() == SublinkKind.ANY
+                && link.symbol().equals("=")
+                && !(conjunct instanceof Not)))
         && link.query() instanceof Select inner
         && inner.from().size() == 1
         && inner.limit() == null
         && context.functions.isRowPreserving(inner)) {
+      List<Expression> conditions = new ArrayList<>(removeKeyFilters(inner.where()));
+      for (int index = 0; index < link.operands().size(); index++) {
+        conditions.add(
+            new Operator(link.symbol(), link.operands().get(index), inner.targets().get(index)));
+      }
       return createJoin(
           conjunct instanceof Not ? JoinType.ANTI : JoinType.SEMI,
           inner.from().getFirst(),
-          removeKeyFilters(inner.where()),
+          conditions,
           List.of(conjunct));
     }
     return Optional.empty();
   }
 
-  /** Returns a join if each of {@code conditions}, and at least one, is an equality of keys. */
+  /** Returns a join if each condition compares keys with = or &lt;&gt;, and at least one with =. */
   private Optional<Join> createJoin(
       JoinType type,
       FromEntry entry,
@@ -135,8 +145,16 @@ final class JoinLowering {
       List<Expression> replacedConjuncts) {
     Step input = findInput(step, entry);
     List<List<Column>> pairs =
-        conditions.stream().flatMap(condition -> findKeyPair(condition, entry).stream()).toList();
-    if (input == null || pairs.isEmpty() || pairs.size() < conditions.size()) {
+        conditions.stream()
+            .flatMap(condition -> findColumnPair("=", condition, entry).stream())
+            .toList();
+    List<List<Column>> unequalPairs =
+        conditions.stream()
+            .flatMap(condition -> findColumnPair("<>", condition, entry).stream())
+            .toList();
+    if (input == null
+        || pairs.isEmpty()
+        || pairs.size() + unequalPairs.size() < conditions.size()) {
       return Optional.empty();
     }
     recordDistinctCounts(entry, input);
@@ -147,6 +165,12 @@ final class JoinLowering {
               keyCount,
               Math.max(getDistinctCount(pair.getFirst()), getDistinctCount(pair.getLast())));
     }
+    // The columns of a composite key may be correlated, but it has at most one value for each row.
+    double combinationCount =
+        pairs.stream()
+            .mapToDouble(pair -> getDistinctCount(pair.getLast()))
+            .reduce(1, (product, count) -> product * count);
+    keyCount = Math.max(keyCount, Math.min(combinationCount, input.rows().rowCount()));
     double matchCount = input.rows().rowCount() / keyCount;
     double fanOut =
         switch (type) {
@@ -162,14 +186,16 @@ final class JoinLowering {
             input,
             pairs.stream().map(List::getFirst).toList(),
             pairs.stream().map(List::getLast).toList(),
+            unequalPairs,
             replacedConjuncts,
             fanOut));
   }
 
-  /** Returns the joined column and the column of {@code entry} that {@code conjunct} equates. */
-  private Optional<List<Column>> findKeyPair(Expression conjunct, FromEntry entry) {
+  /** Returns the joined column and the column of {@code entry} that {@code conjunct} compares. */
+  private Optional<List<Column>> findColumnPair(
+      String comparison, Expression conjunct, FromEntry entry) {
     if (conjunct instanceof Operator(var symbol, var left, var right)
-        && symbol.equals("=")
+        && symbol.equals(comparison)
         && ByteEquality.removeLosslessCast(context.types, left) instanceof Column first
         && ByteEquality.removeLosslessCast(context.types, right) instanceof Column second
         && ByteEquality.hasByteEquality(

@@ -3,6 +3,7 @@ package io.crosswind.planner.optimizer;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.optimizer.JoinLowering.Join;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Scalar;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
@@ -10,11 +11,13 @@ import io.crosswind.planner.sql.Expression.Column;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.FromEntry.FragmentReference;
+import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.Select;
 import io.crosswind.planner.sql.Trees;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +46,7 @@ record OperatorPipeline(
   private static final double MIN_INPUT_ROW_COUNT = 5_000;
 
   private static final double VALUE_BYTES = 9;
+  private static final double ASSUMED_YEAR_COUNT = 10;
 
   /** {@code build} is input 1 of a join, and null for an aggregate. */
   record OperatorStage(
@@ -50,10 +54,19 @@ record OperatorPipeline(
 
   /** Returns the pipeline of a node step, if it has one that is faster than PostgreSQL alone. */
   static Optional<OperatorPipeline> findPipeline(QueryContext context, Step step) {
-    if (!context.isEnabled(Rewrite.JAVA_OPERATORS)
-        || !(step.getFragment().body() instanceof Select block)
-        || block.hasFullJoin()) {
+    return context.isEnabled(Rewrite.JAVA_OPERATORS)
+        ? findPipeline(context, step, step.getFragment().body())
+        : Optional.empty();
+  }
+
+  private static Optional<OperatorPipeline> findPipeline(
+      QueryContext context, Step step, Query query) {
+    if (!(query instanceof Select block) || block.hasFullJoin()) {
       return Optional.empty();
+    }
+    if (block.from().size() == 1
+        && block.from().getFirst().relation() instanceof FromEntry.Derived(var inner)) {
+      return findPipeline(context, step, inner).map(pipeline -> pipeline.nestResidual(block));
     }
     Optional<FromEntry> probe =
         block.from().stream()
@@ -70,6 +83,16 @@ record OperatorPipeline(
     return new Builder(context, step, block, probe.get()).buildPipeline();
   }
 
+  /** Returns this pipeline of the only derived table of {@code outer} as one of {@code outer}. */
+  private OperatorPipeline nestResidual(Select outer) {
+    FromEntry entry = outer.from().getFirst();
+    FromEntry nested =
+        residual == null
+            ? entry.withRelation(new FragmentReference(FRAGMENT_ID), entry.columnNames())
+            : entry.withQuery(residual);
+    return new OperatorPipeline(probe, stages, outer.withFrom(List.of(nested)), savedSeconds);
+  }
+
   double getOperatorSeconds() {
     return stages.stream().mapToDouble(stage -> stage.work().idleSeconds()).sum();
   }
@@ -83,6 +106,7 @@ record OperatorPipeline(
     private final Step probe;
     private final JoinLowering lowering;
     private final List<OperatorStage> stages = new ArrayList<>();
+    private final double resultRowCount;
     private Select block;
 
     /** The columns and rows that the last stage outputs. */
@@ -96,6 +120,7 @@ record OperatorPipeline(
     Builder(QueryContext context, Step step, Select original, FromEntry probeEntry) {
       this.context = context;
       probe = getInput(step, probeEntry);
+      resultRowCount = Math.max(1, step.rows().rowCount());
       lowering = new JoinLowering(context, step, original, probeEntry);
       columns = probeEntry.listColumns();
       rowCount = probe.rows().rowCount();
@@ -122,7 +147,10 @@ record OperatorPipeline(
       for (int index = 0; index < lowering.joins.size(); index++) {
         List<Join> laterJoins = lowering.joins.subList(index + 1, lowering.joins.size());
         Set<Expression> neededColumns = listUsedColumns(block);
-        laterJoins.forEach(later -> neededColumns.addAll(later.probeKeys()));
+        for (Join later : laterJoins) {
+          neededColumns.addAll(later.probeKeys());
+          later.unequalPairs().forEach(pair -> neededColumns.add(pair.getFirst()));
+        }
         addJoin(
             lowering.joins.get(index),
             isPassThrough && laterJoins.isEmpty() ? block.targets() : List.copyOf(neededColumns));
@@ -158,7 +186,12 @@ record OperatorPipeline(
               join.type(),
               findIndexes(join.probeKeys(), columns),
               findIndexes(join.buildKeys(), buildColumns),
-              findIndexes(outputs, available)),
+              findIndexes(outputs, available),
+              join.unequalPairs().stream()
+                  .map(pair ->
+                      new Operation.Inequality(
+                          columns.indexOf(pair.getFirst()), buildColumns.indexOf(pair.getLast())))
+                  .toList()),
           join.input(),
           outputs,
           outputs.stream().map(context.types::getType).toList(),
@@ -167,17 +200,26 @@ record OperatorPipeline(
     }
 
     private void addAggregate() {
-      AggregateLowering aggregates = new AggregateLowering(context, ALIAS);
+      ScalarLowering scalars = new ScalarLowering(context.types, columns);
+      AggregateLowering aggregates = new AggregateLowering(context, ALIAS, scalars);
       Select residual = aggregates.splitAggregates(block).orElse(null);
       if (residual == null) {
         return;
       }
       List<Expression> groupColumns = List.copyOf(listUsedColumns(residual));
+      Map<Expression, Scalar> computed = new LinkedHashMap<>();
+      aggregates.computedColumns.forEach((scalar, column) -> computed.put(column, scalar));
+      groupColumns.forEach(column ->
+          scalars.coarsenColumn(column, residual).ifPresent(start -> computed.put(column, start)));
+      List<Operation.Bound> bounds = aggregates.listBounds(residual, groupColumns);
       double groupCount =
           Math.min(
               rowCount,
               groupColumns.stream()
-                  .mapToDouble(lowering::getDistinctCount)
+                  .mapToDouble(column ->
+                      Math.min(
+                          lowering.getDistinctCount(column),
+                          getMaxValueCount(computed.get(column))))
                   .reduce(1, (product, count) -> product * count));
       // Without group columns there is a row even for no input, which only a plain aggregate
       // absorbs.
@@ -192,10 +234,18 @@ record OperatorPipeline(
                           && context.functions.isAggregate(call)
                           && Expressions.findFreeColumns(call).isEmpty());
       if ((groupColumns.isEmpty() && !isPlainAggregate)
-          || (groupCount > rowCount / 2 && !context.isRandom())) {
+          || (groupCount > rowCount / 2 && bounds.isEmpty() && !context.isRandom())) {
         return;
       }
       Set<AggregateLowering.Partial> partials = aggregates.partialColumns.keySet();
+      if (!computed.isEmpty()) {
+        Set<Expression> outputs = new LinkedHashSet<>(groupColumns);
+        partials.stream()
+            .map(AggregateLowering.Partial::argument)
+            .filter(Objects::nonNull)
+            .forEach(outputs::add);
+        addCompute(List.copyOf(outputs), computed);
+      }
       List<Operation.AggregateCall> calls =
           partials.stream()
               .map(partial ->
@@ -215,6 +265,46 @@ record OperatorPipeline(
               .toList(),
           groupCount,
           groupCount);
+      if (!bounds.isEmpty()) {
+        double keptCount =
+            block.limit() == null ? Math.min(groupCount, resultRowCount) : groupCount / 3;
+        savedSeconds +=
+            WorkFormulas.estimateAggregateSeconds(groupCount, groupCount - keptCount, 0);
+        addStage(
+            new Operation.RangeFilter(bounds),
+            null,
+            columns,
+            stages.getLast().types(),
+            0,
+            keptCount);
+      }
+    }
+
+    private static double getMaxValueCount(@Nullable Scalar scalar) {
+      return scalar instanceof Scalar.PeriodStart start
+          ? ASSUMED_YEAR_COUNT * (start.keepsMonth() ? 12 : 1)
+          : Double.MAX_VALUE;
+    }
+
+    private void addCompute(List<Expression> outputs, Map<Expression, Scalar> computed) {
+      List<Scalar> scalars =
+          outputs.stream()
+              .map(column ->
+                  computed.getOrDefault(column, new Scalar.Column(columns.indexOf(column))))
+              .toList();
+      savedSeconds += WorkFormulas.estimateAggregateSeconds(rowCount, 0, computed.size());
+      addStage(
+          new Operation.Compute(scalars),
+          null,
+          outputs,
+          outputs.stream()
+              .map(column ->
+                  columns.contains(column)
+                      ? context.types.getType(column)
+                      : ValueType.of("numeric"))
+              .toList(),
+          0,
+          rowCount);
     }
 
     private void addStage(

@@ -55,10 +55,23 @@ public sealed interface Operation {
    * An equijoin that streams input 0 against a hash table of input 1.
    *
    * @param outputColumns indexes into the columns of input 0 followed by those of input 1
+   * @param inequalities further conditions of a match
    */
   record HashJoin(
-      JoinType type, List<Integer> probeKeys, List<Integer> buildKeys, List<Integer> outputColumns)
-      implements Operation {}
+      JoinType type,
+      List<Integer> probeKeys,
+      List<Integer> buildKeys,
+      List<Integer> outputColumns,
+      List<Inequality> inequalities)
+      implements Operation {
+    public HashJoin(
+        JoinType type,
+        List<Integer> probeKeys,
+        List<Integer> buildKeys,
+        List<Integer> outputColumns) {
+      this(type, probeKeys, buildKeys, outputColumns, List.of());
+    }
+  }
 
   /**
    * The rows of those inputs from 1 on whose values include a key of input 0. The stage does not
@@ -80,6 +93,21 @@ public sealed interface Operation {
 
   /** The rows of input 0 whose {@code keyColumns} may be in one of the Bloom filters of input 1. */
   record BloomProbe(List<Integer> keyColumns) implements Operation {}
+
+  /** The value of each of {@code outputs} for each row of input 0. */
+  record Compute(List<Scalar> outputs) implements Operation {}
+
+  /**
+   * The rows of input 0, less most of those that are outside one of the {@code bounds}. The
+   * consumer applies the exact condition.
+   */
+  record RangeFilter(List<Bound> bounds) implements Operation {}
+
+  /** An inclusive bound of an integer or numeric column. */
+  record Bound(int column, boolean isLower, String decimal) {}
+
+  /** Holds if neither value is NULL and their bytes differ. */
+  record Inequality(int probeColumn, int buildColumn) {}
 
   /** All but {@code INNER} preserve input 0. {@code ANTI} is NOT EXISTS. */
   enum JoinType {

@@ -15,6 +15,7 @@ public final class BatchBuilder {
   private static final int INITIAL_ROW_CAPACITY = 16;
 
   private final Consumer<Batch> output;
+  private final boolean isLimited;
   private final byte[][] bytes;
   private final int[][] offsets;
   private final BitSet[] nulls;
@@ -22,11 +23,21 @@ public final class BatchBuilder {
   private int byteCount;
 
   public BatchBuilder(int columnCount, Consumer<Batch> output) {
+    this(columnCount, output, true);
+  }
+
+  private BatchBuilder(int columnCount, Consumer<Batch> output, boolean isLimited) {
+    this.isLimited = isLimited;
     this.output = output;
     bytes = new byte[columnCount][INITIAL_ROW_CAPACITY * 8];
     offsets = new int[columnCount][INITIAL_ROW_CAPACITY + 1];
     nulls = new BitSet[columnCount];
     Arrays.setAll(nulls, _ -> new BitSet());
+  }
+
+  /** Returns a builder that passes on a batch only at {@link #flush}. */
+  public static BatchBuilder createUnlimited(int columnCount, Consumer<Batch> output) {
+    return new BatchBuilder(columnCount, output, false);
   }
 
   /** Returns the batches that hold {@code rows}. */
@@ -87,7 +98,7 @@ public final class BatchBuilder {
 
   public void finishRow() {
     rowCount++;
-    if (rowCount == MAX_ROW_COUNT || byteCount >= MAX_BYTE_COUNT) {
+    if (isLimited && (rowCount == MAX_ROW_COUNT || byteCount >= MAX_BYTE_COUNT)) {
       flush();
     } else if (offsets.length > 0 && rowCount + 1 == offsets[0].length) {
       Arrays.setAll(offsets, column -> Arrays.copyOf(offsets[column], 2 * rowCount + 1));

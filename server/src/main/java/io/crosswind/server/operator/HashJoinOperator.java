@@ -58,7 +58,7 @@ final class HashJoinOperator {
    */
   private boolean tryJoinInMemory(BatchSource probe, BatchSource build, HashPartitions overflow) {
     try (var memory = new MemoryReservation(context.memoryBudget())) {
-      var table = new JoinTable(join.buildKeys());
+      var table = new JoinTable(join);
       if (!fillTable(table, build, memory)) {
         table.getBatches().forEach(overflow::addBatch);
         return false;
@@ -113,7 +113,7 @@ final class HashJoinOperator {
       boolean isLastBlock = false;
       while (!isLastBlock) {
         try (var memory = new MemoryReservation(context.memoryBudget())) {
-          var table = new JoinTable(join.buildKeys());
+          var table = new JoinTable(join);
           isLastBlock = fillTable(table, build, memory);
           if (type == JoinType.INNER || type == JoinType.LEFT) {
             probeTable(openReader(probe), table, JoinType.INNER);
@@ -132,7 +132,7 @@ final class HashJoinOperator {
         }
       }
       if (type == JoinType.LEFT || type == JoinType.ANTI) {
-        probeTable(openReader(unmatched), new JoinTable(join.buildKeys()), type);
+        probeTable(openReader(unmatched), new JoinTable(join), type);
       }
     } finally {
       unmatchedSpools.forEach(Spool::close);
@@ -176,7 +176,7 @@ final class HashJoinOperator {
       if (entry == KeyTable.ABSENT ? keepsUnmatched : type == JoinType.SEMI) {
         writeRow(batch, row, table, entry);
       } else if (type != JoinType.ANTI) {
-        for (; entry != KeyTable.ABSENT; entry = table.getNextEntry(entry)) {
+        for (; entry != KeyTable.ABSENT; entry = table.findNextEntry(entry, batch, row)) {
           writeRow(batch, row, table, entry);
         }
       }

@@ -1,5 +1,6 @@
 package io.crosswind.server.operator;
 
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TextColumn;
@@ -11,6 +12,7 @@ import java.util.List;
 final class JoinTable {
   private final KeyTable keys = new KeyTable();
   private final RowKey key;
+  private final Operation.Inequality[] inequalities;
   private final List<Batch> batches = new ArrayList<>();
   private long batchByteCount;
   private int[] firstEntryByKey = new int[0];
@@ -23,8 +25,9 @@ final class JoinTable {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private int prefetchChecksum;
 
-  JoinTable(List<Integer> keyColumns) {
-    key = new RowKey(keyColumns);
+  JoinTable(Operation.HashJoin join) {
+    key = new RowKey(join.buildKeys());
+    inequalities = join.inequalities().toArray(Operation.Inequality[]::new);
   }
 
   void addBatch(Batch batch) {
@@ -64,6 +67,9 @@ final class JoinTable {
     for (int row = 0; row < ids.length; row++) {
       ids[row] = ids[row] == KeyTable.ABSENT ? KeyTable.ABSENT : firstEntryByKey[ids[row]];
     }
+    for (int row = 0; inequalities.length > 0 && row < ids.length; row++) {
+      ids[row] = skipMismatches(ids[row], batch, row);
+    }
     return ids;
   }
 
@@ -82,8 +88,38 @@ final class JoinTable {
     prefetchChecksum = checksum;
   }
 
-  int getNextEntry(int entry) {
-    return entries[3 * entry];
+  /** Returns the next entry that matches a probe row, or {@link KeyTable#ABSENT}. */
+  int findNextEntry(int entry, Batch batch, int row) {
+    return skipMismatches(entries[3 * entry], batch, row);
+  }
+
+  private int skipMismatches(int firstEntry, Batch batch, int row) {
+    int entry = firstEntry;
+    while (entry != KeyTable.ABSENT && !satisfiesInequalities(entry, batch, row)) {
+      entry = entries[3 * entry];
+    }
+    return entry;
+  }
+
+  private boolean satisfiesInequalities(int entry, Batch batch, int row) {
+    for (Operation.Inequality inequality : inequalities) {
+      TextColumn probe = batch.columns().get(inequality.probeColumn());
+      TextColumn build =
+          batches.get(entries[3 * entry + 1]).columns().get(inequality.buildColumn());
+      int buildRow = entries[3 * entry + 2];
+      if (probe.isNull(row)
+          || build.isNull(buildRow)
+          || Arrays.equals(
+              probe.getBytes(),
+              probe.getOffset(row),
+              probe.getOffset(row + 1),
+              build.getBytes(),
+              build.getOffset(buildRow),
+              build.getOffset(buildRow + 1))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void copyValue(int entry, int column, BatchBuilder output, int outputColumn) {

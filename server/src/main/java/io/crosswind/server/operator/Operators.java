@@ -36,7 +36,7 @@ public final class Operators {
         : selected;
   }
 
-  /** Runs a key filter, hash join or aggregation to its end on the calling thread. */
+  /** Runs an operation to its end on the calling thread. */
   public void runOperator(
       Operation operation,
       List<BatchSource> inputs,
@@ -75,10 +75,32 @@ public final class Operators {
             context, inputs.get(0), probe.keyColumns(), inputs.get(1), builder);
         builder.flush();
       }
+      case Operation.Compute compute ->
+          computeColumns(compute, inputs.getFirst(), cancellableOutput);
+      case Operation.RangeFilter filter -> {
+        var builder = new BatchBuilder(definitions.getFirst().types().size(), cancellableOutput);
+        var operator = new RangeFilterOperator(filter);
+        inputs.getFirst().forEachBatch(batch -> operator.filterBatch(batch, builder));
+        builder.flush();
+      }
       case Operation.PartitionUnion union -> unitePartitions(union, inputs, cancellableOutput);
       case Operation.SourceSql _, Operation.LocalSql _ ->
           throw new IllegalArgumentException("not a Java operator: " + operation);
     }
+  }
+
+  private static void computeColumns(
+      Operation.Compute compute, BatchSource input, Consumer<Batch> output) {
+    List<ScalarEvaluator> evaluators =
+        compute.outputs().stream().map(ScalarEvaluator::new).toList();
+    input.forEachBatch(batch -> {
+      if (batch.rowCount() > 0) {
+        output.accept(
+            new Batch(
+                batch.rowCount(),
+                evaluators.stream().map(evaluator -> evaluator.evaluateBatch(batch)).toList()));
+      }
+    });
   }
 
   private static void unitePartitions(

@@ -9,6 +9,7 @@ import io.crosswind.planner.plan.Operation.AggregateCall;
 import io.crosswind.planner.plan.Operation.AggregateFunction;
 import io.crosswind.planner.plan.Operation.JoinType;
 import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.plan.Scalar;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SessionSettings;
@@ -19,6 +20,7 @@ import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.TestBatches;
+import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.local.LocalDatabase;
 import java.math.BigDecimal;
@@ -29,7 +31,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -121,6 +125,101 @@ class OperatorsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {300, 70_000})
+  void joinsWithAnInequalityMatchPostgres(int rowCount) {
+    String condition = "a.c0 = b.c0 AND a.c1 <> b.c1";
+    Map<JoinType, String> queries =
+        Map.of(
+            JoinType.LEFT, "SELECT a.c2, b.c2 FROM @0 a LEFT JOIN @1 b ON " + condition,
+            JoinType.SEMI,
+                "SELECT c2 FROM @0 a WHERE EXISTS (SELECT FROM @1 b WHERE " + condition + ")",
+            JoinType.ANTI,
+                "SELECT c2 FROM @0 a WHERE NOT EXISTS (SELECT FROM @1 b WHERE " + condition + ")");
+    try (Spool probe = createSpool(rowCount, 1);
+        Spool build = createSpool(rowCount, 2)) {
+      queries.forEach((type, sql) -> {
+        var columns = type == JoinType.LEFT ? List.of(2, 5) : List.of(2);
+        var inequalities = List.of(new Operation.Inequality(1, 1));
+        assertSameRows(
+            new Operation.HashJoin(type, List.of(0), List.of(0), columns, inequalities),
+            sql,
+            probe,
+            build);
+      });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"+", "-", "*"})
+  void arithmeticMatchesPostgres(String symbol) {
+    var random = new Random(5);
+    List<List<String>> rows = new ArrayList<>();
+    for (int row = 0; row < 20_000; row++) {
+      rows.add(
+          Arrays.asList(
+              drawNumber(random), random.nextInt(9) == 0 ? "0.00" : drawNumber(random), null));
+    }
+    rows.add(Arrays.asList("0." + "7".repeat(9_000), "-0." + "3".repeat(9_000), null));
+    Scalar result = new Scalar.Arithmetic(symbol, new Scalar.Column(0), new Scalar.Column(1));
+    try (Spool input = createSpool(rows)) {
+      assertSameRows(
+          new Operation.Compute(
+              List.of(
+                  new Scalar.Column(0),
+                  result,
+                  new Scalar.Arithmetic("-", new Scalar.Decimal("-1.50"), result))),
+          "SELECT c0, r, -1.50 - r FROM (SELECT c0, c0::numeric %s c1::numeric AS r FROM @0 t) s"
+              .formatted(symbol),
+          input);
+    }
+  }
+
+  @Test
+  void periodStartKeepsUnusualDates() {
+    List<String> dates =
+        Arrays.asList(
+            "2024-02-29",
+            "1999-12-31 23:59:59.5",
+            "0044-03-15 BC",
+            "12345-06-07",
+            "-infinity",
+            null);
+    Batch batch =
+        BatchBuilder.createBatches(1, dates.stream().map(Collections::singletonList).toList())
+            .getFirst();
+    TextColumn months = new ScalarEvaluator(new Scalar.PeriodStart(0, true)).evaluateBatch(batch);
+    TextColumn years = new ScalarEvaluator(new Scalar.PeriodStart(0, false)).evaluateBatch(batch);
+    assertThat(IntStream.range(0, dates.size()).mapToObj(months::getString))
+        .containsExactly(
+            "2024-02-01", "1999-12-01", "0044-03-15 BC", "12345-06-07", "-infinity", null);
+    assertThat(years.getString(1)).isEqualTo("1999-01-01");
+  }
+
+  @Test
+  void rangeFilterDropsOnlyRowsOutsideItsBounds() {
+    List<String> kept =
+        Arrays.asList("0.1", "0.10", "300", "NaN", "0.1000000000000000000001", null);
+    List<String> dropped = List.of("0.09999", "-5", "300.001");
+    var filter =
+        new Operation.RangeFilter(
+            List.of(new Operation.Bound(0, true, "0.1"), new Operation.Bound(0, false, "300")));
+    List<Batch> output = new ArrayList<>();
+    try (Spool input =
+        createSpool(
+            Stream.concat(dropped.stream(), kept.stream())
+                .map(value -> Arrays.asList(value, "", ""))
+                .toList())) {
+      operators.runOperator(
+          filter,
+          List.of(input.openReader(cancellation)),
+          List.of(INPUT),
+          output::add,
+          cancellation);
+    }
+    assertThat(TestBatches.listRows(output).stream().map(List::getFirst)).isEqualTo(kept);
+  }
+
   @Test
   void keySetDropsDuplicatesAndKeepsNullApartFromEmptyText() {
     try (Spool input = createSpool(40_000, 4)) {
@@ -140,13 +239,7 @@ class OperatorsTest {
       int key = random.nextInt(rowCount / 5 + 1);
       builder.setString(0, key == 1 ? null : "a key that is longer than two words é" + key);
       builder.setString(1, Arrays.asList(null, "", "1").get(random.nextInt(3)));
-      // The last digit is not 0, so that no two equal values differ in scale.
-      long digits = 10 * (random.nextLong() >> random.nextInt(5, 64)) + 1;
-      builder.setString(
-          2,
-          random.nextInt(6) == 0
-              ? RARE_NUMBERS.get(random.nextInt(RARE_NUMBERS.size()))
-              : BigDecimal.valueOf(digits, random.nextInt(4)).toPlainString());
+      builder.setString(2, drawNumber(random));
       builder.finishRow();
     }
     builder.flush();
@@ -164,6 +257,18 @@ class OperatorsTest {
       rows.add(Arrays.asList(key, "padding".repeat(20), Integer.toString(row)));
     }
     Collections.shuffle(rows, random);
+    return createSpool(rows);
+  }
+
+  /** The last digit is not 0, so that no two equal values differ in scale. */
+  private static @Nullable String drawNumber(Random random) {
+    long digits = 10 * (random.nextLong() >> random.nextInt(5, 64)) + 1;
+    return random.nextInt(6) == 0
+        ? RARE_NUMBERS.get(random.nextInt(RARE_NUMBERS.size()))
+        : BigDecimal.valueOf(digits, random.nextInt(4)).toPlainString();
+  }
+
+  private Spool createSpool(List<List<String>> rows) {
     Spool spool = spoolFactory.createSpool();
     BatchBuilder.createBatches(3, rows).forEach(spool::append);
     spool.finish();

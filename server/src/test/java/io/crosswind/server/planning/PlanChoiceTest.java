@@ -110,6 +110,20 @@ class PlanChoiceTest {
         .anyMatch(stage -> stage.operation() instanceof Operation.PartitionUnion);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Arithmetic[  | SELECT s.item, sum(s.price * (1 - b.amount)) FROM sales s JOIN bills b ON b.user_id = s.id GROUP BY 1
+          RangeFilter[ | SELECT id FROM sales GROUP BY 1 HAVING sum(price) > 9
+          Inequality[  | SELECT id FROM sales s WHERE EXISTS (SELECT FROM bills b WHERE b.user_id = s.id AND b.item <> s.item)
+          """)
+  void runsLargeNodeWorkInJava(String expectedOperation, String sql) {
+    assertThat(createPlan(sql, Set.of("join_shipping", "semi_join_reduction"), 1).stages())
+        .anyMatch(stage -> stage.operation().toString().contains(expectedOperation));
+  }
+
   @Test
   void mergesPartialAggregatesBeforeTheLink() {
     assertThat(createPlan("SELECT item, sum(price) FROM sales GROUP BY 1", Set.of(), 1).stages())
