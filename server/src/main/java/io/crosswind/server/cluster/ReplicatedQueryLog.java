@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicatedQueryLog implements QueryLog {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(2_500);
   private static final Duration OVERDUE_CALL_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration LATE_ANSWER_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -272,21 +274,30 @@ final class ReplicatedQueryLog implements QueryLog {
         shouldRetry);
   }
 
+  /** Repeats the call after {@code callTimeout}, but still accepts a slow leader's first answer. */
   private <R> R callLeader(
       Object request, Class<R> type, Duration callTimeout, BooleanSupplier shouldRetry) {
+    CompletableFuture<R> firstAnswer = new CompletableFuture<>();
     for (Duration delay = MIN_RETRY_DELAY;
         ;
         delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RETRY_DELAY))) {
       Optional<String> leader = membership.findLeader();
       try {
         if (leader.isPresent()) {
-          return new CancellationToken()
-              .await(exchange.call(leader.get(), request, type, callTimeout));
+          CompletableFuture<R> call =
+              exchange.call(leader.get(), request, type, LATE_ANSWER_TIMEOUT);
+          new CancellationToken()
+              .await(
+                  CompletableFuture.anyOf(call.thenAccept(firstAnswer::complete), firstAnswer)
+                      .completeOnTimeout(false, callTimeout.toMillis(), TimeUnit.MILLISECONDS));
         }
       } catch (QueryException failure) {
         if (!isRetryable(failure)) {
           throw failure;
         }
+      }
+      if (firstAnswer.isDone()) {
+        return firstAnswer.join();
       }
       if (!shouldRetry.getAsBoolean()) {
         throw hasQuorum()

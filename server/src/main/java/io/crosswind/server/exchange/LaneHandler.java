@@ -7,6 +7,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -24,6 +25,7 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(LaneHandler.class);
   private static final int PROTOCOL_VERSION = 2;
   private static final int MAX_FRAME_BYTE_COUNT = 128 << 10;
+  private static final int MAX_CONSOLIDATED_FLUSH_COUNT = 64;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
   private static final long UNSENT_BULK_BYTE_COUNT = 32 << 10;
   private static final WriteBufferWaterMark CONTROL_WATER_MARK =
@@ -138,6 +140,14 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
       context.pipeline().addBefore(context.name(), null, new StreamCompressionCodec());
       context.pipeline().addBefore(context.name(), null, createFrameDecoder());
+      // The messages that a busy event loop has queued share one compressed block and system call.
+      context
+          .pipeline()
+          .addBefore(
+              context.name(),
+              null,
+              new FlushConsolidationHandler(
+                  MAX_CONSOLIDATED_FLUSH_COUNT, /* consolidateWhenNoReadInProgress= */ true));
 
     } else {
       context

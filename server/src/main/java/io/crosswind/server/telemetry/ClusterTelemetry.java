@@ -1,5 +1,6 @@
 package io.crosswind.server.telemetry;
 
+import com.google.common.base.Suppliers;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.Prediction;
@@ -21,6 +22,7 @@ import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.source.SourceGateway;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,6 +43,7 @@ import org.slf4j.LoggerFactory;
 /** Runs this node's monitors and keeps its view of the cluster. */
 public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
+  private static final Duration MAX_COST_MODEL_AGE = Duration.ofMillis(10);
   private static final long TICK_MILLIS = 50;
   private static final int MAX_QUEUED_UPDATE_COUNT = 4_096;
   private static final double ENCODER_BYTES_PER_SECOND = 250e6;
@@ -77,6 +80,10 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   /** At most one tick old, and read without a lock by the router. */
   private volatile ClusterState recentState = ClusterState.builder().build();
+
+  /** In a burst, building a model and its routes for each call took a seventh of the CPU. */
+  private final Supplier<ClusterCostModel> recentCostModel =
+      Suppliers.memoizeWithExpiration(this::buildCostModel, MAX_COST_MODEL_AGE);
 
   /** Registers with {@code exchange}, which must not have been started. */
   public ClusterTelemetry(
@@ -116,8 +123,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   @Override
   public ClusterCostModel getCostModel() {
-    return new ClusterCostModel(
-        membership.getLocalNode(), buildState(sites.listReports()), workModel);
+    return recentCostModel.get();
   }
 
   @Override
@@ -257,6 +263,11 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     if (!Objects.equals(changeCountsByNode.put(node, nodeChangeCount), nodeChangeCount)) {
       changeCount.incrementAndGet();
     }
+  }
+
+  private ClusterCostModel buildCostModel() {
+    return new ClusterCostModel(
+        membership.getLocalNode(), buildState(sites.listReports()), workModel);
   }
 
   private ClusterState buildState(List<Report> localReports) {

@@ -8,7 +8,7 @@ import io.crosswind.planner.plan.Stage;
 
 /** What query execution reports to the models, and what it asks of them. */
 public interface Telemetry {
-  /** Returns the current view, with the work that this node has reserved. */
+  /** Returns a view that is at most 10 ms old, with the work that this node has reserved. */
   ClusterCostModel getCostModel();
 
   /** Returns a number that increases at each change point of a load or link model. */
