@@ -6,6 +6,7 @@ import io.crosswind.server.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,9 +126,14 @@ final class VoterSupervisor {
     RaftVoter.State state = voter.getState();
     String localNode = membership.getLocalNode();
     // A new leader claims its role only once it has committed an entry.
-    if (membership.findLeader().isPresent()
-        || (state.followedLeader() != null && isVoterRunning(state.followedLeader()))) {
+    if (state.followedLeader() != null && isVoterRunning(state.followedLeader())) {
       electionTimer.recordLeader(state.term());
+      return;
+    }
+    Optional<NodeStatus> leader = membership.findLeader().flatMap(membership::findStatus);
+    if (leader.isPresent()) {
+      // This node's term is higher if a voter that noticed the failure earlier is campaigning.
+      electionTimer.recordLeader(leader.get().role().leaderTerm());
       return;
     }
     List<String> runningVoters =

@@ -39,7 +39,8 @@ final class PipelinedLogAppender extends LogAppenderBase {
 
   private static final int MAX_CURRENT_LAG_ENTRY_COUNT = 100;
 
-  private record InFlight(long firstIndex, long lastIndex, int byteCount, long sendNanos) {}
+  private record InFlight(
+      long firstIndex, long lastIndex, int byteCount, long sendNanos, long callId) {}
 
   private final RaftTransport transport;
   private final Semaphore wakeups = new Semaphore(0);
@@ -139,15 +140,17 @@ final class PipelinedLogAppender extends LogAppenderBase {
       entries.add(entry);
       byteCount += entry.getSerializedSize();
     }
-    sendRequest(entries);
+    long callId = sendRequest(entries);
     long lastIndex = entries.getLast().getIndex();
-    inFlight.add(new InFlight(firstIndex, lastIndex, byteCount, System.nanoTime()));
+    inFlight.add(new InFlight(firstIndex, lastIndex, byteCount, System.nanoTime(), callId));
     inFlightByteCount += byteCount;
     isProbing |= byteCount > MAX_BATCH_BYTE_COUNT;
     getFollower().increaseNextIndex(lastIndex + 1);
   }
 
-  private void sendRequest(List<LogEntryProto> entries) {
+  /** Returns the call ID. */
+  private long sendRequest(List<LogEntryProto> entries) {
+    long callId = CallId.getAndIncrement();
     // A heartbeat may overtake a probe, so it refers to the entry that precedes the probe.
     long nextIndex =
         entries.isEmpty() && isProbing && !inFlight.isEmpty()
@@ -156,9 +159,9 @@ final class PipelinedLogAppender extends LogAppenderBase {
     transport.sendAppend(
         getFollowerId().toString(),
         getLeaderState()
-            .newAppendEntriesRequestProto(
-                getFollower(), entries, getPrevious(nextIndex), CallId.getAndIncrement()));
+            .newAppendEntriesRequestProto(getFollower(), entries, getPrevious(nextIndex), callId));
     getFollower().updateLastRpcSendTime(entries.isEmpty());
+    return callId;
   }
 
   private void handleReply(AppendEntriesReplyProto reply) {
@@ -197,10 +200,18 @@ final class PipelinedLogAppender extends LogAppenderBase {
         || getLeaderState().isFollowerBootstrapping(getFollower())) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
-    if (!inFlight.isEmpty()
-        && System.nanoTime() - inFlight.element().sendNanos() > RETRANSMISSION_TIMEOUT_NANOS) {
+    if (!inFlight.isEmpty() && isLost(inFlight.element(), reply)) {
       rewindTo(inFlight.element().firstIndex());
     }
+  }
+
+  /** A later heartbeat does not overtake a small request, so its reply shows a loss at once. */
+  private static boolean isLost(InFlight request, AppendEntriesReplyProto reply) {
+    return System.nanoTime() - request.sendNanos() > RETRANSMISSION_TIMEOUT_NANOS
+        || (request.byteCount() <= MAX_BATCH_BYTE_COUNT
+            && reply.getIsHearbeat()
+            && reply.getServerReply().getCallId() > request.callId()
+            && reply.getNextIndex() <= request.firstIndex());
   }
 
   private void rewindTo(long nextIndex) {
