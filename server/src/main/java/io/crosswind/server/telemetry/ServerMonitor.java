@@ -158,7 +158,9 @@ final class ServerMonitor {
           sample.elapsedSeconds() / sample.cpuSeconds(),
           Math.max(
               0,
-              (site.getRunningStageSeconds(nowSeconds) - startStageSeconds) / (nowSeconds - startSeconds) - sample.waitingBackendCount()));
+              (site.getRunningStageSeconds(nowSeconds) - startStageSeconds)
+                      / (nowSeconds - startSeconds)
+                  - sample.waitingBackendCount()));
       clockReadCount =
           Math.clamp(
               Math.round(clockReadCount * LoadProber.GAP_PROBE_SECONDS / sample.cpuSeconds()),
