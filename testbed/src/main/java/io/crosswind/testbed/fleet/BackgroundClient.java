@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongUnaryOperator;
 
@@ -22,8 +21,6 @@ public final class BackgroundClient implements AutoCloseable {
 
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
 
-  private final AtomicLong successCount = new AtomicLong();
-  private final AtomicLong failureCount = new AtomicLong();
   private volatile boolean isClosed;
 
   private BackgroundClient(PostgresServer server, Action action, LongUnaryOperator pauseNanos) {
@@ -49,26 +46,15 @@ public final class BackgroundClient implements AutoCloseable {
         elapsedNanos -> (long) (elapsedNanos * (1 / busyFraction - 1)));
   }
 
-  public long getSuccessCount() {
-    return successCount.get();
-  }
-
-  /** Returns the number of failed actions and connection attempts. */
-  public long getFailureCount() {
-    return failureCount.get();
-  }
-
   private void repeatAction(PostgresServer server, Action action, LongUnaryOperator pauseNanos) {
     while (!isClosed) {
       try (Connection connection = server.openAdminConnection()) {
         while (!isClosed) {
           long startNanos = System.nanoTime();
           action.execute(connection);
-          successCount.incrementAndGet();
           LockSupport.parkNanos(pauseNanos.applyAsLong(System.nanoTime() - startNanos));
         }
       } catch (SQLException _) {
-        failureCount.incrementAndGet();
         LockSupport.parkNanos(RECONNECT_DELAY.toNanos());
       }
     }

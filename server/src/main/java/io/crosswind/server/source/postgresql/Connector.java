@@ -26,8 +26,6 @@ record Connector(
   /** How often a busy backend checks that its client is still connected. */
   static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofMillis(100);
 
-  private static final String UNDEFINED_OBJECT = "42704";
-  private static final String INVALID_PASSWORD = "28P01";
   private static final String SILENCE_MILLIS = Long.toString(SILENCE_TIMEOUT.toMillis());
 
   private static final Map<String, String> SETTINGS =
@@ -93,7 +91,7 @@ record Connector(
       return PostgresConnection.open(
           new ConnectionOptions(endpoint, url.database(), url.user(), readPassword(), parameters));
     } catch (QueryException failure) {
-      if (failure.getError().sqlState().equals(UNDEFINED_OBJECT)) {
+      if (failure.getError().sqlState().equals(SqlState.UNDEFINED_OBJECT)) {
         throw new QueryException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "PostgreSQL 14 or later is required: " + failure.getMessage());
@@ -125,7 +123,7 @@ record Connector(
     String password = environment.apply(variable);
     if (password == null) {
       throw new QueryException(
-          INVALID_PASSWORD,
+          SqlState.INVALID_PASSWORD,
           "the environment variable %s (password_env) is not set".formatted(variable));
     }
     return password;
