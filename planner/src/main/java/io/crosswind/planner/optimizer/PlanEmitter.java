@@ -281,6 +281,9 @@ final class PlanEmitter {
     if (largest == null || step.getFragment().sources().size() == 1) {
       return 1;
     }
+    if (largest.skew != null) {
+      return largest.skew.sharesBySource().getOrDefault(partitions.getFirst().source(), 1.0);
+    }
     double rowCount = partitions.stream().mapToDouble(SourceTable::rowCount).max().orElse(0);
     return Math.clamp(rowCount / largest.rowCount, 0.01, 1);
   }

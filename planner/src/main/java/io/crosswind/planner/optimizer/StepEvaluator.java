@@ -323,7 +323,12 @@ final class StepEvaluator {
 
   private static double getPartitionFactor(FragmentGraph.Vertex vertex) {
     TableModel table = vertex.largestTable();
-    return table == null ? 1 : Math.min(table.partitionFactor, vertex.fragment().sources().size());
+    if (table == null) {
+      return 1;
+    }
+    return Math.min(
+        table.skew == null ? table.partitionFactor : table.skew.sumShares(),
+        vertex.fragment().sources().size());
   }
 
   private Step placeAtSources(Step step) {

@@ -14,6 +14,8 @@ import io.crosswind.planner.sql.Expression.Column;
 import io.crosswind.planner.sql.Expression.Operator;
 import io.crosswind.planner.sql.Expression.Template;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The statistics of one table entry with its constant filters, on its largest partition. */
+/** The statistics of one table entry with its constant filters, on its busiest partition. */
 final class TableModel {
   /** A column with more distinct values than this fraction of the rows differs by partition. */
   private static final double SCALING_DISTINCT_FRACTION = 0.1;
@@ -51,6 +53,8 @@ final class TableModel {
   /** The rows of all partitions that are read, divided by those of this one. */
   final double partitionFactor;
 
+  final @Nullable PartitionSkew skew;
+
   /** The time of the best access path without run-time keys. */
   final double accessSeconds;
 
@@ -61,14 +65,14 @@ final class TableModel {
 
   TableModel(QueryContext context, TableName name, List<String> sources, List<Expression> filters) {
     this.context = context;
-    SourceTable largest = context.getPartition(name, sources.getFirst());
-    double totalRowCount = 0;
-    for (String source : sources) {
-      SourceTable partition = context.getPartition(name, source);
-      totalRowCount += partition.rowCount();
-      largest = partition.rowCount() > largest.rowCount() ? partition : largest;
-    }
-    table = largest;
+    List<SourceTable> partitions =
+        sources.stream().map(source -> context.getPartition(name, source)).toList();
+    double totalRowCount = partitions.stream().mapToDouble(SourceTable::rowCount).sum();
+    skew = partitions.size() > 1 ? PartitionSkew.findSkew(partitions, filters) : null;
+    table =
+        skew != null
+            ? skew.busiest()
+            : Collections.max(partitions, Comparator.comparingDouble(SourceTable::rowCount));
     partitionColumn = context.getTable(name).partitionColumn();
     rowCount = Math.max(1, table.rowCount());
     partitionFactor = Math.max(1, totalRowCount / rowCount);

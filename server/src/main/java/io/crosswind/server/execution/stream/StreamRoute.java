@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * link. Guarded by the {@link SendWindow}.
  */
 final class StreamRoute implements SendWindow.Link {
+  private static final int URGENT_CHUNK_COUNT = 4;
+
   private final Exchange exchange;
   private final String node;
   private final boolean hasLiveCosts;
@@ -27,7 +29,7 @@ final class StreamRoute implements SendWindow.Link {
   @Override
   public void sendChunk(StreamChunk chunk, @Nullable String relay) {
     // TCP repairs a loss in the middle of a long stream while it sends the rest.
-    boolean isUrgent = chunk.sequence() == 0 || chunk.isLast();
+    boolean isUrgent = chunk.sequence() < URGENT_CHUNK_COUNT || chunk.isLast();
     exchange.sendThrough(
         node, relay, chunk, isUrgent ? Exchange.Priority.URGENT_BULK : Exchange.Priority.BULK);
   }

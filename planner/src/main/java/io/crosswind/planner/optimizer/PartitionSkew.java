@@ -1,0 +1,87 @@
+package io.crosswind.planner.optimizer;
+
+import io.crosswind.planner.cost.SelectivityEstimator;
+import io.crosswind.planner.schema.ColumnStatistics;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.sql.Expression;
+import io.crosswind.planner.sql.Expression.Cast;
+import io.crosswind.planner.sql.Expression.Column;
+import io.crosswind.planner.sql.Expression.Constant;
+import io.crosswind.planner.sql.Expression.Operator;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index lookup of a value that is frequent in some partitions only, such as a large customer in
+ * its own region. The statistics of the largest partition say nothing about it.
+ *
+ * @param busiest the partition with the most matching rows
+ * @param sharesBySource each partition's matching rows, divided by those of {@code busiest}
+ */
+record PartitionSkew(SourceTable busiest, Map<String, Double> sharesBySource) {
+  /** Smaller differences are within the sampling error of the statistics. */
+  private static final double MIN_SKEW_RATIO = 4;
+
+  /** Returns null if {@code filters} select a similar fraction of each partition. */
+  static @Nullable PartitionSkew findSkew(List<SourceTable> partitions, List<Expression> filters) {
+    List<Expression> lookups =
+        filters.stream().filter(filter -> isUnevenLookup(filter, partitions)).toList();
+    if (lookups.isEmpty()) {
+      return null;
+    }
+    Map<String, Double> selectivities = new HashMap<>();
+    partitions.forEach(table ->
+        selectivities.put(
+            table.source(), SelectivityEstimator.estimateSelectivity(lookups, table)));
+    if (Collections.max(selectivities.values())
+        < MIN_SKEW_RATIO * Collections.min(selectivities.values())) {
+      return null;
+    }
+    SourceTable busiest =
+        Collections.max(
+            partitions, Comparator.comparingDouble(table -> countMatches(table, selectivities)));
+    Map<String, Double> shares = new HashMap<>();
+    partitions.forEach(table ->
+        shares.put(
+            table.source(),
+            countMatches(table, selectivities) / countMatches(busiest, selectivities)));
+    return new PartitionSkew(busiest, shares);
+  }
+
+  double sumShares() {
+    return sharesBySource.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  private static double countMatches(SourceTable table, Map<String, Double> selectivities) {
+    return Math.max(1, table.rowCount()) * selectivities.getOrDefault(table.source(), 1.0);
+  }
+
+  /** Compares texts, which is much cheaper than an estimate for each partition. */
+  private static boolean isUnevenLookup(Expression filter, List<SourceTable> partitions) {
+    if (!(filter instanceof Operator(var symbol, var left, var right)
+        && symbol.equals("=")
+        && removeCast(left) instanceof Column column
+        && removeCast(right) instanceof Constant constant
+        && constant.text() != null
+        && partitions.getFirst().indexes().stream()
+            .anyMatch(index -> index.columns().getFirst().equals(column.name())))) {
+      return false;
+    }
+    int frequentCount = 0;
+    for (SourceTable table : partitions) {
+      ColumnStatistics statistics = table.columnStatistics().get(column.name());
+      if (statistics != null && statistics.mostCommonValues().contains(constant.text())) {
+        frequentCount++;
+      }
+    }
+    return frequentCount > 0 && frequentCount < partitions.size();
+  }
+
+  private static Expression removeCast(Expression expression) {
+    return expression instanceof Cast cast ? cast.operand() : expression;
+  }
+}
