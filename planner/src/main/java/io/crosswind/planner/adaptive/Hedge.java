@@ -12,6 +12,7 @@ import io.crosswind.planner.plan.WorkEstimate;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A second plan to run beside the current one, because a statement is late for no known cause. The
@@ -20,15 +21,16 @@ import java.util.Optional;
  *
  * @param reason the expected and the observed time of the late statement
  * @param idleSeconds the expected work at the second server
+ * @param lateSeconds the work that the late statement had received
  */
-public record Hedge(ServerMove move, String reason, double idleSeconds) {
+public record Hedge(ServerMove move, String reason, double idleSeconds, double lateSeconds) {
   private static final double MIN_LATENESS_FACTOR = 1.5;
   private static final double LATENESS_DEVIATION_COUNT = 2.5;
   private static final double MIN_LATENESS_SECONDS = 0.1;
 
   /** Returns a hedge for the first late statement whose source has another usable copy. */
   public static Optional<Hedge> findHedge(
-      Plan plan, ExecutionProgress progress, CostModel costModel) {
+      Plan plan, Predicate<Plan> isAllowed, ExecutionProgress progress, CostModel costModel) {
     if (plan.stages().stream().anyMatch(stage -> hasSurplusRows(stage, progress))) {
       return Optional.empty();
     }
@@ -43,7 +45,7 @@ public record Hedge(ServerMove move, String reason, double idleSeconds) {
             costModel.predictPlan(plan, progress).seconds()
                 + 2 * dispatched.progress().executionSeconds();
         return ServerMove.streamMoves(plan, origin, progress, costModel)
-            .filter(move -> move.prediction().seconds() < maxSeconds)
+            .filter(move -> isAllowed.test(move.plan()) && move.prediction().seconds() < maxSeconds)
             .min(Comparator.comparingDouble(move -> move.prediction().objectiveSeconds()))
             .map(move -> createHedge(plan, move, dispatched));
       }
@@ -64,7 +66,16 @@ public record Hedge(ServerMove move, String reason, double idleSeconds) {
         plan.stages().stream()
             .filter(stage -> stage.site().equals(move.origin()))
             .mapToDouble(stage -> stage.work().expected().idleSeconds())
-            .sum());
+            .sum(),
+        late.progress().attainedSeconds());
+  }
+
+  /** Returns whether a statement of the hedge is just as late, so that the cause is its work. */
+  public boolean isRefutedBy(Stage stage, StageProgress progress) {
+    return stage.site() instanceof Site.Server
+        && progress.state() == StageProgress.State.RUNNING
+        && progress.attainedSeconds()
+            > lateSeconds + MIN_LATENESS_FACTOR * stage.work().expected().idleSeconds();
   }
 
   /** A shape whose time varies is late only by a larger factor, and an unlearned one never. */

@@ -34,6 +34,9 @@ public final class Replanner {
   private static final double REPORT_DELAY_SECONDS = 0.05;
   private static final double MAX_DEFERRAL_FRACTION = 0.5;
 
+  /** The age that a report or a link state can have. */
+  private static final double MAX_DEFERRAL_SECONDS = 0.25;
+
   /** A new plan's time is not reviewed for this fraction of it, while its first reports arrive. */
   private static final double DWELL_FRACTION = 0.25;
 
@@ -76,6 +79,7 @@ public final class Replanner {
   public void expectRemainder(Prediction prediction, double elapsedSeconds) {
     plannedFinishSeconds = elapsedSeconds + prediction.seconds();
     deferralEndSeconds = Double.POSITIVE_INFINITY;
+    ranges.clearOverdueStages();
     startRanges(prediction, elapsedSeconds);
   }
 
@@ -93,6 +97,12 @@ public final class Replanner {
         && finishedStageIds.add(stage.id())) {
       rowViolation = ValidityRanges.describeRows(stage, progress);
     }
+  }
+
+  /** Records that a stage's worker has found it past the deadline from {@code prediction}. */
+  public void observeOverdueStage(
+      Stage stage, Prediction.StagePrediction prediction, StageProgress progress) {
+    ranges.recordOverdueStage(stage, prediction, progress);
   }
 
   /** Restricts switches to moves of a server that keep these producers of the result. */
@@ -178,7 +188,8 @@ public final class Replanner {
     double candidateSeconds = planSwitch.prediction().seconds();
     double endSeconds = plannedFinishSeconds + REPORT_DELAY_SECONDS;
     if (elapsedSeconds >= endSeconds
-        || endSeconds - elapsedSeconds > MAX_DEFERRAL_FRACTION * candidateSeconds) {
+        || endSeconds - elapsedSeconds
+            > Math.min(MAX_DEFERRAL_SECONDS, MAX_DEFERRAL_FRACTION * candidateSeconds)) {
       return false;
     }
     deferralEndSeconds = endSeconds;

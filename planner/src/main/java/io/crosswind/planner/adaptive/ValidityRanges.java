@@ -1,8 +1,10 @@
 package io.crosswind.planner.adaptive;
 
 import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -27,41 +29,58 @@ public final class ValidityRanges {
   /** The row count of each stage at its last violation, which is the centre of its new range. */
   private final Map<Long, Double> reviewedRowCounts = new HashMap<>();
 
-  private final Map<Long, Double> deadlinesByStageId = new HashMap<>();
-  private double earliestDeadline;
+  /** The last report on each stage that its worker has found overdue. */
+  private final Map<Long, OverdueStage> overdueStages = new HashMap<>();
+
   private double expectedFinish;
   private double finishDeadline;
+
+  private record OverdueStage(Site site, double expectedSeconds, double observedSeconds) {}
+
+  /** Returns the time from its dispatch after which a stage's worker reports it as overdue. */
+  public static double computeMaxSeconds(Prediction.StagePrediction prediction) {
+    return addMaxSlip(computeFinishSeconds(prediction));
+  }
+
+  private static double computeFinishSeconds(Prediction.StagePrediction prediction) {
+    return prediction.startSeconds() + prediction.queueSeconds() + prediction.executionSeconds();
+  }
 
   /** Returns the input rows above which a consumer waits for a review: two ranges beyond. */
   public static double computeMaxInputRowCount(double expectedRowCount) {
     return computeMaxRowCount(computeMaxRowCount(expectedRowCount));
   }
 
-  static double computeMaxRowCount(double expectedRowCount) {
+  public static double computeMaxRowCount(double expectedRowCount) {
     return expectedRowCount * ROW_RANGE_FACTOR + MIN_ROW_DIFFERENCE;
   }
 
-  /** Starts new ranges for time. */
+  /** Starts a new range for the finish time. */
   void expectRemainder(Prediction prediction, double elapsedSeconds) {
     expectedFinish = elapsedSeconds + prediction.seconds();
     finishDeadline = elapsedSeconds + addMaxSlip(prediction.seconds());
-    earliestDeadline = 0;
-    deadlinesByStageId.clear();
-    prediction
-        .stages()
-        .forEach((stageId, stage) -> {
-          double seconds = stage.startSeconds() + stage.queueSeconds() + stage.executionSeconds();
-          if (seconds > 0) {
-            deadlinesByStageId.put(stageId, elapsedSeconds + addMaxSlip(seconds));
-          }
-        });
+  }
+
+  void recordOverdueStage(
+      Stage stage, Prediction.StagePrediction prediction, StageProgress progress) {
+    overdueStages.put(
+        stage.id(),
+        new OverdueStage(
+            stage.site(),
+            computeFinishSeconds(prediction),
+            progress.inputWaitSeconds() + progress.queueSeconds() + progress.executionSeconds()));
+  }
+
+  /** Forgets the stages of a plan that has been replaced. */
+  void clearOverdueStages() {
+    overdueStages.clear();
   }
 
   /** Returns the violation if a stage is above its range for rows, or has finished below it. */
   Optional<String> checkStage(Stage stage, StageProgress progress) {
     boolean isFinished = progress.state() == StageProgress.State.FINISHED;
-    if (isFinished) {
-      deadlinesByStageId.remove(stage.id());
+    if (progress.state().isFinal()) {
+      overdueStages.remove(stage.id());
     }
     double reference =
         reviewedRowCounts.getOrDefault(stage.id(), stage.work().expected().rowCount());
@@ -85,10 +104,7 @@ public final class ValidityRanges {
 
   /** Returns whether the plan or one of its unfinished stages is past its deadline. */
   boolean isLate(double elapsedSeconds) {
-    if (elapsedSeconds > earliestDeadline) {
-      earliestDeadline = deadlinesByStageId.values().stream().reduce(finishDeadline, Math::min);
-    }
-    return elapsedSeconds > earliestDeadline;
+    return elapsedSeconds > finishDeadline || !overdueStages.isEmpty();
   }
 
   boolean hasSlipped(double finishSeconds) {
@@ -96,12 +112,24 @@ public final class ValidityRanges {
   }
 
   String describeFinish(double finishSeconds) {
-    return String.format(
-        Locale.ROOT,
-        "%s: expected to finish at %.0f ms, now predicted %.0f ms",
-        hasSlipped(finishSeconds) ? "slower than planned" : "conditions changed",
-        expectedFinish * 1e3,
-        finishSeconds * 1e3);
+    String finish =
+        String.format(
+            Locale.ROOT,
+            "%s: expected to finish at %.0f ms, now predicted %.0f ms",
+            hasSlipped(finishSeconds) ? "slower than planned" : "conditions changed",
+            expectedFinish * 1e3,
+            finishSeconds * 1e3);
+    return overdueStages.values().stream()
+        .min(Comparator.comparingDouble(OverdueStage::expectedSeconds))
+        .map(stage ->
+            String.format(
+                Locale.ROOT,
+                "%s; stage at %s: expected %.0f ms, unfinished after %.0f ms",
+                finish,
+                stage.site().getName(),
+                stage.expectedSeconds() * 1e3,
+                stage.observedSeconds() * 1e3))
+        .orElse(finish);
   }
 
   private static double addMaxSlip(double seconds) {

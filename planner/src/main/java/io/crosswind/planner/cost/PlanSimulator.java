@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,10 +144,10 @@ final class PlanSimulator {
       return stageProgress.rowCount() == 0;
     }
     return !progress.stages().isEmpty()
-        && stage.inputs().stream()
-            .anyMatch(input ->
-                input.isRequired()
-                    && input.producerIds().stream()
+        && IntStream.range(0, stage.inputs().size())
+            .anyMatch(index ->
+                stage.isInputRequired(index)
+                    && stage.inputs().get(index).producerIds().stream()
                         .allMatch(id -> requireNonNull(stages.get(id)).isEmpty));
   }
 

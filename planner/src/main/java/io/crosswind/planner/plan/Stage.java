@@ -16,6 +16,18 @@ public record Stage(
     return new Stage(id, site, operation, inputs, columnCount, newWork);
   }
 
+  /** Returns whether the output is empty if the input at {@code index} is. */
+  public boolean isInputRequired(int index) {
+    return switch (operation) {
+      case Operation.HashJoin join ->
+          index == 0
+              || join.type() == Operation.JoinType.INNER
+              || join.type() == Operation.JoinType.SEMI;
+      case Operation.BloomProbe _ -> index == 0;
+      default -> inputs.get(index).isRequired();
+    };
+  }
+
   /** Creates a stage with the ID that its definition determines. */
   public static Stage create(
       Site site, Operation operation, List<Input> inputs, int columnCount, WorkEstimate work) {

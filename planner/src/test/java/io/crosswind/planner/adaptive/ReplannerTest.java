@@ -63,11 +63,11 @@ class ReplannerTest {
   @Test
   void reviewsWhileStageIsPastItsDeadline() {
     Stage stage = currentPlan.stages().getFirst();
-    replanner.expectRemainder(
-        new Prediction(
-            10, 10, 0, 10, Map.of(stage.id(), new Prediction.StagePrediction(0.1, 0.1, 0.3, 0))),
-        0);
     assertThat(replanner.isReviewDue(0, 0.64)).isFalse();
+    replanner.observeOverdueStage(
+        stage,
+        new Prediction.StagePrediction(0.1, 0.1, 0.3, 0),
+        new StageProgress(StageProgress.State.RUNNING, 0, 0, 0.1, 0.1, 0.45, 0));
     assertThat(replanner.isReviewDue(0, 0.66)).isTrue();
     replanner.observeStage(
         stage, new StageProgress(StageProgress.State.FINISHED, 10_000, 0, 0, 0, 0.6, 0));
@@ -114,8 +114,8 @@ class ReplannerTest {
 
   @Test
   void defersSwitchUntilPlannedEndIfThatIsNear() {
-    assertThat(reviewPlan(9.5, 20, 5, 0)).isEmpty();
-    assertThat(replanner.isReviewDue(modelChangeCount, 10)).isFalse();
+    assertThat(reviewPlan(9.85, 20, 5, 0)).isEmpty();
+    assertThat(replanner.isReviewDue(modelChangeCount, 9.9)).isFalse();
     assertThat(reviewPlan(10.1, 20, 5, 0)).isPresent();
   }
 

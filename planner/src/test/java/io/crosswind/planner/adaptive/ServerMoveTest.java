@@ -60,6 +60,17 @@ class ServerMoveTest {
   }
 
   @Test
+  void hedgeIsRefutedOnceItIsAsLateAsTheOriginal() {
+    for (int count = 0; count < 50; count++) {
+      workModel.recordWork(SHAPE, PRIOR, LEARNED, 1);
+    }
+    Hedge hedge = findHedge(2, 0).orElseThrow();
+    var running = new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 4, 0);
+    assertThat(hedge.isRefutedBy(first, running.withAttainedSeconds(3.4))).isFalse();
+    assertThat(hedge.isRefutedBy(first, running.withAttainedSeconds(3.6))).isTrue();
+  }
+
+  @Test
   void doesNotHedgeWhenRowsExplainLateness() {
     workModel.recordWork(SHAPE, PRIOR, LEARNED, 1);
     assertThat(findHedge(5, 50_000)).isEmpty();
@@ -79,7 +90,8 @@ class ServerMoveTest {
 
   private Optional<Hedge> findHedge(double seconds, long rowCount) {
     Plan plan = createPlan(first);
-    return Hedge.findHedge(plan, createProgress(plan, seconds, rowCount), createCostModel());
+    return Hedge.findHedge(
+        plan, _ -> true, createProgress(plan, seconds, rowCount), createCostModel());
   }
 
   /** The primary of {@code second} is 12 times slower. */

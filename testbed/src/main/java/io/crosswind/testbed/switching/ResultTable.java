@@ -18,10 +18,19 @@ final class ResultTable {
   /** The column of a query that starts when the conditions or row counts are already known. */
   static final String KNOWN = "KNOWN";
 
+  /** The column of a query that is told of the event when it happens, and starts again then. */
+  static final String RESTARTED = "RESTARTED";
+
   static final String UNDISTURBED = "UNDISTURBED";
 
   private static final List<String> COLUMNS =
-      List.of(UNDISTURBED, Mode.ADAPTIVE.name(), KNOWN, Mode.STAY.name(), Mode.STATIC.name());
+      List.of(
+          UNDISTURBED,
+          Mode.ADAPTIVE.name(),
+          KNOWN,
+          RESTARTED,
+          Mode.STAY.name(),
+          Mode.STATIC.name());
 
   private final Table<String, String, List<Run>> runs =
       Tables.newCustomTable(new LinkedHashMap<>(), LinkedHashMap::new);
@@ -31,15 +40,17 @@ final class ResultTable {
   }
 
   /**
-   * Prints medians. The limit is 1.3 times, plus 0.5 s, the faster of staying and knowing; or of
-   * the undisturbed query if neither was run.
+   * Prints medians, and whether each case is within 1.3 times, plus 0.5 s, of the best plan that
+   * knows the event: before the query starts, and from the moment that it happens.
    */
   void printTable() {
-    String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%7s%n";
+    String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%8s%10s%n";
     System.out.printf(
         format,
         Stream.of(
-                Stream.of("Seconds"), COLUMNS.stream(), Stream.of("switches", "repeated", "limit"))
+                Stream.of("Seconds"),
+                COLUMNS.stream(),
+                Stream.of("switches", "repeated", "before", "at_event"))
             .flatMap(cells -> cells)
             .toArray());
     runs.rowMap().forEach((caseName, row) -> System.out.printf(format, formatRow(caseName, row)));
@@ -53,23 +64,29 @@ final class ResultTable {
     }
     List<Run> adaptiveRuns = row.get(Mode.ADAPTIVE.name());
     if (adaptiveRuns == null) {
-      cells.addAll(List.of("", "", ""));
+      cells.addAll(List.of("", "", "", ""));
       return cells.toArray();
     }
-    double bestSeconds =
-        Stream.of(row.get(KNOWN), row.get(Mode.STAY.name()))
-            .filter(Objects::nonNull)
-            .mapToDouble(columnRuns -> findMedian(columnRuns).seconds())
-            .min()
-            .orElseGet(() -> findMedian(row.getOrDefault(UNDISTURBED, adaptiveRuns)).seconds());
     Run adaptive = findMedian(adaptiveRuns);
     cells.add(adaptive.switchCount());
     cells.add(adaptiveRuns.stream().mapToInt(Run::repeatedChunkCount).sum());
-    cells.add(
-        adaptive.isFinished() && adaptive.seconds() <= LIMIT_FACTOR * bestSeconds + LIMIT_SECONDS
-            ? "met"
-            : "missed");
+    cells.add(formatVerdict(adaptive, row, KNOWN));
+    cells.add(formatVerdict(adaptive, row, row.containsKey(RESTARTED) ? RESTARTED : KNOWN));
     return cells.toArray();
+  }
+
+  /** The best plan is the faster of {@code column} and staying. */
+  private static String formatVerdict(Run adaptive, Map<String, List<Run>> row, String column) {
+    return Stream.of(row.get(column), row.get(Mode.STAY.name()))
+        .filter(Objects::nonNull)
+        .map(columnRuns -> findMedian(columnRuns).seconds())
+        .min(Comparator.naturalOrder())
+        .map(bestSeconds ->
+            adaptive.isFinished()
+                    && adaptive.seconds() <= LIMIT_FACTOR * bestSeconds + LIMIT_SECONDS
+                ? "met"
+                : "missed")
+        .orElse("");
   }
 
   private static Run findMedian(List<Run> runs) {

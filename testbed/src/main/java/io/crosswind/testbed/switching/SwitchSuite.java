@@ -134,11 +134,12 @@ final class SwitchSuite implements AutoCloseable {
   /** Without a replica no plan avoids a stall, and no plan can use a source before it recovers. */
   private void addKnownRun(Event event, Run known, Run undisturbed) {
     for (int percent : parameters.eventPercents()) {
-      double delaySeconds =
-          event == Event.SOURCE_RECOVERS ? percent * undisturbed.seconds() / 100 : 0;
-      if (event.isPersistent() || conditions.listLedgerServers().size() > 1) {
+      Run restarted = known.addSeconds(percent * undisturbed.seconds() / 100);
+      if (event != Event.SOURCE_STALLS || conditions.listLedgerServers().size() > 1) {
+        String caseName = formatCaseName(event, percent);
         table.addRun(
-            formatCaseName(event, percent), ResultTable.KNOWN, known.addSeconds(delaySeconds));
+            caseName, ResultTable.KNOWN, event == Event.SOURCE_RECOVERS ? restarted : known);
+        table.addRun(caseName, ResultTable.RESTARTED, restarted);
       }
     }
   }

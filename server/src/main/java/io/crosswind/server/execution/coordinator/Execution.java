@@ -180,6 +180,9 @@ final class Execution {
         if (!reports.isEmpty() && !recovery.hasPendingFailure()) {
           runningPlan.releaseHeldStages();
         }
+        if (!recovery.hasPendingFailure() && !hedgeRace.isRunning()) {
+          runningPlan.cancelUnneededStages();
+        }
       } else if (graph.isPlanReported()
           || System.nanoTime() - stopNanos > FINAL_REPORT_TIMEOUT_NANOS) {
         termination.complete(null);
@@ -231,7 +234,7 @@ final class Execution {
         reservation.releaseStage(entry.stage.id());
       }
       if (graph.isLive(entry)) {
-        reviewer.observeStage(entry);
+        reviewer.observeStage(entry, status.isOverdue());
       }
     }
   }

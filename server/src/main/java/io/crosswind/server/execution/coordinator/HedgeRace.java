@@ -44,7 +44,7 @@ final class HedgeRace {
       return;
     }
     hedge =
-        Hedge.findHedge(runningPlan.getPlan(), progress, costModel)
+        Hedge.findHedge(runningPlan.getPlan(), runningPlan::allowsMove, progress, costModel)
             .filter(found -> services.hedgeBudget().tryChargeWork(found.idleSeconds()))
             .orElse(null);
     if (hedge != null) {
@@ -59,8 +59,10 @@ final class HedgeRace {
   Optional<PlanSwitch> findWinner() {
     Hedge current = Objects.requireNonNull(hedge);
     ServerMove move = current.move();
-    if (runningPlan.hasFixedShape()
+    if (!runningPlan.allowsMove(move.plan())
         || !addedEntries.stream().allMatch(graph::isLive)
+        || addedEntries.stream()
+            .anyMatch(entry -> current.isRefutedBy(entry.stage, entry.getReportedProgress()))
         || isFinishedAt(move.origin(), graph.listPlanStages())) {
       cancel();
       runningPlan.dispatchStages();

@@ -57,8 +57,12 @@ final class PlanReviewer {
     replanner.expectRemainder(prediction, getElapsedSeconds());
   }
 
-  void observeStage(StageEntry entry) {
-    replanner.observeStage(entry.stage, entry.getReportedProgress());
+  void observeStage(StageEntry entry, boolean isOverdue) {
+    StageProgress progress = entry.getReportedProgress();
+    replanner.observeStage(entry.stage, progress);
+    if (isOverdue && !progress.state().isFinal() && entry.prediction != null) {
+      replanner.observeOverdueStage(entry.stage, entry.prediction, progress);
+    }
   }
 
   /**
@@ -103,7 +107,7 @@ final class PlanReviewer {
       replanner.pinStages(runningPlan.getPinnedStageIds());
     }
     Optional<PlanSwitch> planSwitch = searchPlans(progress, costModel);
-    if (planSwitch.isEmpty() && !runningPlan.hasFixedShape()) {
+    if (planSwitch.isEmpty()) {
       hedgeRace.tryStart(progress, costModel);
     }
     REVIEW_TIME.record(System.nanoTime() - nowNanos, TimeUnit.NANOSECONDS);
@@ -112,7 +116,9 @@ final class PlanReviewer {
 
   private Optional<PlanSwitch> searchPlans(ExecutionProgress progress, CostModel costModel) {
     try {
-      return replanner.reviewPlan(runningPlan.getPlan(), progress, costModel, getElapsedSeconds());
+      return replanner
+          .reviewPlan(runningPlan.getPlan(), progress, costModel, getElapsedSeconds())
+          .filter(found -> !runningPlan.hasFixedShape() || runningPlan.allowsMove(found.plan()));
     } catch (QueryException noPlan) {
       // No new plan exists while a source is unreachable, but the running one may not need it
       // again.

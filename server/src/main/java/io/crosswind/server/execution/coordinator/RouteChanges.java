@@ -3,6 +3,7 @@ package io.crosswind.server.execution.coordinator;
 import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.Route;
+import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.execution.stream.RouteChange;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.HashSet;
@@ -30,9 +31,10 @@ final class RouteChanges {
     String reason =
         String.format(
             Locale.ROOT,
-            "rows from %s to %s: expected an acknowledgement in %.0f ms, waited %.0f ms; now sent %s",
+            "rows from %s to %s: %s, expected an acknowledgement in %.0f ms, waited %.0f ms; now sent %s",
             fromNode,
             stream.targetNode,
+            change.observedNanos() > change.expectedNanos() ? "late" : "link estimate changed",
             change.expectedNanos() / 1e6,
             change.observedNanos() / 1e6,
             change.relay() == null ? "directly" : "through " + change.relay());
@@ -44,15 +46,21 @@ final class RouteChanges {
         predictGainSeconds(fromNode, stream));
   }
 
+  private static double estimateByteCount(StreamEntry stream) {
+    Stage producer = stream.producer.stage;
+    double byteCount =
+        stream.producer.isFinished()
+            ? (double) stream.producer.getReportedProgress().byteCount()
+            : producer.work().expected().byteCount();
+    return byteCount * stream.projection.columns().size() / Math.max(1, producer.columnCount());
+  }
+
   /** Returns 0 if the link model has not seen the change yet. */
   private double predictGainSeconds(String fromNode, StreamEntry stream) {
     ClusterState state = telemetry.getCostModel().getState();
     double byteCount =
         state.compressionRatio()
-            * Math.max(
-                0,
-                stream.producer.stage.work().expected().byteCount()
-                    - (double) stream.getStatus().textByteCount());
+            * Math.max(0, estimateByteCount(stream) - (double) stream.getStatus().textByteCount());
     Route route = Route.chooseRoute(state, fromNode, stream.targetNode, byteCount);
     return Math.max(
         0,

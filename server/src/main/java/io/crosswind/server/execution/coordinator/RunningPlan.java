@@ -12,6 +12,7 @@ import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.SwitchReport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,9 @@ import java.util.Set;
 final class RunningPlan {
   private static final QueryError SUPERSEDED =
       QueryError.of(SqlState.QUERY_CANCELED, "the plan was switched");
+
+  /** A shorter query ends, and so cancels everything, before a new assignment would pay. */
+  private static final long CANCELLATION_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
 
   private final QueryRequest request;
   private final StageGraph graph;
@@ -32,6 +36,7 @@ final class RunningPlan {
   private Plan plan;
   private ResultView resultView = new ResultView(List.of(), new CancellationToken());
   private boolean hasFixedShape;
+  private long cancellationCheckNanos = System.nanoTime();
 
   /** With {@code limitsInputs}, a statement whose keys are far out of range waits for a review. */
   RunningPlan(
@@ -74,6 +79,15 @@ final class RunningPlan {
     return hasFixedShape && pinnedStageIds.containsAll(plan.result().producerIds());
   }
 
+  /** Returns whether {@code other} can start without discarding a stage that the result uses. */
+  boolean allowsMove(Plan other) {
+    return keepsPinnedStages(other) && graph.findNeededCancelledStages(other).isEmpty();
+  }
+
+  private boolean keepsPinnedStages(Plan other) {
+    return other.result().producerIds().containsAll(pinnedStageIds);
+  }
+
   Set<Long> getPinnedStageIds() {
     return pinnedStageIds;
   }
@@ -109,7 +123,7 @@ final class RunningPlan {
   /** Adopts the plan of {@code planSwitch} and records what it keeps and abandons. */
   void switchPlan(PlanSwitch planSwitch) {
     Preconditions.checkState(
-        planSwitch.plan().result().producerIds().containsAll(pinnedStageIds),
+        keepsPinnedStages(planSwitch.plan()),
         "a switch would replace a stage whose rows have left");
     List<Integer> oldNumbers = graph.listPlanStageNumbers();
     int oldStageCount = graph.listAllStages().size();
@@ -145,6 +159,17 @@ final class RunningPlan {
     }
     if (hasLifted) {
       dispatchStages();
+    }
+  }
+
+  /** Cancels the stages whose consumers have ended without them, as after an empty input. */
+  void cancelUnneededStages() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - cancellationCheckNanos >= CANCELLATION_INTERVAL_NANOS) {
+      cancellationCheckNanos = nowNanos;
+      if (graph.cancelUnneededStages(plan)) {
+        dispatchStages();
+      }
     }
   }
 

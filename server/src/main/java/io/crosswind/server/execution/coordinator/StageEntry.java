@@ -27,6 +27,7 @@ final class StageEntry {
   final Prediction.@Nullable StagePrediction prediction;
   private AdoptableStages.@Nullable Run adoptedRun;
   private long maxInputRowCount = Long.MAX_VALUE;
+  private boolean isCancelRequested;
   private StageProgress progress = StageProgress.DISPATCHED;
   private long reportedNanos = System.nanoTime();
   private long readyNanos = reportedNanos;
@@ -77,6 +78,15 @@ final class StageEntry {
 
   boolean isFinished() {
     return progress.state() == State.FINISHED;
+  }
+
+  void requestCancellation() {
+    isCancelRequested = true;
+  }
+
+  /** Returns whether the stage was left out of its assignment before it finished. */
+  boolean isCancelled() {
+    return isCancelRequested && !isFinished();
   }
 
   long getReadyNanos() {
@@ -151,6 +161,9 @@ final class StageEntry {
         listTableVersions(stage, catalog),
         listProducers().stream().map(producer -> producer.number).toList(),
         adoptedRun == null ? null : adoptedRun.id(),
-        maxInputRowCount);
+        maxInputRowCount,
+        prediction == null
+            ? Double.POSITIVE_INFINITY
+            : ValidityRanges.computeMaxSeconds(prediction));
   }
 }

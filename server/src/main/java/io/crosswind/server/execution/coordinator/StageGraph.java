@@ -52,6 +52,12 @@ final class StageGraph {
 
   /** Makes a bound plan current. Unfinished stages that it does not contain are discarded. */
   void adoptPlan(Plan plan, Prediction prediction) {
+    // Discarding a finished consumer makes its other cancelled producers needed too.
+    for (Set<StageEntry> cancelled = findNeededCancelledStages(plan);
+        !cancelled.isEmpty();
+        cancelled = findNeededCancelledStages(plan)) {
+      discardStages(cancelled::contains);
+    }
     discardUnfinishedExcept(plan.stages().stream());
     planEntries = addStages(plan, prediction);
     resultStreams = getStreams(plan.result(), coordinatorNode);
@@ -67,6 +73,42 @@ final class StageGraph {
 
   void removeHedge() {
     discardUnfinishedExcept(planEntries.stream().map(entry -> entry.stage));
+  }
+
+  /**
+   * Cancels the unfinished stages of the current plan whose consumers have all finished, and
+   * returns whether there were any. They stay live, so that their consumers' rows do too.
+   */
+  boolean cancelUnneededStages(Plan plan) {
+    Set<Long> neededIds = findNeededStageIds(plan);
+    List<StageEntry> unneeded =
+        planEntries.stream()
+            .filter(entry ->
+                !entry.isFinished()
+                    && !entry.isCancelled()
+                    && !neededIds.contains(entry.stage.id()))
+            .toList();
+    unneeded.forEach(StageEntry::requestCancellation);
+    return !unneeded.isEmpty();
+  }
+
+  /** Returns the cancelled stages that {@code plan} would have to run again. */
+  Set<StageEntry> findNeededCancelledStages(Plan plan) {
+    Set<Long> neededIds = findNeededStageIds(plan);
+    return liveEntries.values().stream()
+        .filter(entry -> entry.isCancelled() && neededIds.contains(entry.stage.id()))
+        .collect(Collectors.toSet());
+  }
+
+  private Set<Long> findNeededStageIds(Plan plan) {
+    Set<Long> neededIds = new HashSet<>(plan.result().producerIds());
+    for (Stage stage : plan.stages().reversed()) {
+      StageEntry entry = liveEntries.get(stage.id());
+      if (neededIds.contains(stage.id()) && (entry == null || !entry.isFinished())) {
+        stage.inputs().forEach(input -> neededIds.addAll(input.producerIds()));
+      }
+    }
+    return neededIds;
   }
 
   private void discardUnfinishedExcept(Stream<Stage> keptStages) {
@@ -179,11 +221,14 @@ final class StageGraph {
     return hedgeEntries;
   }
 
-  /** Returns the stages of the current plan and of its hedge, each after its producers. */
+  /**
+   * Returns the uncancelled stages of the current plan and of its hedge, each after its producers.
+   */
   List<StageEntry> listActiveStages() {
-    return hedgeEntries.isEmpty()
-        ? planEntries
-        : Stream.concat(planEntries.stream(), hedgeEntries.stream()).distinct().toList();
+    return Stream.concat(planEntries.stream(), hedgeEntries.stream())
+        .distinct()
+        .filter(entry -> !entry.isCancelled())
+        .toList();
   }
 
   List<Integer> listPlanStageNumbers() {
@@ -205,7 +250,7 @@ final class StageGraph {
       List<StreamEntry> results, List<StageEntry> stages) {
     Set<StreamEntry> neededStreams = new LinkedHashSet<>(results);
     for (StageEntry entry : stages) {
-      if (!entry.isFinished()) {
+      if (!entry.isFinished() && !entry.isCancelled()) {
         entry.inputs.forEach(neededStreams::addAll);
       }
     }
@@ -221,7 +266,7 @@ final class StageGraph {
           entry.stage.id(),
           new ExecutionProgress.DispatchedStage(
               entry.stage, progress, entry.outputs.stream().map(StreamEntry::toTransfer).toList()));
-      if (progress.state() != State.FINISHED) {
+      if (progress.state() != State.FINISHED && !entry.isCancelled()) {
         idleSites.remove(entry.stage.site());
       }
     }

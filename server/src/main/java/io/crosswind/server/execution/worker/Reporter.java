@@ -20,9 +20,12 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Tells an execution's coordinator what changed: at once when a stage ends, and on a timer. */
+/**
+ * Tells an execution's coordinator what changed: at once when a stage ends or leaves a validity
+ * range, and on a timer.
+ */
 final class Reporter {
-  private static final long PROGRESS_INTERVAL_MILLIS = 200;
+  private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final double MIN_REPORTED_RUNNING_SECONDS = 0.15;
   private static final long FULL_REPORT_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -92,9 +95,13 @@ final class Reporter {
   private void reportUntilStopped() {
     boolean isLastReport;
     do {
+      long timeoutNanos =
+          stateSupplier.get().runs().stream()
+              .mapToLong(StageRun::getNanosUntilOverdue)
+              .reduce(PROGRESS_INTERVAL_NANOS, Math::min);
       var _ =
           Uninterruptibles.tryAcquireUninterruptibly(
-              reportRequests, PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+              reportRequests, timeoutNanos, TimeUnit.NANOSECONDS);
       reportRequests.drainPermits();
       isLastReport = isStopped;
       sendReport(stateSupplier.get(), isLastReport);
@@ -152,9 +159,10 @@ final class Reporter {
   private static boolean hasChanged(
       WorkerReport.@Nullable StageStatus previous, WorkerReport.StageStatus current) {
     if (previous == null) {
-      return current.progress().state() != StageProgress.State.WAITING;
+      return current.progress().state() != StageProgress.State.WAITING || current.isOverdue();
     }
     return previous.progress().state() != current.progress().state()
+        || previous.isOverdue() != current.isOverdue()
         || current.progress().executionSeconds() - previous.progress().executionSeconds()
             > MIN_REPORTED_RUNNING_SECONDS
         || previous.progress().rowCount() != current.progress().rowCount();

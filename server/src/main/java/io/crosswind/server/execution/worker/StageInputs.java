@@ -3,7 +3,7 @@ package io.crosswind.server.execution.worker;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Waits for the inputs of a SQL stage, which takes no slot until they are complete. */
+/** Waits for the inputs of a stage. A SQL stage takes no slot until they are complete. */
 final class StageInputs {
   /** A parameter is held in memory whole, on the gateway and at the source. */
   private static final long MAX_PARAMETER_BYTES = 128 << 20;
@@ -37,12 +37,18 @@ final class StageInputs {
 
   /** Returns true once all inputs are complete, or false as soon as a required one ends empty. */
   static boolean awaitInputs(
-      List<Input> definitions, List<List<Spool>> inputs, CancellationToken cancellation) {
+      Stage stage, List<List<Spool>> inputs, CancellationToken cancellation) {
+    return inputs.isEmpty() || cancellation.await(watchInputs(stage, inputs, cancellation));
+  }
+
+  /** Returns the future result of {@link #awaitInputs}. {@code inputs} must not be empty. */
+  static CompletableFuture<Boolean> watchInputs(
+      Stage stage, List<List<Spool>> inputs, CancellationToken cancellation) {
     CompletableFuture<Boolean> mayHaveRows = new CompletableFuture<>();
     AtomicInteger incompleteCount = new AtomicInteger(inputs.size());
     for (int index = 0; index < inputs.size(); index++) {
       List<Spool> spools = inputs.get(index);
-      boolean isRequired = definitions.get(index).isRequired();
+      boolean isRequired = stage.isInputRequired(index);
       Thread.startVirtualThread(() -> {
         try {
           spools.forEach(spool -> spool.awaitFinished(cancellation));
@@ -56,6 +62,6 @@ final class StageInputs {
         }
       });
     }
-    return inputs.isEmpty() || cancellation.await(mayHaveRows);
+    return mayHaveRows;
   }
 }

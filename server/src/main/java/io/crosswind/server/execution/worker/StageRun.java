@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +39,9 @@ final class StageRun {
   private final CancellationToken cancellation = new CancellationToken();
   private final @Nullable SiteSnapshot snapshot;
   private final InputHold hold;
+  private final StageRange range;
   private volatile int number;
-  private volatile Runnable onEnd;
+  private volatile Runnable onChange;
   private volatile @Nullable QueryError error;
 
   StageRun(
@@ -47,14 +49,15 @@ final class StageRun {
       Assignment.QueryContext context,
       @Nullable SiteSnapshot siteSnapshot,
       WorkerServices services,
-      Runnable onEnd) {
+      Runnable onChange) {
     number = task.number();
     stage = task.stage();
     tableVersions = task.tableVersions();
     hold = new InputHold(task.maxInputRowCount());
+    range = new StageRange(stage.work().expected().rowCount(), task.maxSeconds(), System::nanoTime);
     this.context = context;
     this.services = services;
-    this.onEnd = onEnd;
+    this.onChange = onChange;
     output = services.spoolFactory().createSpool();
     clock = new StageClock(output, services.telemetry().trackStage(stage));
     if (siteSnapshot != null && !siteSnapshot.addStage()) {
@@ -71,9 +74,9 @@ final class StageRun {
   }
 
   /** Continues under another execution's number and listener. */
-  void reassign(int newNumber, Runnable newOnEnd) {
+  void reassign(int newNumber, Runnable newOnChange) {
     number = newNumber;
-    onEnd = newOnEnd;
+    onChange = newOnChange;
   }
 
   /** Returns the progress if the stage reads no stream any more, and has its rows or will have. */
@@ -102,7 +105,18 @@ final class StageRun {
   }
 
   WorkerReport.StageStatus getStatus() {
-    return new WorkerReport.StageStatus(number, clock.getProgress(), clock.getReadyNanos(), error);
+    StageProgress progress = clock.getProgress();
+    return new WorkerReport.StageStatus(
+        number,
+        progress,
+        clock.getReadyNanos(),
+        error,
+        !progress.state().isFinal() && range.isOverdue());
+  }
+
+  /** See {@link StageRange#getNanosUntilOverdue}. */
+  long getNanosUntilOverdue() {
+    return range.getNanosUntilOverdue();
   }
 
   /** Stops the stage if it is unfinished. Its output never finishes, so no consumer uses a part. */
@@ -119,7 +133,7 @@ final class StageRun {
     }
     error = cause;
     clock.markFailed();
-    onEnd.run();
+    onChange.run();
   }
 
   void close() {
@@ -136,7 +150,7 @@ final class StageRun {
       }
       executeOperation(inputs);
       clock.markFinished();
-      onEnd.run();
+      onChange.run();
       output.finish();
 
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
@@ -170,7 +184,7 @@ final class StageRun {
 
   /** Returns false if an empty required input makes it unnecessary to run the operation. */
   private boolean awaitInputs(List<List<Spool>> inputs) {
-    boolean mayHaveRows = StageInputs.awaitInputs(stage.inputs(), inputs, cancellation);
+    boolean mayHaveRows = StageInputs.awaitInputs(stage, inputs, cancellation);
     if (mayHaveRows) {
       hold.awaitPermission(inputs, cancellation);
       clock.markReady();
@@ -200,7 +214,8 @@ final class StageRun {
             stage.work().expected().idleSeconds(),
             stage.work().expected().byteCount(),
             context.timeoutMillis());
-    clock.applyTiming(lease.execute(statement, clock::markRunning, output::append, cancellation));
+    clock.applyTiming(
+        lease.execute(statement, clock::markRunning, this::appendBatch, cancellation));
     Objects.requireNonNull(snapshot).recordReport();
   }
 
@@ -216,19 +231,47 @@ final class StageRun {
               inputs,
               context.settings(),
               clock::markRunning,
-              output::append,
+              this::appendBatch,
               cancellation);
     }
   }
 
-  /** An operator starts before its inputs are complete; time spent waiting for them is not work. */
+  /**
+   * An operator starts before its inputs are complete; time spent waiting for them is not work. It
+   * ends without rows as soon as a required input does.
+   */
   private void executeStreamingOperator(List<List<Spool>> inputs) {
-    List<BatchSource> sources =
-        inputs.stream()
-            .map(spools -> clock.excludeInputWait(SpoolUnion.openUnion(spools, cancellation)))
-            .toList();
-    services
-        .operators()
-        .runOperator(stage.operation(), sources, stage.inputs(), output::append, cancellation);
+    var operatorCancellation = new CancellationToken();
+    try (var _ = cancellation.onCancel(() -> operatorCancellation.cancel(NOT_NEEDED))) {
+      if (IntStream.range(0, inputs.size()).anyMatch(stage::isInputRequired)) {
+        var _ =
+            StageInputs.watchInputs(stage, inputs, cancellation)
+                .thenAccept(mayHaveRows -> {
+                  if (!mayHaveRows) {
+                    operatorCancellation.cancel(NOT_NEEDED);
+                  }
+                });
+      }
+      List<BatchSource> sources =
+          inputs.stream()
+              .map(spools ->
+                  clock.excludeInputWait(SpoolUnion.openUnion(spools, operatorCancellation)))
+              .toList();
+      services
+          .operators()
+          .runOperator(
+              stage.operation(), sources, stage.inputs(), this::appendBatch, operatorCancellation);
+    } catch (QueryException failure) {
+      if (cancellation.isCancelled() || !operatorCancellation.isCancelled()) {
+        throw failure;
+      }
+    }
+  }
+
+  private void appendBatch(Batch batch) {
+    output.append(batch);
+    if (range.checkRowCount(output.getRowCount())) {
+      onChange.run();
+    }
   }
 }

@@ -34,9 +34,16 @@ public record WorkerReport(
   }
 
   /**
-   * {@code readyNanos} is when the stage's inputs were complete, or when it was assigned until
-   * then.
+   * The state of one stage.
+   *
+   * @param readyNanos when the stage's inputs were complete, or when it was assigned until then
+   * @param isOverdue whether the stage is unfinished and past {@link
+   *     Assignment.StageTask#maxSeconds}
    */
   public record StageStatus(
-      int number, StageProgress progress, long readyNanos, @Nullable QueryError error) {}
+      int number,
+      StageProgress progress,
+      long readyNanos,
+      @Nullable QueryError error,
+      boolean isOverdue) {}
 }

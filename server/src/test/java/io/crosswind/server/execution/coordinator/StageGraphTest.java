@@ -72,6 +72,28 @@ class StageGraphTest {
   }
 
   @Test
+  void cancelsStagesWhoseOnlyConsumerHasFinished() {
+    Plan plan = adoptPlan(keys, lookup, join);
+    assertThat(graph.cancelUnneededStages(plan)).isFalse();
+    finishStage(1);
+    finishStage(3);
+    assertThat(graph.cancelUnneededStages(plan)).isTrue();
+    assertThat(graph.listActiveStages()).extracting(entry -> entry.number).containsExactly(1, 3);
+    adoptPlan(keys, lookup, join);
+    assertThat(graph.listPlanStageNumbers()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void unneededStageRunsAgainWithItsDescendantsForNewConsumer() {
+    Plan plan = adoptPlan(keys, lookup, join);
+    finishStage(1);
+    finishStage(3);
+    graph.cancelUnneededStages(plan);
+    adoptPlan(keys, lookup, join, createStage(new Site.Node("us", 0), "union", join, lookup));
+    assertThat(graph.listPlanStageNumbers()).containsExactly(1, 4, 5, 6);
+  }
+
+  @Test
   void discardedSiteRunsAgainUnderNewGenerationWithItsDescendants() {
     adoptPlan(keys, lookup, join);
     finishStage(1);
@@ -172,9 +194,13 @@ class StageGraphTest {
     return successor.adoptRuns(adoptable);
   }
 
-  private void adoptPlan(Stage... stages) {
-    Plan plan = new Plan(List.of(stages), createInput(stages[stages.length - 1]));
-    graph.adoptPlan(graph.getProgress(0).bindPlan(plan), PREDICTION);
+  private Plan adoptPlan(Stage... stages) {
+    Plan plan =
+        graph
+            .getProgress(0)
+            .bindPlan(new Plan(List.of(stages), createInput(stages[stages.length - 1])));
+    graph.adoptPlan(plan, PREDICTION);
+    return plan;
   }
 
   private void finishStage(int number) {
@@ -182,7 +208,11 @@ class StageGraphTest {
         .getStage(number)
         .applyStatus(
             new WorkerReport.StageStatus(
-                number, new StageProgress(StageProgress.State.FINISHED, 1, 1, 0, 0, 0, 0), 0, null),
+                number,
+                new StageProgress(StageProgress.State.FINISHED, 1, 1, 0, 0, 0, 0),
+                0,
+                null,
+                false),
             0);
   }
 

@@ -1,0 +1,190 @@
+package io.crosswind.testbed.switching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.crosswind.testbed.fleet.ClusterSpec;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.FleetSpec;
+import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.SourceSpec;
+import io.crosswind.testbed.fleet.TablePlacement;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Stalls the statements of one server with an advisory lock, which its replica does not share. */
+@Timeout(240)
+class StalledSourceTest {
+  private static final int FAST_ROW_COUNT = 40_000;
+  private static final int GATED_ROW_COUNT = 100;
+  private static final String EXPORT_SQL = "SELECT id, note FROM items";
+  private static final String EMPTY_JOIN_SQL =
+      """
+      SELECT g.id FROM (SELECT id FROM gated.items LIMIT 1000) g
+      JOIN (SELECT id FROM fast.items WHERE id % 7 > 6 LIMIT 100000) f ON f.id > g.id
+      """;
+
+  /** The join has two readers, so it is a stage of its own. */
+  private static final String UNION_SQL =
+      """
+      WITH j AS MATERIALIZED (%s)
+      SELECT id FROM j UNION ALL SELECT -id FROM j UNION ALL SELECT id FROM fast.gate
+      """
+          .formatted(EMPTY_JOIN_SQL);
+
+  private static final String WAIT_START_SQL =
+      "SELECT coalesce(min(extract(epoch FROM waitstart)), 0) FROM pg_locks WHERE locktype = 'advisory' AND objid = 77 AND NOT granted";
+
+  private static Fleet fleet;
+
+  @BeforeAll
+  static void startFleet() {
+    var sources =
+        List.of(
+            new SourceSpec("fast", "us-east"),
+            new SourceSpec("gated", "us-east").withReplica("gated_r1", "us-east"));
+    fleet =
+        Fleet.start(
+            FleetSpec.builder(sources)
+                .setLogDirectory(Path.of("target", "stalled-source"))
+                .build());
+    fleet
+        .getServer("fast")
+        .executeSql(
+            """
+            CREATE TABLE items AS SELECT id, repeat('n', 100) AS note FROM generate_series(1, %d) id;
+            CREATE VIEW gate AS SELECT 1 AS id WHERE pg_advisory_xact_lock_shared(77)::text IS NOT NULL;
+            GRANT SELECT ON gate TO PUBLIC;
+            ANALYZE
+            """
+                .formatted(FAST_ROW_COUNT));
+    fleet
+        .getServer("gated")
+        .executeSql(
+            """
+            CREATE VIEW items AS SELECT -id AS id, 'gated'::text AS note FROM generate_series(1, %d) id
+            WHERE (SELECT pg_advisory_xact_lock_shared(77)::text) IS NOT NULL
+            """
+                .formatted(GATED_ROW_COUNT));
+    var partitions =
+        sources.stream().map(source -> new TablePlacement.Partition(source.name(), List.of()));
+    fleet.startCluster(
+        new ClusterSpec(
+            Layout.SINGLE_NODE,
+            List.of(new TablePlacement.Partitioned("items", null, partitions.toList()))));
+  }
+
+  @AfterAll
+  static void stopFleet() {
+    fleet.close();
+  }
+
+  @Test
+  void hedgeWinsAfterRowsOfAnotherSourceHaveLeft() throws Exception {
+    try (Connection client = fleet.getNodes().getFirst().openConnection();
+        Statement statement = client.createStatement()) {
+      for (int count = 0; count < 5; count++) {
+        statement.execute(EXPORT_SQL);
+      }
+      client.setAutoCommit(false);
+      statement.setFetchSize(100);
+      try (Connection primary = lockServer("gated");
+          Connection replica = lockServer("gated_r1");
+          ResultSet rows = statement.executeQuery(EXPORT_SQL)) {
+        assertThat(rows.next()).isTrue();
+        List<Integer> ids = new ArrayList<>(List.of(rows.getInt(1)));
+        while (readWaitStart(primary) + readWaitStart(replica) == 0) {
+          Thread.sleep(20);
+        }
+        // The server that the query waits for stays locked, so only the other can complete it.
+        double primaryStart = readWaitStart(primary);
+        double replicaStart = readWaitStart(replica);
+        boolean isPrimaryStalled =
+            primaryStart > 0 && (replicaStart == 0 || primaryStart < replicaStart);
+        executeSql(isPrimaryStalled ? replica : primary, "SELECT pg_advisory_unlock(77)");
+        while (rows.next()) {
+          ids.add(rows.getInt(1));
+        }
+        Collections.sort(ids);
+        assertThat(ids)
+            .isEqualTo(
+                IntStream.rangeClosed(-GATED_ROW_COUNT, FAST_ROW_COUNT)
+                    .filter(id -> id != 0)
+                    .boxed()
+                    .toList());
+      }
+    }
+  }
+
+  @Test
+  void emptyInputEndsQueryWhoseOtherSourceIsStalled() throws SQLException {
+    try (Connection client = fleet.getNodes().getFirst().openConnection();
+        Statement statement = client.createStatement();
+        var _ = lockServer("gated");
+        var _ = lockServer("gated_r1");
+        ResultSet rows = statement.executeQuery(EMPTY_JOIN_SQL)) {
+      assertThat(rows.next()).isFalse();
+    }
+  }
+
+  @Test
+  void emptyInputCancelsStalledStatementWhileQueryContinues() throws Exception {
+    try (Connection client = fleet.getNodes().getFirst().openConnection();
+        Statement statement = client.createStatement();
+        Connection primary = lockServer("gated");
+        Connection replica = lockServer("gated_r1");
+        Connection other = lockServer("fast")) {
+      var query =
+          new FutureTask<>(() -> {
+            try (ResultSet rows = statement.executeQuery(UNION_SQL)) {
+              return rows.next() ? rows.getInt(1) : -1;
+            }
+          });
+      Thread.startVirtualThread(query);
+      while (readWaitStart(other) == 0) {
+        Thread.sleep(20);
+      }
+      // An uncancelled statement would reach its lock timeout, and the retry is a switch.
+      do {
+        Thread.sleep(500);
+      } while (readWaitStart(primary) + readWaitStart(replica) > 0 && !query.isDone());
+      executeSql(other, "SELECT pg_advisory_unlock(77)");
+      assertThat(query.get()).isEqualTo(1);
+      assertThat(Iterables.getLast(statement.getWarnings()))
+          .hasMessageEndingWith("plan_switches=0");
+    }
+  }
+
+  private static Connection lockServer(String server) throws SQLException {
+    Connection connection = fleet.getServer(server).openAdminConnection();
+    executeSql(connection, "SELECT pg_advisory_lock(77)");
+    return connection;
+  }
+
+  private static void executeSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns 0 if no statement waits for the lock. */
+  private static double readWaitStart(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(WAIT_START_SQL)) {
+      rows.next();
+      return rows.getDouble(1);
+    }
+  }
+}
