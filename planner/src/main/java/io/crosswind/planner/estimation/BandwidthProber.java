@@ -7,32 +7,41 @@ import java.util.Optional;
  * Decides when to send padding over a link that real transfers have not measured lately.
  *
  * <p>After connecting, probes double until one takes measurable time, which also takes TCP's own
- * rate estimate up to the link's rate before a query needs it. After that a link carries only
- * sentinels: the smallest messages whose delay shows a tenfold drop, or a recovery. A probe that
- * measures the rate follows a hint, such as a late sentinel. The budget follows the link's real
- * traffic, so an unused link costs almost nothing, and part of it is saved for hints.
+ * rate estimate up to the link's rate before a query needs it. After that a link in use carries
+ * only sentinels: the smallest messages whose delay shows a tenfold drop, or a recovery. A probe
+ * that measures the rate follows a hint, such as a late sentinel. The budget follows the link's
+ * real traffic, so an unused link costs almost nothing, and part of it is saved for hints.
  */
 public final class BandwidthProber {
   private static final int MIN_PROBE_BYTE_COUNT = 14 << 10;
   private static final int MAX_PROBE_BYTE_COUNT = 40 << 10;
   private static final int MAX_SEARCH_BYTE_COUNT = 2 << 20;
 
-  /** The smallest message that is acknowledged, which is enough on a slow link. */
   private static final int SLOW_LINK_PROBE_BYTE_COUNT = 4200;
 
   private static final double IDLE_BUDGET_BYTES_PER_SECOND = 120;
   private static final double DEGRADED_BUDGET_BYTES_PER_SECOND = 800;
-  private static final double TRAFFIC_BUDGET_FRACTION = 1;
+  private static final double IN_USE_BUDGET_BYTES_PER_SECOND = 1800;
+  private static final double TRAFFIC_BUDGET_FRACTION = 0.3;
   private static final double MAX_LINK_FRACTION = 0.003;
   private static final double BUDGET_CAPACITY = 6 * MIN_PROBE_BYTE_COUNT;
   private static final double HINT_RESERVE_BYTE_COUNT = 1.5 * MIN_PROBE_BYTE_COUNT;
   private static final double DEGRADED_INTERVAL_SECONDS = 15;
   private static final double MIN_INTERVAL_SECONDS = 1;
-  private static final double SENTINEL_INTERVAL_SECONDS = 1;
+  private static final double SENTINEL_INTERVAL_SECONDS = 0.85;
+
+  /** A link is in use for this long after it has carried a query's data. */
+  private static final double IN_USE_SECONDS = 20;
+
+  /** One packet. */
+  private static final int MIN_SENTINEL_BYTE_COUNT = 1300;
 
   private static final int MAX_SENTINEL_BYTE_COUNT = 12 << 10;
 
-  /** At a tenth of the estimated rate, a sentinel takes this many times the least visible delay. */
+  /**
+   * A sentinel takes this many times the least visible delay on a degraded link, or on another
+   * after a tenfold drop.
+   */
   private static final double SENTINEL_DELAY_FACTOR = 2;
 
   private static final double PROBE_TIMEOUT_SECONDS = 10;
@@ -52,6 +61,7 @@ public final class BandwidthProber {
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
 
   private double lastSentinelSeconds = Double.NEGATIVE_INFINITY;
+  private double lastUseSeconds = Double.NEGATIVE_INFINITY;
   private int unackedProbeByteCount;
   private double lastRestartSeconds = Double.NEGATIVE_INFINITY;
   private int searchByteCount = MIN_PROBE_BYTE_COUNT;
@@ -69,6 +79,11 @@ public final class BandwidthProber {
     this.repeatDelaySeconds = repeatDelaySeconds;
   }
 
+  /** Records that the link carries a query's data. */
+  public void recordUse(double nowSeconds) {
+    lastUseSeconds = nowSeconds;
+  }
+
   /** Returns the probe to send now, if any. */
   public Optional<Probe> chooseProbe(double nowSeconds) {
     LinkState state = link.getState(nowSeconds);
@@ -78,7 +93,7 @@ public final class BandwidthProber {
     }
     if (unackedProbeByteCount > 0 && link.getLastTransferSeconds() > lastProbeSeconds) {
       // The last sender state may still include the probe and the sentinel before it.
-      link.finishProbe(nowSeconds, unackedProbeByteCount + MAX_SENTINEL_BYTE_COUNT);
+      link.finishProbe(nowSeconds, unackedProbeByteCount + 2 * MAX_SENTINEL_BYTE_COUNT);
       unackedProbeByteCount = 0;
     }
     boolean isAwaitingAck =
@@ -108,8 +123,9 @@ public final class BandwidthProber {
       handledHintCount = link.getHintCount();
       unackedProbeByteCount = searchByteCount > 0 ? 0 : byteCount;
       creditedByteCount += byteCount;
-    } else if (balance > HINT_RESERVE_BYTE_COUNT && isSentinelDue(nowSeconds, state)) {
-      byteCount = computeSentinelByteCount(state);
+    } else if (balance > (isRepeatDue() ? 0 : HINT_RESERVE_BYTE_COUNT)
+        && isSentinelDue(nowSeconds, state)) {
+      byteCount = computeSentinelByteCount(state) * (isRepeatDue() ? 2 : 1);
       lastSentinelSeconds = nowSeconds;
       creditedByteCount += byteCount;
       budget.spendTokens(byteCount);
@@ -139,18 +155,35 @@ public final class BandwidthProber {
     creditedByteCount += trafficByteCount;
 
     budget.addTokens(TRAFFIC_BUDGET_FRACTION * trafficByteCount);
+    double bytesPerSecond =
+        link.isDegraded() ? DEGRADED_BUDGET_BYTES_PER_SECOND : IDLE_BUDGET_BYTES_PER_SECOND;
     return budget.refillTokens(
         nowSeconds,
         Math.min(
             MAX_LINK_FRACTION * state.bytesPerSecond(),
-            link.isDegraded() ? DEGRADED_BUDGET_BYTES_PER_SECOND : IDLE_BUDGET_BYTES_PER_SECOND));
+            isInUse(nowSeconds) ? IN_USE_BUDGET_BYTES_PER_SECOND : bytesPerSecond));
+  }
+
+  private boolean isInUse(double nowSeconds) {
+    return nowSeconds - lastUseSeconds < IN_USE_SECONDS;
+  }
+
+  /** A busy node also delays a message, so one unusual delay is checked with a second sentinel. */
+  private boolean isRepeatDue() {
+    return link.getUnconfirmedAckSeconds() > lastSentinelSeconds;
   }
 
   private boolean isSentinelDue(double nowSeconds, LinkState state) {
+    if (!isInUse(nowSeconds)) {
+      return false;
+    }
+    if (isRepeatDue()) {
+      return true;
+    }
     double lastSampleSeconds =
         Math.max(
             lastSentinelSeconds,
-            Math.max(lastProbeSeconds, link.getLastTransferSeconds() - state.roundTripSeconds()));
+            Math.max(lastProbeSeconds, link.getLastAckSeconds() - state.roundTripSeconds()));
     double byteCount = computeSentinelByteCount(state);
     return nowSeconds - lastSampleSeconds
         >= Math.max(
@@ -158,12 +191,20 @@ public final class BandwidthProber {
   }
 
   private int computeSentinelByteCount(LinkState state) {
+    // On a slow link a slightly larger sentinel measures the rate.
+    double measurableByteCount = 3.5 * link.getNoiseSeconds() * state.bytesPerSecond();
+    if (measurableByteCount < SLOW_LINK_PROBE_BYTE_COUNT) {
+      return (int) Math.max(measurableByteCount, MIN_SENTINEL_BYTE_COUNT);
+    }
     double byteCount =
-        SENTINEL_DELAY_FACTOR * link.getMinLateSeconds() * state.bytesPerSecond() / 10;
+        SENTINEL_DELAY_FACTOR
+            * link.getMinLateSeconds()
+            * state.bytesPerSecond()
+            / (link.isDegraded() ? 1 : 10);
     // On a fast or noisy link no small message shows a tenfold drop, but any shows a collapse.
     return byteCount > MAX_SENTINEL_BYTE_COUNT
-        ? SLOW_LINK_PROBE_BYTE_COUNT
-        : (int) Math.max(byteCount, SLOW_LINK_PROBE_BYTE_COUNT);
+        ? MIN_SENTINEL_BYTE_COUNT
+        : (int) Math.max(byteCount, MIN_SENTINEL_BYTE_COUNT);
   }
 
   /** The search is not charged to the budget: it grows only while the link proves to be faster. */

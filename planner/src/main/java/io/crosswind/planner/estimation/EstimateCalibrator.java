@@ -59,8 +59,14 @@ public final class EstimateCalibrator {
   /** The recent time of analysis and planning, which shows how long threads wait for a core. */
   private double meanPreparationSeconds = DEFAULT_OVERHEAD_SECONDS;
 
+  private boolean hasCommitted;
+
+  /** The first commit loads classes and opens files, so its time is not typical. */
   public void recordCommit(double seconds) {
-    levels.get(findLevelIndex()).commitSeconds().addSample(seconds);
+    if (hasCommitted) {
+      levels.get(findLevelIndex()).commitSeconds().addSample(seconds);
+    }
+    hasCommitted = true;
   }
 
   /** Records that the query with {@code estimate} was accepted. */

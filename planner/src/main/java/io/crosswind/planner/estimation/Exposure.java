@@ -6,14 +6,14 @@ package io.crosswind.planner.estimation;
  *
  * @param cpuService the idle seconds of work that a stage without I/O would have received
  * @param storageService the same for a stage that only waits for I/O
- * @param storageStageSeconds the integral of the number of other stages in I/O wait
+ * @param otherStageSeconds the integral of the number of our other running stages
  * @param sessionSeconds the integral of {@link StorageEstimator#getSessionCount}
  */
 record Exposure(
     double seconds,
     double cpuService,
     double storageService,
-    double storageStageSeconds,
+    double otherStageSeconds,
     double sessionSeconds) {
   static final Exposure ZERO = new Exposure(0, 0, 0, 0, 0);
 
@@ -23,8 +23,12 @@ record Exposure(
         seconds + factor * other.seconds,
         cpuService + factor * other.cpuService,
         storageService + factor * other.storageService,
-        storageStageSeconds + factor * other.storageStageSeconds,
+        otherStageSeconds + factor * other.otherStageSeconds,
         sessionSeconds + factor * other.sessionSeconds);
+  }
+
+  double computeOtherStageCount() {
+    return seconds > 0 ? otherStageSeconds / seconds : 0;
   }
 
   /** Returns the mean slowdown of a stage with {@code storageFraction} of its idle time in I/O. */

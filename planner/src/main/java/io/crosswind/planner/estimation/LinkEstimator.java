@@ -17,7 +17,7 @@ public final class LinkEstimator {
   private static final double VARIANCE_PER_SECOND = 0.004;
   private static final double MAX_LOG_DEVIATION = 0.4;
   private static final double MIN_TIMING_NOISE_SECONDS = 0.002;
-  private static final double MIN_LATE_SECONDS = 0.0015;
+  private static final double MIN_LATE_SECONDS = 0.0005;
   private static final double SAMPLE_LOG_DEVIATION = 0.15;
 
   /** Deliveries are summed over at least this long, because losses bunch acknowledgements. */
@@ -49,12 +49,18 @@ public final class LinkEstimator {
   private double roundTripSampleSeconds = Double.NEGATIVE_INFINITY;
   private double initialBytesPerSecond = Double.POSITIVE_INFINITY;
   private double unackedByteCount;
+  private boolean isCold;
   private boolean isUp = true;
   private double segmentCount;
   private double lostSegmentCount;
   private double lossUpdateSeconds;
   private double lastAckSeconds = Double.NEGATIVE_INFINITY;
   private double lastSmallAckSeconds = Double.NEGATIVE_INFINITY;
+  private double unconfirmedAckSeconds = Double.NEGATIVE_INFINITY;
+
+  /** The rate that two late small messages have just implied, or NaN. */
+  private double hintedBytesPerSecond = Double.NaN;
+
   private double pendingByteCount;
   private double pendingSeconds;
   private double pendingRampUpSeconds;
@@ -66,6 +72,13 @@ public final class LinkEstimator {
   private double hintRoundTripSeconds;
   private double deliveredByteCount;
   private double peakBytesPerSecond;
+
+  /** Returns an estimator for connections that restart slow start after each idle period. */
+  public static LinkEstimator createForColdConnections() {
+    var estimator = new LinkEstimator();
+    estimator.isCold = true;
+    return estimator;
+  }
 
   public void recordRoundTrip(double nowSeconds, double seconds) {
     roundTripSampleSeconds = nowSeconds;
@@ -101,17 +114,7 @@ public final class LinkEstimator {
     deliveredByteCount += byteCount;
     if (byteCount < MIN_QUEUED_BYTE_COUNT
         && byteCount / getBytesPerSecond() < 3 * getNoiseSeconds()) {
-      double excessSeconds = Math.max(0, elapsedSeconds - getRoundTripSeconds());
-      lastSmallAckSeconds = nowSeconds;
-      double linkSeconds = byteCount / getBytesPerSecond();
-      double delaySeconds = excessSeconds - linkSeconds;
-      double surpriseSeconds = delaySeconds - smallMessageDelays.computeQuantile(0.5, 0);
-      boolean isLate = surpriseSeconds > getMinLateSeconds() + linkSeconds;
-      boolean isEarly =
-          isDegraded() && -surpriseSeconds > Math.max(getMinLateSeconds(), linkSeconds / 2);
-      hintCount += isLate || isEarly ? 1 : 0;
-      smallMessageDelays.addSample(delaySeconds);
-      recordLowerBound(nowSeconds, byteCount, excessSeconds);
+      recordSmallDelivery(nowSeconds, byteCount, elapsedSeconds - getRoundTripSeconds());
       return;
     }
     double earliestAckSeconds = nowSeconds - elapsedSeconds + getRoundTripSeconds();
@@ -134,6 +137,31 @@ public final class LinkEstimator {
     if (pendingSeconds >= Math.max(MIN_SAMPLE_SECONDS, 2 * getRoundTripSeconds())) {
       flushDeliveries(nowSeconds);
     }
+  }
+
+  /** A message too small to measure the rate is a hint if two in a row have an unusual delay. */
+  private void recordSmallDelivery(double nowSeconds, double byteCount, double excessSeconds) {
+    lastSmallAckSeconds = nowSeconds;
+    double linkSeconds = byteCount / getBytesPerSecond();
+    double delaySeconds = excessSeconds - linkSeconds;
+    // Without the bounds, the delay from a wrong estimate of the rate would become the usual one.
+    double surpriseSeconds =
+        delaySeconds
+            - Math.clamp(
+                smallMessageDelays.computeQuantile(0.5, 0),
+                -getMinLateSeconds() / 2,
+                getNoiseSeconds());
+    boolean isLate = surpriseSeconds > getMinLateSeconds() + linkSeconds;
+    boolean isEarly =
+        isDegraded() && -surpriseSeconds > Math.max(getMinLateSeconds(), linkSeconds / 2);
+    boolean isConfirmed = (isLate || isEarly) && unconfirmedAckSeconds > Double.NEGATIVE_INFINITY;
+    hintCount += isConfirmed ? 1 : 0;
+    hintedBytesPerSecond =
+        isConfirmed && isLate ? byteCount / (linkSeconds + surpriseSeconds) : Double.NaN;
+    unconfirmedAckSeconds =
+        (isLate || isEarly) && !isConfirmed ? nowSeconds : Double.NEGATIVE_INFINITY;
+    smallMessageDelays.addSample(delaySeconds);
+    recordLowerBound(nowSeconds, byteCount, Math.max(0, excessSeconds));
   }
 
   /**
@@ -169,7 +197,7 @@ public final class LinkEstimator {
     double excessSeconds = Math.max(0, elapsedSeconds - getRoundTripSeconds());
     // The sender's TCP state is unknown, so the initial rate is inferred: the lowest one, from that
     // of a cold connection on, whose ramp-up does not exceed the observed time.
-    double rate = 2 * LinkState.FIRST_FLIGHT_BYTE_COUNT / getRoundTripSeconds();
+    double rate = computeColdBytesPerSecond();
     double linkSeconds = byteCount / getBytesPerSecond();
     while (rate < getBytesPerSecond()
         && linkSeconds + predictRampUpSeconds(rate * Math.sqrt(2), byteCount) > excessSeconds) {
@@ -234,7 +262,11 @@ public final class LinkEstimator {
         isUp,
         getRoundTripSeconds(),
         bytesPerSecond,
-        Math.min(bytesPerSecond, initialBytesPerSecond),
+        Math.min(
+            bytesPerSecond,
+            isCold && inferredInitialRates.getSampleCount() == 0
+                ? computeColdBytesPerSecond()
+                : initialBytesPerSecond),
         lostSegmentCount / (segmentCount + LOSS_PRIOR_SEGMENT_COUNT),
         Math.max(0, unackedByteCount - bytesPerSecond * getRoundTripSeconds()),
         Math.min(MAX_LOG_DEVIATION, Math.sqrt(logBandwidth.getVariance(nowSeconds))));
@@ -274,6 +306,11 @@ public final class LinkEstimator {
   /** Counts events that often accompany a change of bandwidth: delay shifts and late messages. */
   long getHintCount() {
     return hintCount;
+  }
+
+  /** Returns when the last small message was acknowledged, if it alone had an unusual delay. */
+  double getUnconfirmedAckSeconds() {
+    return unconfirmedAckSeconds;
   }
 
   double getDeliveredByteCount() {
@@ -334,12 +371,12 @@ public final class LinkEstimator {
       lastSampleKind = SampleKind.MEASURED;
       double deviation =
           SAMPLE_LOG_DEVIATION + (noiseSeconds + pendingRampUpSeconds / 2) / linkSeconds;
-      boolean isStep =
-          logBandwidth.addSample(
-              nowSeconds,
-              Math.log(pendingByteCount / linkSeconds),
-              deviation,
-              linkSeconds > getLossRepairSeconds());
+      double logRate = Math.log(pendingByteCount / linkSeconds);
+      boolean isConclusive =
+          linkSeconds > getLossRepairSeconds()
+              || Math.abs(logRate - Math.log(hintedBytesPerSecond)) < Math.log(2);
+      hintedBytesPerSecond = Double.NaN;
+      boolean isStep = logBandwidth.addSample(nowSeconds, logRate, deviation, isConclusive);
       changeCount += isStep ? 1 : 0;
       peakBytesPerSecond = Math.max(peakBytesPerSecond, getBytesPerSecond());
     }
@@ -365,6 +402,10 @@ public final class LinkEstimator {
     return new LinkState(
             true, getRoundTripSeconds(), getBytesPerSecond(), startBytesPerSecond, 0, 0, 0)
         .predictRampUpSeconds(byteCount);
+  }
+
+  private double computeColdBytesPerSecond() {
+    return 2 * LinkState.FIRST_FLIGHT_BYTE_COUNT / getRoundTripSeconds();
   }
 
   private double getLossRepairSeconds() {

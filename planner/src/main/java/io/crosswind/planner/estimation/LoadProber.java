@@ -39,6 +39,7 @@ public final class LoadProber {
   private int previousBusyCount;
   private boolean isGapProbeRequested;
   private boolean hasCensusChanged;
+  private long censusChangeCount;
 
   public LoadProber(LoadEstimator load) {
     this.load = load;
@@ -72,6 +73,9 @@ public final class LoadProber {
 
   /** Records the number of other sessions that a probe of either kind found busy. */
   void recordBusyCount(ProbeKind kind, int busyCount) {
+    if (Math.abs(computeLogChange(busyCount)) > Math.log(1.3)) {
+      censusChangeCount++;
+    }
     if (kind == ProbeKind.GAP) {
       explainedBusyCount = busyCount;
     } else {
@@ -89,6 +93,11 @@ public final class LoadProber {
   /** Returns whether the count of busy sessions has changed since the last gap probe. */
   boolean hasCensusChanged() {
     return hasCensusChanged;
+  }
+
+  /** Counts the probes whose number of busy sessions differed from that at the last gap probe. */
+  long getCensusChangeCount() {
+    return censusChangeCount;
   }
 
   void recordUse(double nowSeconds) {

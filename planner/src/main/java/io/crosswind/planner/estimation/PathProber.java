@@ -30,9 +30,19 @@ public final class PathProber {
   /** Nothing measures an unused path, so its probes must fit a congested link. */
   private static final double UNUSED_BYTES_PER_SECOND = 80_000;
 
+  /**
+   * The least capacity that budgets assume. A result over a lossy path shows the rate of one TCP
+   * connection, and a budget of that rate would stop the probes that find the recovery.
+   */
+  private static final double MIN_CAPACITY_BYTES_PER_SECOND = 250_000;
+
+  /** The part of the budget that only a shift of the round trip or a confirmation may spend. */
+  private static final double HINT_RESERVE_BYTE_COUNT = 2 * PADDING_BYTE_COUNT;
+
   private static final double UNUSED_SECONDS = 30;
 
-  private static final double MIN_WAN_ROUND_TRIP_SECONDS = 0.01;
+  /** A path with a shorter round trip is local, and has no probe budget. */
+  public static final double MIN_WAN_ROUND_TRIP_SECONDS = 0.01;
 
   /** A delay near a round trip is more likely a retransmission or a small window than the link. */
   private static final double MAX_DELAY_FRACTION = 0.8;
@@ -44,6 +54,7 @@ public final class PathProber {
   private double lastPaddingSeconds = Double.NEGATIVE_INFINITY;
   private double lastResultSeconds = Double.NEGATIVE_INFINITY;
   private double unconfirmedSecondsPerByte = Double.NaN;
+  private double paddingRoundTripSeconds = Double.NaN;
   private boolean isConfirmationDue;
   private boolean isWindowSmall;
 
@@ -60,15 +71,16 @@ public final class PathProber {
     }
     double bytesPerSecond =
         nowSeconds - lastResultSeconds < UNUSED_SECONDS
-            ? path.bytesPerSecond()
-            : Math.min(path.bytesPerSecond(), UNUSED_BYTES_PER_SECOND);
+            ? estimateCapacity(path)
+            : UNUSED_BYTES_PER_SECOND;
     return serverCount * CENSUS_BYTE_COUNT / (CENSUS_LINK_FRACTION * bytesPerSecond);
   }
 
   /** Returns the padding of a census that is sent now, or 0 if none is due. */
   public int choosePadding(double nowSeconds, LinkEstimator estimator) {
     LinkState path = estimator.getState(nowSeconds);
-    double balance = budget.refillTokens(nowSeconds, PADDING_LINK_FRACTION * path.bytesPerSecond());
+    double balance =
+        budget.refillTokens(nowSeconds, PADDING_LINK_FRACTION * estimateCapacity(path));
     double intervalSeconds =
         nowSeconds - lastResultSeconds < UNUSED_SECONDS
             ? LIGHT_PADDING_INTERVAL_SECONDS
@@ -76,8 +88,15 @@ public final class PathProber {
     if (traffic.isLinkInUse(nowSeconds) || estimator.isSlowerThanAssumed()) {
       intervalSeconds = PADDING_INTERVAL_SECONDS;
     }
+    // Congestion usually begins and ends with a change of delay.
+    boolean isHinted =
+        Math.abs(path.roundTripSeconds() - paddingRoundTripSeconds)
+            > MIN_LATE_SECONDS + 0.08 * path.roundTripSeconds();
+    double idleSeconds = nowSeconds - lastPaddingSeconds;
     boolean isDue =
-        isConfirmationDue || (nowSeconds - lastPaddingSeconds > intervalSeconds && balance > 0);
+        isConfirmationDue
+            || (isHinted && idleSeconds > PADDING_INTERVAL_SECONDS && balance > 0)
+            || (idleSeconds > intervalSeconds && balance > HINT_RESERVE_BYTE_COUNT);
     if (!isDue
         || !estimator.hasSettledRoundTrip()
         || path.roundTripSeconds() < MIN_WAN_ROUND_TRIP_SECONDS) {
@@ -89,6 +108,7 @@ public final class PathProber {
             : PADDING_BYTE_COUNT;
     isConfirmationDue = false;
     lastPaddingSeconds = nowSeconds;
+    paddingRoundTripSeconds = path.roundTripSeconds();
     budget.spendTokens(byteCount);
     return byteCount;
   }
@@ -117,5 +137,9 @@ public final class PathProber {
       return OptionalDouble.empty();
     }
     return OptionalDouble.of(delaySeconds);
+  }
+
+  private static double estimateCapacity(LinkState path) {
+    return Math.max(MIN_CAPACITY_BYTES_PER_SECOND, path.bytesPerSecond());
   }
 }

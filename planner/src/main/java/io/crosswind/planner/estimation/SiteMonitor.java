@@ -41,6 +41,8 @@ public final class SiteMonitor {
   /** A stage from its dispatch to its final state. */
   public static final class TrackedStage {
     private final WorkEstimate work;
+    private final LoadState dispatchLoad;
+    private final long dispatchCensusChangeCount;
     private boolean isRunning;
     private boolean hasRun;
     private double weight;
@@ -51,17 +53,26 @@ public final class SiteMonitor {
 
     private boolean isReportedOverdue;
 
-    private TrackedStage(WorkEstimate work) {
+    private TrackedStage(
+        WorkEstimate work, LoadState dispatchLoad, long dispatchCensusChangeCount) {
+      this.dispatchLoad = dispatchLoad;
+      this.dispatchCensusChangeCount = dispatchCensusChangeCount;
       this.work = work;
     }
   }
 
-  /** {@code exposure} is what the load model assumed while the stage ran. */
+  /**
+   * A finished stage.
+   *
+   * @param exposure what the load model assumed while the stage ran
+   * @param maxExternalSlowdown bounds the slowdown that is not the stage's own doing
+   */
   private record Sample(
       WorkEstimate work,
       StageProgress progress,
       Exposure exposure,
       double storageFraction,
+      double maxExternalSlowdown,
       double finishSeconds) {
     double computeSlowdown() {
       return exposure.computeSlowdown(storageFraction);
@@ -110,8 +121,10 @@ public final class SiteMonitor {
     roundTripSeconds = seconds;
   }
 
-  public TrackedStage addStage(WorkEstimate work) {
-    var stage = new TrackedStage(work);
+  public TrackedStage addStage(double nowSeconds, WorkEstimate work) {
+    var stage =
+        new TrackedStage(
+            work, getCurrentLoad(nowSeconds, Integer.MAX_VALUE), prober.getCensusChangeCount());
     stages.add(stage);
     return stage;
   }
@@ -149,13 +162,15 @@ public final class SiteMonitor {
         if (stage.hasRun) {
           WorkModel.WaitSample wait = toWaitSample(progress);
           storage.recordWait(wait);
+          double storageFraction = estimateStorageFraction(nowSeconds, stage.work.shape(), wait);
           addSample(
               nowSeconds,
               new Sample(
                   stage.work,
                   progress,
                   stage.exposure,
-                  estimateStorageFraction(nowSeconds, stage.work.shape(), wait),
+                  storageFraction,
+                  computeMaxExternalSlowdown(stage, storageFraction),
                   nowSeconds));
         }
       }
@@ -244,6 +259,18 @@ public final class SiteMonitor {
         .withStorageAndForecast(storage.getState(nowSeconds), forecaster.getForecast());
   }
 
+  /**
+   * Slowdown that has appeared since the dispatch without any new session is taken to come from the
+   * stage's own query, such as a scan that leaves the cache. It will be gone at the next dispatch,
+   * so the work model must learn it.
+   */
+  private double computeMaxExternalSlowdown(TrackedStage stage, double storageFraction) {
+    return prober.getCensusChangeCount() == stage.dispatchCensusChangeCount
+        ? stage.dispatchLoad.computeSlowdown(
+            1 + stage.exposure.computeOtherStageCount(), storageFraction)
+        : Double.POSITIVE_INFINITY;
+  }
+
   private double estimateStorageFraction(double nowSeconds, long shape, WorkModel.WaitSample wait) {
     return storage.getState(nowSeconds).typicalFraction() == 0
         ? 0
@@ -255,7 +282,7 @@ public final class SiteMonitor {
   }
 
   private static WorkModel.WaitSample toWaitSample(StageProgress progress) {
-    double serverSeconds = progress.executionSeconds() - progress.networkSeconds();
+    double serverSeconds = computeServerSeconds(progress);
     return serverSeconds < WAIT_SAMPLE_SECONDS / 2
         ? WorkModel.WaitSample.NONE
         : new WorkModel.WaitSample(
@@ -279,7 +306,7 @@ public final class SiteMonitor {
               1,
               1 / state.computeSlowdown(runningWeight, 0),
               1 / state.computeSlowdown(runningWeight, 1),
-              Math.max(0, runningWeight - 1) * state.storage().typicalFraction(),
+              Math.max(0, runningWeight - 1),
               storage.getSessionCount());
       exposure = exposure.addScaled(rates, seconds);
     }
@@ -289,7 +316,9 @@ public final class SiteMonitor {
   /** A surprising time is either new load or a wrong estimate of work. A probe tells which. */
   private void addSample(double nowSeconds, Sample sample) {
     double deviation = computeDeviation(sample);
-    if (Math.abs(computeLogRatio(sample)) > SURPRISE_DEVIATION_COUNT * deviation) {
+    // Probes have followed the load during a long stage, and its query may be repeated at once.
+    if (Math.abs(computeLogRatio(sample)) > SURPRISE_DEVIATION_COUNT * deviation
+        && sample.exposure().seconds() < MAX_DEFERRAL_SECONDS) {
       prober.requestGapProbe();
       deferredSamples.add(sample);
     } else {
@@ -303,12 +332,22 @@ public final class SiteMonitor {
         && computeDeviation(sample) < MAX_LOAD_SAMPLE_DEVIATION) {
       recordResidual(nowSeconds, sample);
     }
+    double slowdown = Math.min(sample.computeSlowdown(), sample.maxExternalSlowdown());
     var actual =
         new WorkEstimate.Work(
             (double) sample.progress().rowCount(),
             (double) sample.progress().byteCount(),
-            isTimeReliable ? computeIdleSeconds(sample) : sample.work().expected().idleSeconds());
-    double timeWeight = isTimeReliable ? 1 / Math.max(1, sample.computeSlowdown()) : 0.01;
+            isTimeReliable
+                ? computeServerSeconds(sample.progress()) / slowdown
+                : sample.work().expected().idleSeconds());
+    // The share of our other stages is known better than that of the server's own traffic.
+    double timeWeight =
+        isTimeReliable
+            ? Math.min(
+                1,
+                Math.sqrt(1 + sample.exposure().computeOtherStageCount())
+                    / Math.max(1, sample.computeSlowdown()))
+            : 0.01;
     onWorkLearned.accept(
         workModel.recordWork(
             sample.work().shape(),
@@ -328,7 +367,7 @@ public final class SiteMonitor {
       storage.recordSlowdown(
           nowSeconds,
           stage.computeSlowdown(1) * (1 + Math.expm1(logRatio) / storageShare),
-          stage.storageStageSeconds() / stage.seconds(),
+          stage.computeOtherStageCount() * storage.getState(nowSeconds).typicalFraction(),
           stage.sessionSeconds() / stage.seconds(),
           computeDeviation(sample) / storageShare);
     } else {
@@ -336,15 +375,13 @@ public final class SiteMonitor {
     }
   }
 
-  private static double computeIdleSeconds(Sample sample) {
-    StageProgress progress = sample.progress();
-    return Math.max(0, progress.executionSeconds() - progress.networkSeconds())
-        / sample.computeSlowdown();
+  private static double computeServerSeconds(StageProgress progress) {
+    return Math.max(0, progress.executionSeconds() - progress.networkSeconds());
   }
 
   private static double computeLogRatio(Sample sample) {
     return Math.log(
-        (computeIdleSeconds(sample) + TIMING_NOISE_SECONDS)
+        (computeServerSeconds(sample.progress()) / sample.computeSlowdown() + TIMING_NOISE_SECONDS)
             / (sample.work().expected().idleSeconds() + TIMING_NOISE_SECONDS));
   }
 

@@ -43,6 +43,14 @@ class EstimateCalibratorTest {
   }
 
   @Test
+  void ignoresTimeOfFirstCommit() {
+    var newCalibrator = new EstimateCalibrator();
+    newCalibrator.recordCommit(1.1);
+    assertThat(newCalibrator.estimateQuery(0, PLAN, PREDICTION, 0, false).seconds())
+        .isLessThan(0.25);
+  }
+
+  @Test
   void forgetsQueriesThatNeverReport() {
     for (int index = 0; index < 50; index++) {
       startQuery();

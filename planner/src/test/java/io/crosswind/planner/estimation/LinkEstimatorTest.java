@@ -55,6 +55,13 @@ class LinkEstimatorTest {
   }
 
   @Test
+  void assumesSlowStartOnServerPathBeforeAnyResult() {
+    LinkEstimator path = LinkEstimator.createForColdConnections();
+    path.recordRoundTrip(nowSeconds, ROUND_TRIP_SECONDS);
+    assertThat(path.getState(nowSeconds).predictSeconds(84_000)).isCloseTo(0.25, within(0.02));
+  }
+
+  @Test
   void ignoresOneRetransmissionButFollowsTwoSlowTransfers() {
     transfer(15_000, 0.15);
     transfer(15_000, 0.002);
@@ -104,6 +111,7 @@ class LinkEstimatorTest {
     var prober = new BandwidthProber(probedLink, 5);
     double steadyByteCount = 0;
     for (double seconds = 0; seconds < 660; seconds += 0.05) {
+      prober.recordUse(seconds);
       probedLink.recordRoundTrip(seconds, ROUND_TRIP_SECONDS);
       probedLink.recordSenderState(seconds, 0, 0, bytesPerSecond);
       int byteCount = prober.chooseProbe(seconds).map(BandwidthProber.Probe::byteCount).orElse(0);
@@ -123,10 +131,22 @@ class LinkEstimatorTest {
   void findsDropOfLinkInUseWithinTwoSecondsWithoutATransfer() {
     var prober = new BandwidthProber(link, 1);
     runProbes(prober, 60, 1e7);
-    transfer(200_000, 0.02);
-    assertThat(runProbes(prober, 5, 1e7) / 5).isBetween(1e3, 0.002 * 1e7);
+    assertThat(runProbes(prober, 10, 1e7)).isZero();
+    prober.recordUse(nowSeconds);
+    assertThat(runProbes(prober, 5, 1e7) / 5).isBetween(1e3, 2e3);
     runProbes(prober, 1.6, 1e6);
     assertThat(getBytesPerSecond()).isLessThan(2e6);
+  }
+
+  @Test
+  void checksOneLateSentinelWithAnotherInsteadOfAProbe() {
+    var prober = new BandwidthProber(link, 1);
+    runProbes(prober, 60, 1e7);
+    prober.recordUse(nowSeconds);
+    runProbes(prober, 5, 1e7);
+    link.recordDelivery(nowSeconds, 1300, ROUND_TRIP_SECONDS + 0.02);
+    assertThat(runProbes(prober, 0.5, 1e7)).isBetween(2e3, 4e3);
+    assertThat(getBytesPerSecond()).isGreaterThan(9e6);
   }
 
   /** Returns the bytes of the probes that were sent. */

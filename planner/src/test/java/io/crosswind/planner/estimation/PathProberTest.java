@@ -53,6 +53,17 @@ class PathProberTest {
     assertThat(runProbes(600, 250_000) / 600).isBetween(100.0, 0.0015 * 250_000);
   }
 
+  @Test
+  void findsRecoveryAfterLossHasSlowedAResult() {
+    path.recordSaturatedTransfer(nowSeconds, 20_000, 1);
+    runProbes(120, 250_000);
+    for (int index = 0; index < 3; index++) {
+      path.recordRoundTrip(nowSeconds, 0.8 * ROUND_TRIP_SECONDS);
+    }
+    nowSeconds += 1;
+    assertThat(prober.choosePadding(nowSeconds, path)).isPositive();
+  }
+
   /** Returns the bytes of padding that were sent. */
   private double runProbes(double seconds, double bytesPerSecond) {
     double sentByteCount = 0;

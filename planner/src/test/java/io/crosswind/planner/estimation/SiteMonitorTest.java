@@ -8,6 +8,7 @@ import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,16 @@ class SiteMonitorTest {
   }
 
   @Test
+  void learnsWorkOfChunksThatAreSlowWheneverTheyRun() {
+    runChunks(_ -> 1.2);
+    for (int queryIndex = 0; queryIndex < 3; queryIndex++) {
+      runChunks(waveIndex -> waveIndex < 2 ? 1.2 : 4);
+    }
+    double predictedSeconds = getExpectedSeconds() * 8 * getLoad().computeSlowdown(4);
+    assertThat(predictedSeconds).isCloseTo(2 * 1.2 + 6 * 4, withinPercentage(25));
+  }
+
+  @Test
   void forecastsEndOfLoadFromEarlierEpisodes() {
     holdSlowdown(1, 30);
     holdSlowdown(4, 10);
@@ -160,7 +171,8 @@ class SiteMonitorTest {
 
   @Test
   void countsStageAsBacklogUntilFinalState() {
-    SiteMonitor.TrackedStage stage = site.addStage(new WorkEstimate(SHAPE, 0, PRIOR, PRIOR));
+    SiteMonitor.TrackedStage stage =
+        site.addStage(nowSeconds, new WorkEstimate(SHAPE, 0, PRIOR, PRIOR));
     assertThat(getLoad().backlog().sumIdleSeconds()).isEqualTo(0.1);
     site.recordProgress(nowSeconds, stage, createProgress(StageProgress.State.RUNNING, 0, 0));
     nowSeconds += 5;
@@ -188,6 +200,26 @@ class SiteMonitorTest {
     }
   }
 
+  /** Dispatches 32 chunks, runs them in 8 waves of 4, and lets 2 minutes pass. */
+  private void runChunks(IntToDoubleFunction secondsByWave) {
+    var work = new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR));
+    List<SiteMonitor.TrackedStage> chunks =
+        Stream.generate(() -> site.addStage(nowSeconds, work)).limit(32).toList();
+    for (int waveIndex = 0; waveIndex < 8; waveIndex++) {
+      List<SiteMonitor.TrackedStage> wave = chunks.subList(4 * waveIndex, 4 * waveIndex + 4);
+      double seconds = secondsByWave.applyAsDouble(waveIndex);
+      wave.forEach(chunk ->
+          site.recordProgress(
+              nowSeconds, chunk, createProgress(StageProgress.State.RUNNING, 0, 0)));
+      nowSeconds += seconds;
+      wave.forEach(chunk ->
+          site.recordProgress(
+              nowSeconds, chunk, createProgress(StageProgress.State.FINISHED, seconds, 0)));
+      site.recordProbe(nowSeconds, 5, 4);
+    }
+    holdSlowdown(1, 120);
+  }
+
   private void holdSlowdown(double slowdown, int seconds) {
     for (int index = 0; index < seconds; index++) {
       recordProbes(slowdown, 0, 1);
@@ -212,7 +244,7 @@ class SiteMonitorTest {
     for (int round = 0; round < roundCount; round++) {
       var work = new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR));
       List<SiteMonitor.TrackedStage> stages =
-          Stream.generate(() -> site.addStage(work)).limit(stageCount).toList();
+          Stream.generate(() -> site.addStage(nowSeconds, work)).limit(stageCount).toList();
       stages.forEach(stage ->
           site.recordProgress(
               nowSeconds, stage, createProgress(StageProgress.State.RUNNING, 0, 0)));
@@ -234,7 +266,7 @@ class SiteMonitorTest {
   }
 
   private void runStage(WorkEstimate work, double executionSeconds, double networkSeconds) {
-    SiteMonitor.TrackedStage stage = site.addStage(work);
+    SiteMonitor.TrackedStage stage = site.addStage(nowSeconds, work);
     site.recordProgress(nowSeconds, stage, createProgress(StageProgress.State.RUNNING, 0, 0));
     nowSeconds += executionSeconds;
     site.recordProgress(

@@ -105,6 +105,11 @@ final class SimulatedNode {
 
   /** Sends bytes in acknowledged messages, which the link estimator sees. */
   void sendBulk(String toNode, double byteCount, Runnable onArrival) {
+    peers.get(toNode).prober.recordUse(events.getNowSeconds());
+    sendMessages(toNode, byteCount, onArrival);
+  }
+
+  private void sendMessages(String toNode, double byteCount, Runnable onArrival) {
     Peer peer = peers.get(toNode);
     double sendSeconds = events.getNowSeconds();
     peer.progressSeconds = peer.unackedByteCount == 0 ? sendSeconds : peer.progressSeconds;
@@ -173,7 +178,7 @@ final class SimulatedNode {
     }
     peer.prober
         .chooseProbe(nowSeconds)
-        .ifPresent(probe -> sendBulk(toNode, probe.byteCount(), () -> {}));
+        .ifPresent(probe -> sendMessages(toNode, probe.byteCount(), () -> {}));
   }
 
   private void sendReports(double nowSeconds, String toNode, Peer peer, List<Report> reports) {

@@ -50,7 +50,7 @@ final class SimulatedStage {
 
   /** Receives the stage at its node. It runs once {@code inputs} is complete. */
   void start(CompletableFuture<?> inputs) {
-    tracking.complete(getMonitor().addStage(stage.work()));
+    tracking.complete(getMonitor().addStage(getNowSeconds(), stage.work()));
     var _ =
         inputs.thenRun(
             () -> cluster.getSite(stage.site()).runStage(work.idleSeconds(), this::continueRun));

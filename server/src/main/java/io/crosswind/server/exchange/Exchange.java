@@ -29,10 +29,12 @@ public interface Exchange {
     /**
      * Data that a query waits for. Up to 48 KiB it is sent twice while a long link loses packets.
      */
-    URGENT_BULK;
+    URGENT_BULK,
+    /** Padding that travels like data, and is acknowledged however small it is. */
+    PROBE;
 
     boolean isBulk() {
-      return this == BULK || this == URGENT_BULK;
+      return this == BULK || this == URGENT_BULK || this == PROBE;
     }
   }
 

@@ -211,7 +211,7 @@ final class Link {
     Exchange.Priority priority = envelope.payload().priority();
     Lane control = lanes[Lane.CONTROL];
     if (priority.isBulk()) {
-      sendBulk(bytes, priority == Exchange.Priority.URGENT_BULK);
+      sendBulk(bytes, priority);
     } else if (priority != Exchange.Priority.BACKGROUND || !isLong()) {
       boolean shouldCopy =
           (priority == Exchange.Priority.URGENT && isLong())
@@ -222,12 +222,18 @@ final class Link {
     }
   }
 
-  private void sendBulk(byte[] bytes, boolean isUrgent) {
+  private void sendBulk(byte[] bytes, Exchange.Priority priority) {
+    boolean isUrgent = priority == Exchange.Priority.URGENT_BULK;
+    boolean isProbe = priority == Exchange.Priority.PROBE;
+    if (!isProbe) {
+      transport.getObserver().recordDataSend(peer.id());
+    }
     Lane smallLane = lanes[Lane.SMALL];
     if (bytes.length <= BulkQueue.FRAGMENT_BYTE_COUNT
         && smallLane != null
         && smallLane.isWritable()) {
-      long ackId = bytes.length < MIN_ACKED_BYTE_COUNT ? 0 : meter.recordSend(bytes.length);
+      long ackId =
+          bytes.length < MIN_ACKED_BYTE_COUNT && !isProbe ? 0 : meter.recordSend(bytes.length);
       sendWhole(Lane.SMALL, Lane.SMALL_COPY, isUrgent && isLongAndLossy(), ackId, bytes);
     } else if (isUrgent && canCopyInBulk(bytes.length)) {
       sendWhole(Lane.FIRST_BULK, Lane.BULK_COPY, true, meter.recordSend(bytes.length), bytes);

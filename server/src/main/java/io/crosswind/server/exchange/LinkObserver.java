@@ -5,8 +5,11 @@ public interface LinkObserver {
   /** Reports a heartbeat's round trip, queueing and retransmission included. */
   default void recordRoundTrip(String node, long rttNanos) {}
 
+  /** Reports that a bulk message other than a probe is sent to {@code node}. */
+  default void recordDataSend(String node) {}
+
   /**
-   * Reports the delivery of a bulk message of at least 4 KiB.
+   * Reports the delivery of a probe, or of a bulk message of at least 4 KiB.
    *
    * @param aheadByteCount the bytes to {@code node} that were unacknowledged when it was sent
    * @param elapsedNanos from sending it until the acknowledgement arrived

@@ -53,6 +53,11 @@ final class LinkMonitor implements LinkObserver {
   }
 
   @Override
+  public synchronized void recordDataSend(String node) {
+    getPeer(node).prober.recordUse(MonotonicClock.readSeconds());
+  }
+
+  @Override
   public synchronized void recordDelivery(
       String node, long wireByteCount, long aheadByteCount, long elapsedNanos) {
     double nowSeconds = MonotonicClock.readSeconds();
@@ -64,7 +69,7 @@ final class LinkMonitor implements LinkObserver {
           "{} acknowledged {} bytes after {} ms; {}",
           node,
           wireByteCount,
-          elapsedNanos / 1_000_000,
+          elapsedNanos / 1e6,
           estimator.getState(nowSeconds));
     }
   }
@@ -105,7 +110,7 @@ final class LinkMonitor implements LinkObserver {
       byte[] padding = new byte[probe.byteCount()];
       ThreadLocalRandom.current().nextBytes(padding);
       Metrics.counter("crosswind.link.probe.bytes", "peer", node).increment(padding.length);
-      exchange.sendDirect(node, new BandwidthProbe(padding), Exchange.Priority.BULK);
+      exchange.sendDirect(node, new BandwidthProbe(padding), Exchange.Priority.PROBE);
     }
   }
 

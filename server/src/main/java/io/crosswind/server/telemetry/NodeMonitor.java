@@ -20,7 +20,7 @@ final class NodeMonitor {
   }
 
   synchronized StageTracker trackStage(Stage stage) {
-    SiteMonitor.TrackedStage tracked = site.addStage(stage.work());
+    SiteMonitor.TrackedStage tracked = site.addStage(MonotonicClock.readSeconds(), stage.work());
     return progress -> {
       synchronized (this) {
         site.recordProgress(MonotonicClock.readSeconds(), tracked, progress);

@@ -5,6 +5,7 @@ import io.crosswind.planner.estimation.LinkEstimator;
 import io.crosswind.planner.estimation.PathProber;
 import io.crosswind.server.source.SaturatedTransfer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -14,6 +15,8 @@ import java.util.Map;
 final class RegionPath {
   /** Beside more statements, a result's time shows its share of the path and not the path. */
   private static final int MAX_MEASURABLE_STATEMENT_COUNT = 12;
+
+  private static final double SAME_ROUTE_TOLERANCE = 0.03;
 
   private final Map<String, LinkEstimator> estimators = new HashMap<>();
   private final PathProber prober = new PathProber();
@@ -64,7 +67,8 @@ final class RegionPath {
   synchronized void recordProbe(String server, int paddingByteCount, double seconds) {
     double nowSeconds = MonotonicClock.readSeconds();
     if (paddingByteCount == 0) {
-      getEstimator(server).recordRoundTrip(nowSeconds, Math.max(1e-5, seconds));
+      listEstimatorsOfRoute(server)
+          .forEach(path -> path.recordRoundTrip(nowSeconds, Math.max(1e-5, seconds)));
     } else if (nowSeconds - seconds > contentionSeconds) {
       prober
           .evaluateProbe(paddingByteCount, seconds, getState(server))
@@ -109,7 +113,24 @@ final class RegionPath {
     return getEstimator(server).getChangeCount();
   }
 
+  /**
+   * Distant servers with the same round trip share a route, so each census measures all of them.
+   */
+  private List<LinkEstimator> listEstimatorsOfRoute(String server) {
+    LinkEstimator own = getEstimator(server);
+    double nowSeconds = MonotonicClock.readSeconds();
+    double seconds = own.getState(nowSeconds).roundTripSeconds();
+    return !own.hasSettledRoundTrip() || seconds < PathProber.MIN_WAN_ROUND_TRIP_SECONDS
+        ? List.of(own)
+        : estimators.values().stream()
+            .filter(path ->
+                path.hasSettledRoundTrip()
+                    && Math.abs(path.getState(nowSeconds).roundTripSeconds() - seconds)
+                        < SAME_ROUTE_TOLERANCE * seconds)
+            .toList();
+  }
+
   private LinkEstimator getEstimator(String server) {
-    return estimators.computeIfAbsent(server, _ -> new LinkEstimator());
+    return estimators.computeIfAbsent(server, _ -> LinkEstimator.createForColdConnections());
   }
 }

@@ -43,7 +43,7 @@ final class ServerMonitor {
   }
 
   synchronized StageTracker trackStage(Stage stage) {
-    SiteMonitor.TrackedStage tracked = site.addStage(stage.work());
+    SiteMonitor.TrackedStage tracked = site.addStage(MonotonicClock.readSeconds(), stage.work());
     int partCount = StatementParts.countParts(stage, 0, path.getState(server).roundTripSeconds());
     return progress -> {
       double attainedSeconds;
@@ -52,6 +52,15 @@ final class ServerMonitor {
         attainedSeconds = site.getAttainedService(tracked);
       }
       if (progress.state() == StageProgress.State.FINISHED) {
+        if (LOG.isDebugEnabled()) {
+          LOG.debug(
+              "a stage at {} attained {} idle seconds; {}; {}; {}",
+              server,
+              attainedSeconds,
+              stage.work(),
+              progress,
+              path.getState(server));
+        }
         path.recordResult(
             ClusterCostModel.computeProtocolByteCount((double) progress.byteCount()),
             partCount,
