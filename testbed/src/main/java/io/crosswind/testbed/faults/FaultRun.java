@@ -36,6 +36,7 @@ final class FaultRun implements AutoCloseable {
   private static final Duration WARMUP = Duration.ofSeconds(5);
 
   private final Fleet fleet;
+  private final Schedule schedule;
   private final EventLog log;
   private final QueryGenerator generator = FaultFleet.GENERATOR;
   private final Map<VersionedTable, TableWriter> writers =
@@ -46,18 +47,23 @@ final class FaultRun implements AutoCloseable {
   private final Map<String, MemoryDisk> disks;
   private final QueryDriver driver;
 
-  /** Loads the tables and starts the cluster. */
-  FaultRun(Fleet fleet, ClusterSpec cluster, EventLog log) {
+  /**
+   * Loads the tables and starts the cluster. The nodes use the machine's disk unless {@code
+   * schedule} fills a disk, which needs a tmpfs for each node.
+   */
+  FaultRun(Fleet fleet, ClusterSpec cluster, Schedule schedule, EventLog log) {
     this.fleet = fleet;
+    this.schedule = schedule;
     this.log = log;
     Parallel.runForEach(
         writers.keySet(), t -> fleet.getServer(t.source()).executeSql(t.buildCreateSql()));
-    disks = fleet.mountNodeDisks(cluster.layout());
+    disks = schedule.kinds().contains(Fault.FULL_DISK) ? fleet.mountNodeDisks(cluster.layout()) : Map.of();
+    log.printEvent("nodes", "store their data on", disks.isEmpty() ? "disk" : "tmpfs");
     fleet.startCluster(cluster);
     driver = new QueryDriver(fleet.getNodes(), http, timeline);
   }
 
-  FaultSummary runFaults(Schedule schedule, double queriesPerSecond, long seed) {
+  FaultSummary runFaults(double queriesPerSecond, long seed) {
     List<BackgroundClient> writerClients =
         writers.entrySet().stream()
             .map(e ->
@@ -77,7 +83,7 @@ final class FaultRun implements AutoCloseable {
               fleet, disks, targeting, generator.listAllTables(), timeline, log, random.split());
       isRecovered =
           CompletableFuture.supplyAsync(
-              () -> injectFaults(injector, schedule), Thread.ofPlatform()::start);
+              () -> injectFaults(injector), Thread.ofPlatform()::start);
       while (!isRecovered.isDone()) {
         startQuery(clients, random);
         startAudit(clients, random);
@@ -95,7 +101,7 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Injects the kinds in random order, each once before any repeats. */
-  private boolean injectFaults(FaultInjector injector, Schedule schedule) {
+  private boolean injectFaults(FaultInjector injector) {
     var available = new ArrayList<Fault>();
     for (Fault kind : schedule.kinds()) {
       injector

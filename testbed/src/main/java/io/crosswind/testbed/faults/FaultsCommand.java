@@ -69,13 +69,11 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private FaultSummary runFaults(ClusterSpec cluster, Path runDirectory) throws IOException {
+    var schedule = new FaultRun.Schedule(kinds, faultCount, Range.closedOpen(minHoldMillis, maxHoldMillis));
     try (var log = new EventLog(runDirectory.resolve("events.jsonl"));
         Fleet fleet = Fleet.start(FaultFleet.createFleetSpec(runDirectory));
-        var run = new FaultRun(fleet, cluster, log)) {
-      return run.runFaults(
-          new FaultRun.Schedule(kinds, faultCount, Range.closedOpen(minHoldMillis, maxHoldMillis)),
-          queriesPerSecond,
-          seed);
+        var run = new FaultRun(fleet, cluster, schedule, log)) {
+      return run.runFaults(queriesPerSecond, seed);
     }
   }
 }
