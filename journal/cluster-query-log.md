@@ -74,7 +74,8 @@ ordinary restart.
   and its own count of who submits, and transfers for a gain of 10 ms and 20%. Fixed priorities would be
   wrong as soon as the analysts connect elsewhere.
 - **Elections start from membership.** Timeouts of 1.5 to 2.5 s tolerate a congested link, but Ratis can
-  take two of them to notice. When membership declares the leader dead, the first live voter campaigns at once.
+  take two of them to notice. When membership declares the leader dead, the voters campaign in turn
+  ([cluster-takeover.md](cluster-takeover.md)).
 - **Retention uses a replicated clock** that leaders advance by elapsed time. With timestamps, one leader
   whose wall clock jumped an hour ahead would expire every report.
 - **An unknown ID costs a commit.** Only that proves that the leader is not a deposed one, and a false 404
@@ -88,5 +89,26 @@ The first run cut the power of two voters in turn and then of all 15 nodes twice
 was lost or wrong, but three failed: they were taken over by a node that had not yet imported the schemas. A takeover
 now retries that error, and in a second run with two losses of all nodes, all 464 succeeded.
 
-A snapshot is written on the thread that applies commits, every 10,000 entries, so saves pause meanwhile. That pause
-has not been measured.
+## Founding a log
+
+A majority of empty voters used to found a log. Two new voters that start before the one old voter knows them are such
+a majority, and so are two erased disks beside a voter that is down. They cannot tell either case from a first start, so
+the options were a bootstrap flag, which the operator must remember to remove, or waiting for every voter. Waiting was
+chosen: it costs only that a new cluster needs all its voters once. A voter also announces a stored log before its Raft
+server has started; it used to look empty for that second, or for good on a full disk.
+
+## Snapshots and memory
+
+Synthetic reports of 30 stages, one process on busy cores, three runs. 35,000 are the retention time at 30,000 queries an hour.
+
+| Retained queries | Writing a snapshot, for which commits used to wait | Copying the references, for which they wait now | Heap with all reports in memory | Heap now |
+|---|---|---|---|---|
+| 35,000 | 547 to 606 ms | 1.3 to 2.8 ms | 143 MB | 62 MB |
+| 200,000 | 3.4 to 4.9 s | 11 to 20 ms | not measured | 116 MB |
+
+Ratis takes a snapshot on the thread that applies commits, and asks again until it gets an index. The first call starts a
+writer and returns none; a later one returns the finished snapshot's.
+
+Dropping old reports was not an option, since an acknowledged ID must be known. All but the newest 32 MiB move to files that
+are never synced, because the snapshot and the log can rebuild them. About 330 bytes a query stay on the heap, and a voter
+whose index would pass a quarter of its heap makes the cluster refuse new queries.

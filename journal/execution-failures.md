@@ -12,8 +12,4 @@ None of these returned a wrong row or lost a query. Each was fixed in the server
 | A replica was read 5.4 s stale under a 2 s limit | Most likely the lag loop was waiting for the primary's position across a partition, and its last verdict stood | An overdue measurement counts as lag. The next 219 faults showed no such read. |
 | After a full disk, one voter never restarted, and the next node failure stalled takeovers for 20 s | A failed write still closed the atomic file stream beneath the buffers, which published a truncated log snapshot. No check failed, because the other two voters kept the log; only the takeover time showed it. | The snapshot is written and synced under a temporary name, and renamed only after success |
 
-## A takeover starts over
-The new coordinator does not adopt stages or snapshots. Workers release a dead coordinator's work at once, because nothing may stay
-at a source for more than 2 s after its query is orphaned, and a takeover needs longer than that to be safe. Finished stages hold
-nothing at a source, and their content-addressed IDs would let a new attempt reuse them; that is not built. It matters only for
-queries that run much longer than a takeover.
+[cluster-takeover.md](cluster-takeover.md) has the later findings, and how a takeover adopts stages.

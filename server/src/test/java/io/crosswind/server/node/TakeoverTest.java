@@ -6,12 +6,53 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest {
 
+  private interface CoordinatorFault {
+    void injectFault(TestCluster cluster) throws IOException;
+  }
+
   @Test
   void newCoordinatorAdoptsRunningStageAndItsSnapshot() throws Exception {
+    assertAdoptionAfter(cluster -> cluster.stopNode(2));
+  }
+
+  @Test
+  void coordinatorWhoseWritesFailHandsOverItsRunningStage() throws Exception {
+    assertAdoptionAfter(cluster -> {
+      // Opening a link to itself fails for every user, while the disk shows free space.
+      Path probe = cluster.getDataDirectory(2).resolve("write-probe");
+      Path link = Files.createSymbolicLink(cluster.getDirectory().resolve("link"), probe);
+      Files.move(link, probe, StandardCopyOption.ATOMIC_MOVE);
+    });
+  }
+
+  @Test
+  void coordinatorThatCannotCreateTheResultFileHandsTheQueryOver() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "")) {
+      Path resultDirectory = cluster.getDataDirectory(2).resolve("results");
+      Files.delete(resultDirectory);
+      Files.createFile(resultDirectory);
+
+      String path = coordinator.waitForQuery(coordinator.postSql("SELECT count(*) FROM orders"));
+
+      JsonNode report = coordinator.getPath(path).parseJson();
+      assertThat(report.path("state").asText()).as(report.toString()).isEqualTo("succeeded");
+      assertThat(report.path("node").asText()).isIn("n0", "n1");
+      assertThat(coordinator.getPath(path + "/results").parseJson().path("rows"))
+          .hasToString("[[\"40000\"]]");
+    }
+  }
+
+  /** The rows are deleted before the fault, so only the first attempt's snapshot counts them. */
+  private static void assertAdoptionAfter(CoordinatorFault fault) throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "");
         var survivor = new ApiClient(cluster, 0, "root", "");
@@ -31,7 +72,7 @@ class TakeoverTest {
       TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
       gate.executeScript("DELETE FROM orders");
 
-      cluster.stopNode(2);
+      fault.injectFault(cluster);
       TestPostgres.waitUntil(() -> survivor.getPath(path).body().contains("takeover"));
 
       gate.executeScript("SELECT pg_advisory_unlock(42)");

@@ -79,15 +79,12 @@ public final class TestCluster implements AutoCloseable {
           PASSWORD, "add-user", "analyst", "--grant", "customers,sales.*", "--grant", "orders");
     }
 
-    for (NodeConfig node : config.nodes()) {
-      runningNodes.put(
-          runningNodes.size(),
-          Node.start(config, node.id(), Files.createDirectory(directory.resolve(node.id()))));
+    for (int index = 0; index < nodeCount; index++) {
+      startNode(index);
     }
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     for (int index = 0; index < nodeCount; index++) {
-      int nodeIndex = index;
-      TestPostgres.waitUntil(() -> canQuerySources(nodeIndex));
+      waitUntilReady(index);
     }
   }
 
@@ -104,6 +101,19 @@ public final class TestCluster implements AutoCloseable {
   /** Starts nodes for one test, which may stop them. Node 1 is the gateway of {@code sales}. */
   static TestCluster startUnshared(int nodeCount) {
     return startCluster(nodeCount, false);
+  }
+
+  void startNode(int nodeIndex) throws IOException {
+    Path dataDirectory = Files.createDirectories(getDataDirectory(nodeIndex));
+    runningNodes.put(nodeIndex, Node.start(config, getNode(nodeIndex).id(), dataDirectory));
+  }
+
+  void waitUntilReady(int nodeIndex) {
+    TestPostgres.waitUntil(() -> canQuerySources(nodeIndex));
+  }
+
+  Path getDataDirectory(int nodeIndex) {
+    return directory.resolve(getNode(nodeIndex).id());
   }
 
   void stopNode(int nodeIndex) {

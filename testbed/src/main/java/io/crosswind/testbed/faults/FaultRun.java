@@ -57,7 +57,10 @@ final class FaultRun implements AutoCloseable {
     this.log = log;
     Parallel.runForEach(
         writers.keySet(), t -> fleet.getServer(t.source()).executeSql(t.buildCreateSql()));
-    disks = schedule.kinds().contains(Fault.FULL_DISK) ? fleet.mountNodeDisks(cluster.layout()) : Map.of();
+    disks =
+        schedule.kinds().contains(Fault.FULL_DISK)
+            ? fleet.mountNodeDisks(cluster.layout())
+            : Map.of();
     log.printEvent("nodes", "store their data on", disks.isEmpty() ? "disk" : "tmpfs");
     fleet.startCluster(cluster);
     driver = new QueryDriver(fleet.getNodes(), http, timeline);
@@ -82,8 +85,7 @@ final class FaultRun implements AutoCloseable {
           new FaultInjector(
               fleet, disks, targeting, generator.listAllTables(), timeline, log, random.split());
       isRecovered =
-          CompletableFuture.supplyAsync(
-              () -> injectFaults(injector), Thread.ofPlatform()::start);
+          CompletableFuture.supplyAsync(() -> injectFaults(injector), Thread.ofPlatform()::start);
       while (!isRecovered.isDone()) {
         startQuery(clients, random);
         startAudit(clients, random);

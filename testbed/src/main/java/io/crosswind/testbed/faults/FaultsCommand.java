@@ -69,7 +69,8 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private FaultSummary runFaults(ClusterSpec cluster, Path runDirectory) throws IOException {
-    var schedule = new FaultRun.Schedule(kinds, faultCount, Range.closedOpen(minHoldMillis, maxHoldMillis));
+    var schedule =
+        new FaultRun.Schedule(kinds, faultCount, Range.closedOpen(minHoldMillis, maxHoldMillis));
     try (var log = new EventLog(runDirectory.resolve("events.jsonl"));
         Fleet fleet = Fleet.start(FaultFleet.createFleetSpec(runDirectory));
         var run = new FaultRun(fleet, cluster, schedule, log)) {

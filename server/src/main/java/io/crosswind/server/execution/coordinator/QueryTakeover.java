@@ -25,7 +25,7 @@ final class QueryTakeover {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryTakeover.class);
 
   /** A query that has been on this many failed nodes may be what makes them fail. */
-  private static final int MAX_ATTEMPT = 5;
+  static final int MAX_ATTEMPT = 5;
 
   /** Registers and starts an attempt. */
   interface AttemptStarter {

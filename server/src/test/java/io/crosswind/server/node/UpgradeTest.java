@@ -1,0 +1,90 @@
+package io.crosswind.server.node;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.crosswind.server.http.ApiClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Starts a node on a data directory that release 0.1.0 (commit f5ad780) wrote as {@link
+ * TestCluster}'s only node. Six queries are in its Raft snapshot and six in the log after it: a
+ * result of two pages, an empty one, NULLs, plan switches, a failure and a cancellation. The
+ * directory was copied while one more query was running. {@code responses.json} has that release's
+ * response for each report and page, by path.
+ */
+class UpgradeTest {
+  @Test
+  void servesReportsAndResultsOfFirstReleaseAndFinishesItsRunningQuery() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      cluster.stopNode(0);
+      MoreFiles.deleteRecursively(
+          cluster.getDataDirectory(0), RecursiveDeleteOption.ALLOW_INSECURE);
+      extractArchive("/data_directory_0.1.0.zip", cluster.getDirectory());
+      JsonNode expectedResponses =
+          new ObjectMapper().readTree(cluster.getDirectory().resolve("responses.json").toFile());
+      assertThat(expectedResponses.findValues("state")).hasSizeGreaterThan(12);
+
+      // The second start reads the snapshot into which this build has copied the old reports.
+      for (int startCount = 0; startCount < 2; startCount++) {
+        cluster.startNode(0);
+        cluster.waitUntilReady(0);
+        try (var client = new ApiClient(cluster, 0, "root", "")) {
+          for (Map.Entry<String, JsonNode> expected : expectedResponses.properties()) {
+            assertContainsFields(
+                client.getPath(expected.getKey()).parseJson(),
+                expected.getValue(),
+                expected.getKey());
+          }
+          assertThat(resubmitQuery(client, "snapshot")).matches(expectedResponses::has);
+          assertThat(resubmitQuery(client, "log")).matches(expectedResponses::has);
+          String path = resubmitQuery(client, "unfinished");
+          assertThat(client.getPath(path + "/results").parseJson().path("rows"))
+              .as(client.getPath(path).body())
+              .hasToString("[[\"2024-03-01 10:00:00+09\"]]");
+        }
+        cluster.stopNode(0);
+      }
+    }
+  }
+
+  private static String resubmitQuery(ApiClient client, String idempotencyKey) throws IOException {
+    return client.waitForQuery(client.postSql("SELECT 1", "Idempotency-Key", idempotencyKey));
+  }
+
+  /** A later release may add fields to an object. */
+  private static void assertContainsFields(JsonNode actual, JsonNode expected, String path) {
+    if (expected.isObject()) {
+      expected.forEachEntry(
+          (name, value) -> assertContainsFields(actual.path(name), value, path + "." + name));
+    } else if (expected.path(0).isObject()) {
+      assertThat(actual).as(path).hasSameSizeAs(expected);
+      for (int index = 0; index < expected.size(); index++) {
+        assertContainsFields(actual.path(index), expected.path(index), path + "." + index);
+      }
+    } else {
+      assertThat(actual).as(path).isEqualTo(expected);
+    }
+  }
+
+  private static void extractArchive(String resourceName, Path directory) throws IOException {
+    try (var archive =
+        new ZipInputStream(requireNonNull(UpgradeTest.class.getResourceAsStream(resourceName)))) {
+      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        Path file = directory.resolve(entry.getName());
+        MoreFiles.createParentDirectories(file);
+        Files.copy(archive, file);
+      }
+    }
+  }
+}
