@@ -1,6 +1,7 @@
 package io.crosswind.planner.adaptive;
 
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
@@ -15,59 +16,94 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * A second plan to run beside the current one, because a statement is late for no known cause. The
- * cause is either its work, which a replica has too, or its server, such as a lock or a stopped
- * backend. Only a race tells which.
+ * A second plan to run beside the current one, where only a race tells which server ends first.
+ *
+ * <p>Either a statement is late for no known cause: its work, which a replica has too, or its
+ * server, such as a lock. Or its server has slowed down, and a move would win if that lasts but is
+ * not predicted to win by the margin of a switch.
  *
  * @param reason the expected and the observed time of the late statement
  * @param idleSeconds the expected work at the second server
- * @param lateSeconds the work that the late statement had received
+ * @param lateSeconds the work that the late statement had received; infinite if load explains it
  */
 public record Hedge(ServerMove move, String reason, double idleSeconds, double lateSeconds) {
   private static final double MIN_LATENESS_FACTOR = 1.5;
   private static final double LATENESS_DEVIATION_COUNT = 2.5;
   private static final double MIN_LATENESS_SECONDS = 0.1;
 
-  /** Returns a hedge for the first late statement whose source has another usable copy. */
+  /** How many times slower than the other copy a loaded server must be. */
+  private static final double MIN_SLOWDOWN_RATIO = 2.5;
+
+  /**
+   * Returns a hedge for the first late or slowed statement whose source has another usable copy.
+   *
+   * @param isOverdue whether the plan is predicted to miss its planned end by more than its range
+   */
   public static Optional<Hedge> findHedge(
-      Plan plan, Predicate<Plan> isAllowed, ExecutionProgress progress, CostModel costModel) {
+      Plan plan,
+      Predicate<Plan> isAllowed,
+      boolean isOverdue,
+      ExecutionProgress progress,
+      CostModel costModel) {
     if (plan.stages().stream().anyMatch(stage -> hasSurplusRows(stage, progress))) {
       return Optional.empty();
     }
     for (Stage stage : plan.stages()) {
       DispatchedStage dispatched = progress.stages().get(stage.id());
-      if (dispatched != null
-          && stage.site() instanceof Site.Server origin
-          && costModel.listServers(origin.source()).size() > 1
-          && isLate(dispatched, costModel)) {
-        // A copy that needs longer than the statement has already taken is unlikely to win.
+      if (dispatched == null
+          || dispatched.progress().state() != StageProgress.State.RUNNING
+          || !(stage.site() instanceof Site.Server origin)
+          || costModel.listServers(origin.source()).size() < 2) {
+        continue;
+      }
+      boolean isLate = isLate(dispatched, costModel);
+      if (isLate || (isOverdue && isSlowed(origin, costModel))) {
+        Prediction remainder = costModel.predictPlan(plan, progress);
+        // A copy that needs longer than a late statement has already taken is unlikely to win.
         double maxSeconds =
-            costModel.predictPlan(plan, progress).seconds()
-                + 2 * dispatched.progress().executionSeconds();
+            isLate
+                ? remainder.seconds() + 2 * dispatched.progress().executionSeconds()
+                : remainder.p90Seconds();
         return ServerMove.streamMoves(plan, origin, progress, costModel)
             .filter(move -> isAllowed.test(move.plan()) && move.prediction().seconds() < maxSeconds)
             .min(Comparator.comparingDouble(move -> move.prediction().objectiveSeconds()))
-            .map(move -> createHedge(plan, move, dispatched));
+            .map(move -> createHedge(plan, move, dispatched, isLate, costModel));
       }
     }
     return Optional.empty();
   }
 
-  private static Hedge createHedge(Plan plan, ServerMove move, DispatchedStage late) {
+  private static Hedge createHedge(
+      Plan plan, ServerMove move, DispatchedStage running, boolean isLate, CostModel costModel) {
+    double attainedSeconds = running.progress().attainedSeconds();
+    String observation =
+        isLate
+            ? String.format(Locale.ROOT, "observed %.0f ms", attainedSeconds * 1e3)
+            : String.format(
+                Locale.ROOT,
+                "observed a slowdown of %.1f",
+                costModel.getLoad(move.origin()).computeSlowdown(1));
     return new Hedge(
         move,
         String.format(
             Locale.ROOT,
-            "stage at %s: expected %.0f ms of work, observed %.0f ms; also run on %s",
+            "stage at %s: expected %.0f ms of work, %s; also run on %s",
             move.origin().server(),
-            late.stage().work().expected().idleSeconds() * 1e3,
-            late.progress().attainedSeconds() * 1e3,
+            running.stage().work().expected().idleSeconds() * 1e3,
+            observation,
             move.target().server()),
         plan.stages().stream()
             .filter(stage -> stage.site().equals(move.origin()))
             .mapToDouble(stage -> stage.work().expected().idleSeconds())
             .sum(),
-        late.progress().attainedSeconds());
+        isLate ? attainedSeconds : Double.POSITIVE_INFINITY);
+  }
+
+  private static boolean isSlowed(Site.Server origin, CostModel costModel) {
+    double slowdown = costModel.getLoad(origin).computeSlowdown(1);
+    return costModel.listServers(origin.source()).stream()
+        .anyMatch(
+            other -> MIN_SLOWDOWN_RATIO * costModel.getLoad(other).computeSlowdown(1) < slowdown);
   }
 
   /** Returns whether a statement of the hedge is just as late, so that the cause is its work. */
@@ -85,10 +121,11 @@ public record Hedge(ServerMove move, String reason, double idleSeconds, double l
         Math.max(
             MIN_LATENESS_FACTOR,
             Math.exp(LATENESS_DEVIATION_COUNT * costModel.getWorkLogDeviation(work.shape())));
-    return stage.progress().state() == StageProgress.State.RUNNING
-        && RemainingWork.getAttainedSeconds(costModel, stage.stage(), stage.progress())
-            > factor * work.expected().idleSeconds() + MIN_LATENESS_SECONDS
-        && !costModel.correctWork(work.shape(), work.prior()).equals(work.prior());
+    WorkEstimate.Work learned = costModel.correctWork(work.shape(), work.prior());
+    return RemainingWork.getAttainedSeconds(costModel, stage.stage(), stage.progress())
+            > factor * Math.max(work.expected().idleSeconds(), learned.idleSeconds())
+                + MIN_LATENESS_SECONDS
+        && !learned.equals(work.prior());
   }
 
   private static boolean hasSurplusRows(Stage stage, ExecutionProgress progress) {

@@ -40,6 +40,12 @@ public final class Replanner {
   /** A new plan's time is not reviewed for this fraction of it, while its first reports arrive. */
   private static final double DWELL_FRACTION = 0.25;
 
+  /**
+   * Nor is any plan's for this long. Until their reservations expire, its stages may count twice in
+   * a distant server's backlog.
+   */
+  private static final double MIN_DWELL_SECONDS = 0.3;
+
   /** A late plan is predicted this often, and one whose models change at most twice as often. */
   private static final double PREDICTION_INTERVAL_SECONDS = 0.1;
 
@@ -64,6 +70,8 @@ public final class Replanner {
   private double dwellEndSeconds;
   private double plannedFinishSeconds;
   private double deferralEndSeconds = Double.POSITIVE_INFINITY;
+  private double plannedDeadlineSeconds;
+  private boolean isOverdue;
   private int switchCount;
 
   /**
@@ -79,6 +87,8 @@ public final class Replanner {
   public void expectRemainder(Prediction prediction, double elapsedSeconds) {
     plannedFinishSeconds = elapsedSeconds + prediction.seconds();
     deferralEndSeconds = Double.POSITIVE_INFINITY;
+    plannedDeadlineSeconds = elapsedSeconds + ValidityRanges.addMaxSlip(prediction.seconds());
+    dwellEndSeconds = Math.max(dwellEndSeconds, elapsedSeconds + MIN_DWELL_SECONDS);
     ranges.clearOverdueStages();
     startRanges(prediction, elapsedSeconds);
   }
@@ -135,6 +145,11 @@ public final class Replanner {
             && (isSearchDue(elapsedSeconds) || ranges.isLate(elapsedSeconds)));
   }
 
+  /** Returns whether the last review predicted an end beyond the range of the planned one. */
+  public boolean isOverdue() {
+    return isOverdue;
+  }
+
   /** Returns the switch to make at this safe point, if any. */
   public Optional<PlanSwitch> reviewPlan(
       Plan plan, ExecutionProgress progress, CostModel costModel, double elapsedSeconds) {
@@ -144,6 +159,7 @@ public final class Replanner {
     hasUnpredictedChange = false;
     lastPredictionSeconds = elapsedSeconds;
     Prediction remainder = costModel.predictPlan(plan, progress);
+    isOverdue = elapsedSeconds + remainder.seconds() > plannedDeadlineSeconds;
     if (reason == null) {
       double finishSeconds = elapsedSeconds + remainder.seconds();
       if (remainder.seconds() < 2 * MIN_GAIN_SECONDS) {
@@ -224,8 +240,11 @@ public final class Replanner {
         Math.max(MIN_GAIN_SECONDS, gainFraction * remainder.objectiveSeconds())
             + UNCERTAINTY_FRACTION * Math.max(0, getSpread(prediction) - getSpread(remainder));
     double overrunSeconds = sumAbandonedOverruns(plan, candidate, progress);
-    if (remainder.objectiveSeconds() - prediction.objectiveSeconds() - overrunSeconds
-            < minGainSeconds
+    double gainSeconds = remainder.seconds() - prediction.seconds() - overrunSeconds;
+    // The objective includes the delay of other queries, which alone does not justify lost work.
+    if ((remainder.objectiveSeconds() - prediction.objectiveSeconds() - overrunSeconds
+                < minGainSeconds
+            || gainSeconds < gainFraction / 2 * remainder.seconds())
         && !forceSwitches) {
       return Optional.empty();
     }
@@ -235,7 +254,7 @@ public final class Replanner {
             candidate,
             prediction,
             reason,
-            remainder.seconds() - prediction.seconds() - overrunSeconds));
+            gainSeconds));
   }
 
   private static double getSpread(Prediction prediction) {

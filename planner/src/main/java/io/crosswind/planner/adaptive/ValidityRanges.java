@@ -132,7 +132,7 @@ public final class ValidityRanges {
         .orElse(finish);
   }
 
-  private static double addMaxSlip(double seconds) {
+  static double addMaxSlip(double seconds) {
     return seconds + Math.max(MIN_SLIP_SECONDS, MAX_SLIP_FRACTION * seconds);
   }
 }

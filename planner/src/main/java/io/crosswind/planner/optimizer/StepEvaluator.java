@@ -45,6 +45,7 @@ final class StepEvaluator {
   private static final double COSTLY_PARAMETER_BYTES = 16e6;
 
   private static final double MESSAGE_BYTES = 500;
+  private static final double MIN_INHERITED_TIME_RATIO = 3;
 
   /** A source step that is shorter than this cannot repay the stages of a gateway filter. */
   private static final double MIN_GATEWAY_FILTER_SECONDS = 0.005;
@@ -277,7 +278,11 @@ final class StepEvaluator {
     Step step =
         new Step(key, shape, vertex, inputs, keys, estimate, prior, prior, List.of(), 0, null);
     if (fragment.isAtSources()) {
-      return placeAtSources(correctWork(step, prior));
+      Work learned = costModel.correctWork(shape, prior);
+      if (reducers != 0 && learned.equals(prior)) {
+        learned = inheritTimeRatio(prior, getStep(graph, vertex, 0, known));
+      }
+      return placeAtSources(correctWork(step, prior, learned));
     }
     OperatorPipeline pipeline = OperatorPipeline.findPipeline(context, step).orElse(null);
     if (pipeline == null || seconds == 0) {
@@ -293,9 +298,25 @@ final class StepEvaluator {
         pipeline.getOperatorSeconds());
   }
 
-  /** Applies what earlier queries and the finished stages of this one have shown. */
+  /**
+   * Gives a reduced step that has never run the excess time that is known for {@code unreduced}. A
+   * costly filter is in both, and the untried one would otherwise always look faster.
+   */
+  private Work inheritTimeRatio(Work prior, Step unreduced) {
+    double ratio =
+        costModel.correctWork(unreduced.shape(), unreduced.prior()).idleSeconds()
+            / unreduced.prior().idleSeconds();
+    return ratio > MIN_INHERITED_TIME_RATIO
+        ? new Work(prior.rowCount(), prior.byteCount(), prior.idleSeconds() * ratio)
+        : prior;
+  }
+
   private Step correctWork(Step step, Work prior) {
-    Work learned = costModel.correctWork(step.shape(), prior);
+    return correctWork(step, prior, costModel.correctWork(step.shape(), prior));
+  }
+
+  /** Applies what earlier queries and the finished stages of this one have shown. */
+  private Step correctWork(Step step, Work prior, Work learned) {
     double learnedRowCount = Math.max(0.01, learned.rowCount());
     double rowRatio =
         observations.findRowRatio(

@@ -83,19 +83,19 @@ class ReplannerTest {
   @Test
   void reportsEachRowViolationOnce() {
     assertThat(reviewPlan(0.01, 10, 9.9, 50_000)).isEmpty();
-    assertThat(reviewPlan(0.2, 9.8, 1, 60_000)).isEmpty();
+    assertThat(reviewPlan(0.4, 9.6, 1, 60_000)).isEmpty();
     assertThat(searchCount).isEqualTo(1);
   }
 
   @Test
   void switchesWhenFinishTimeSlips() {
     modelChangeCount++;
-    assertThat(reviewPlan(0.1, 12.8, 5, 0)).isEmpty();
+    assertThat(reviewPlan(0.3, 12.6, 5, 0)).isEmpty();
     modelChangeCount++;
-    PlanSwitch planSwitch = reviewPlan(0.2, 12.9, 5, 0).orElseThrow();
+    PlanSwitch planSwitch = reviewPlan(0.4, 12.7, 5, 0).orElseThrow();
     assertThat(planSwitch.reason()).startsWith("slower than planned");
     assertThat(planSwitch.plan()).isEqualTo(otherPlan);
-    assertThat(planSwitch.gainSeconds()).isEqualTo(12.9 - 5);
+    assertThat(planSwitch.gainSeconds()).isEqualTo(12.7 - 5);
   }
 
   @Test

@@ -71,6 +71,15 @@ class ServerMoveTest {
   }
 
   @Test
+  void hedgesStatementAtSlowServerOnlyIfPlanIsOverdue() {
+    Plan plan = createPlan(second);
+    ExecutionProgress progress = createProgress(plan, 0.8, 0);
+    assertThat(Hedge.findHedge(plan, _ -> true, false, progress, createCostModel())).isEmpty();
+    Hedge hedge = Hedge.findHedge(plan, _ -> true, true, progress, createCostModel()).orElseThrow();
+    assertThat(hedge.reason()).contains("observed a slowdown of 12.0; also run on second_r1");
+  }
+
+  @Test
   void doesNotHedgeWhenRowsExplainLateness() {
     workModel.recordWork(SHAPE, PRIOR, LEARNED, 1);
     assertThat(findHedge(5, 50_000)).isEmpty();
@@ -91,7 +100,7 @@ class ServerMoveTest {
   private Optional<Hedge> findHedge(double seconds, long rowCount) {
     Plan plan = createPlan(first);
     return Hedge.findHedge(
-        plan, _ -> true, createProgress(plan, seconds, rowCount), createCostModel());
+        plan, _ -> true, false, createProgress(plan, seconds, rowCount), createCostModel());
   }
 
   /** The primary of {@code second} is 12 times slower. */

@@ -26,6 +26,9 @@ final class SwitchSuite implements AutoCloseable {
   /** A link's model forgets a collapse only after a probe, which its budget delays. */
   private static final Duration LINK_RECOVERY_TIME = Duration.ofSeconds(8);
 
+  /** The work model learns a surprising time only after a probe of the server. */
+  private static final Duration LEARNING_TIME = Duration.ofSeconds(2);
+
   private static final int LEARNING_RUN_COUNT = 4;
 
   /** Queries this long are run only once to teach the work model. */
@@ -154,6 +157,7 @@ final class SwitchSuite implements AutoCloseable {
     int runCount = parameters.length() < MIN_LONG_QUERY_SECONDS ? LEARNING_RUN_COUNT : 1;
     for (int index = 1; index <= runCount; index++) {
       runs.add(runQuery(label + "-" + index, query, Disturbance.NONE));
+      Thread.sleep(LEARNING_TIME);
     }
     return Collections.min(runs, Comparator.comparingDouble(Run::seconds));
   }

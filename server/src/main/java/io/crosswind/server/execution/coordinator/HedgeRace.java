@@ -38,13 +38,14 @@ final class HedgeRace {
     return hedge != null;
   }
 
-  /** Starts a hedge if a statement is late and the budget allows it. */
-  void tryStart(ExecutionProgress progress, CostModel costModel) {
+  /** Starts a hedge if {@link Hedge#findHedge} finds one and the budget allows it. */
+  void tryStart(boolean isOverdue, ExecutionProgress progress, CostModel costModel) {
     if (hasStarted) {
       return;
     }
     hedge =
-        Hedge.findHedge(runningPlan.getPlan(), runningPlan::allowsMove, progress, costModel)
+        Hedge.findHedge(
+                runningPlan.getPlan(), runningPlan::allowsMove, isOverdue, progress, costModel)
             .filter(found -> services.hedgeBudget().tryChargeWork(found.idleSeconds()))
             .orElse(null);
     if (hedge != null) {

@@ -108,7 +108,7 @@ final class PlanReviewer {
     }
     Optional<PlanSwitch> planSwitch = searchPlans(progress, costModel);
     if (planSwitch.isEmpty()) {
-      hedgeRace.tryStart(progress, costModel);
+      hedgeRace.tryStart(replanner.isOverdue(), progress, costModel);
     }
     REVIEW_TIME.record(System.nanoTime() - nowNanos, TimeUnit.NANOSECONDS);
     return planSwitch;
