@@ -53,6 +53,40 @@ On the real cluster an idle link went from 0.11% to 0.007% of 100 Mbit/s. A tenf
 traffic took about 1 s to show before and takes 2.4 s to over 10 s now; under large results it takes
 0.7 to 1.7 s.
 
+## Sentinels
+
+That price missed the 2 s target, so links in use now carry a sentinel: the smallest message whose
+delay shows a tenfold drop. It measures nothing. It only decides whether a 14 kB probe is worth sending.
+
+| Version | Cost | A drop to a tenth is in the model after |
+|---|---|---|
+| 4.2 kB or more each second on every used link, and periodic probes on degraded ones (`e79393f`, `59643af`) | 59 kB/s in the shifting benchmark | 0.9 and 1.1 s; two of four were missed in 10 s |
+| The same size, paid from the link's own traffic (`2562d6a`) | At most the traffic | Not measured. A link with little traffic earns no sentinel. |
+| One packet every 0.85 s for 20 s after any query data (`31b915b`) | 1.5 kB/s a link | 0.4, 0.8 and 1.2 s at 3,000 queries an hour; a fourth link had been calibrated at 18 Mbit/s and stayed there |
+
+Those runs had five nodes and ten sources on four cores; docs/cost-model.md has the current figures.
+The size had been 4.2 kB only because smaller messages were not acknowledged. One packet takes 1 ms
+longer at 10 Mbit/s, which a busy event loop also causes, so a late sentinel is repeated at twice the
+size before it counts. If the probe that follows agrees with the sentinels within a factor of 2, it
+confirms the step alone, which saves the round trip that the repeat cost.
+
+A sentinel is compared with the median delay of earlier ones, to cancel the time that an
+acknowledgement takes. The budget's property test then found a 112 kB/s link whose estimate stayed at
+217 kB/s: the delay from the wrong estimate had become the usual one. The median is now clamped to the
+timing noise, and on a slow link the sentinel is large enough to be an ordinary sample.
+
+## Paths from distant servers
+
+In the central layout only the server can send on the path, so a probe is a census with a padded answer.
+
+- The first result over a path was assumed to start at the full rate. In a cold cluster, 10,000 rows
+  from 180 ms away were estimated at 277 ms and took 976 ms. A path now starts in slow start.
+- The budgets were fractions of the estimated bandwidth. A result over a lossy path shows the rate of
+  one CUBIC connection, far below the link's, and that estimate starves the probes that would correct
+  it. For at least 3 s after one congestion had ended, stages of 250 ms were still estimated at 500 to
+  620 ms, with a correct load model. Budgets now assume at least 2 Mbit/s, part of the padding budget is reserved for a shift of
+  the round trip, and one census updates the round trip of all servers on the same route.
+
 ## Wrong guesses
 
 - Messages below 13 kB were first ignored, then used only as lower bounds. A property test found that

@@ -65,9 +65,30 @@ condition 50, numeric `sum` 90 more, hash join probe about 130 and build about 3
 about 550, integer sort 140 and numeric sort 560, output 170 for one column and 690 for nine, an
 array parameter's element 180; one primary-key lookup 4 µs. `WorkFormulas` rounds these.
 
+## I/O-bound servers
+
+The first model multiplied a stage's whole time by the CPU contention, and took stages in I/O wait
+for runnable processes. So CPU load inflated I/O-bound stages, and a fast probe beside four waiting
+stages "proved" five cores. A read-only role can neither probe the disk nor read its queue.
+
+| Option | Outcome |
+|---|---|
+| A probe that reads pages | Rejected on paper: it cannot tell a cached page from a fast disk, and evicts the source's own pages. |
+| The residual of finished stages alone | The first version. It needs a stage to notice a step or a recovery, and cannot say what a second stage would cost. |
+| Wait events, and a regression on our own stages and on busy sessions that use no core | Chosen. The gateway already samples each statement's wait event, and the census already counts sessions. |
+
+Reads from the operating system's cache also show as I/O wait, so the first 30% of a stage's wait counts as CPU.
+
+A query can slow itself: its later chunks leave the cache, the load model rises, and the work model
+never learns, because the slowdown is divided out and has faded before the next run. Slowdown that
+appears after a stage's dispatch without a change of the census is therefore learned as work.
+
+## Forecast
+
+A mean-reverting process was the obvious model, but load comes in episodes: it holds and then steps.
+Each site keeps the lengths of its last 24 loaded and unloaded episodes. The current one is expected to
+last for the median remainder of those that reached its age. That changes only stages that outlast an episode.
+
 ## Not built
 
-- Load is assumed to stay as it is for the whole stage; there is no forecast of a recovery.
-- The remainder of a running stage assumes that the current slowdown has held since it started, so
-  it is overestimated just after a step. Chunks bound that error.
-- Neither EXPLAIN nor sampling at the source is used: either costs a round trip before the estimate.
+Neither EXPLAIN nor sampling at the source is used: either costs a round trip before the estimate.
