@@ -53,9 +53,9 @@ seconds), but after it the share still swung between 0 and 80%:
 79 53 3 67 50 52 51 58 60 53 53 61 53 57 63 | 33 69 77 70 25 8 2 63 70 80 13 27 52 0 75
 ```
 
-That is an open defect. The suspect, not verified, is the slowdown estimate of the loaded server: it
-multiplies a backlog of several seconds, so one noisy probe or stage residual sends a second's
-queries to one side. Predicting a deep queue from its observed completion rate would avoid that.
+The suspect was the slowdown estimate of the loaded server: it multiplies a backlog of several
+seconds, so one noisy probe or stage residual sends a second's queries to one side.
+[admission-late-binding.md](admission-late-binding.md) has the remedies.
 
 ## What to refuse on
 
@@ -73,6 +73,31 @@ six cores and had a source as the bottleneck. It led to the bound on queries in 
 limit by Little's law while the CPU is saturated, and the reuse of a refusal for statements that
 differ only in constants. The gain of each was not measured separately.
 
-## Not built
+## A lasting overload
 
-Merging same-shape stages of one burst, and binding a stage to a replica only when a slot frees.
+With the limit at `max_queue_ms`, an overload keeps the queue full, so every accepted query waits the
+whole limit and recovery takes as long again. On three cores at twice the capacity, accepted queries
+had a p99 of 12.4 s. At ten times, the nodes spent their CPU on planning queries that they then refused:
+refusals took 4.9 s at p99, and 3,144 submissions failed because the log's leader did not answer.
+
+Commit `9343a3d` made three changes, which were not measured separately:
+
+- While a resource keeps refusing, its limit is halved. A lower limit throughout was not built, because it
+  would refuse a burst of 200 that needs 9.8 s.
+- When a cached refusal expires, one statement at a time is planned. Before, all arrivals were planned
+  until the first of them was refused.
+- A query whose stages are all queued is reviewed rarely.
+
+On a machine with seven cores for the nodes, refusals then took 6 to 13 ms at p99 up to 1,500 arrivals a second.
+Goodput was 87%, 100% and 132% of a capacity that was measured a minute earlier. That spread is the
+machine's: the same 200 queries took 6.9 to 9.8 CPU seconds at the source in consecutive bursts.
+
+## Fair shares
+
+`experiment fairness` lets one user misbehave and times another user's queries. Its first run, with five
+nodes on three cores, found two defects. Commit `b510721` fixed both.
+
+| Load | Cause | Before | After |
+|---|---|---|---|
+| 8 cross joins on nodes | They held every connection of a private PostgreSQL. Its stages now pass through the sources' scheduler. | 12 of 20 other queries timed out | 20 answered, p50 0.50 s |
+| A lookup behind the same user's 10 s of scans | The earliest deadline goes first, and an old scan's deadline precedes any new one. A statement a quarter as long now overtakes, with at most half of the work. | p50 10.5 s | p50 0.30 s, with merged scans shortening the queue too |

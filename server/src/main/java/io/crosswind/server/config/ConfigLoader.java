@@ -193,12 +193,17 @@ public final class ConfigLoader {
             "max_queue_ms",
             "query_timeout_ms",
             "result_retention_s",
-            "max_replica_lag_ms");
+            "max_replica_lag_ms",
+            "max_result_mb");
     return new LimitsConfig(
         parseDuration(limits, "max_queue_ms", 0, 10_000),
         parseDuration(limits, "query_timeout_ms", 1, 3_600_000),
         parseDuration(limits, "result_retention_s", 1, 3_600),
-        parseDuration(limits, "max_replica_lag_ms", 0, 10_000));
+        parseDuration(limits, "max_replica_lag_ms", 0, 10_000),
+        limits
+            .findValue("max_result_mb")
+            .map(value -> value.asLong(1, Integer.MAX_VALUE))
+            .orElse(16_384L));
   }
 
   private static long parseDuration(

@@ -5,6 +5,11 @@ package io.crosswind.server.config;
  *
  * @param resultRetentionSeconds how long a finished query's report and stored result are kept
  * @param maxReplicaLagMs a replica that lags further is not read
+ * @param maxResultMb a query fails once its result has more MiB of values
  */
 public record LimitsConfig(
-    long maxQueueMs, long queryTimeoutMs, long resultRetentionSeconds, long maxReplicaLagMs) {}
+    long maxQueueMs,
+    long queryTimeoutMs,
+    long resultRetentionSeconds,
+    long maxReplicaLagMs,
+    long maxResultMb) {}

@@ -152,7 +152,7 @@ final class FileResultWriter implements ResultWriter {
 
   private void writePage() {
     try {
-      directory.checkFreeSpace();
+      directory.checkFreeSpace(file.size());
       pageOffsets.add(ResultFile.appendBlock(file, new ResultFile.Page(pageBatches)));
     } catch (IOException failure) {
       throw ResultDirectory.createStorageError(failure);

@@ -73,7 +73,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   @Override
   public void checkFreeSpace() {
     try {
-      directory.checkFreeSpace();
+      directory.checkFreeSpace(0);
     } catch (IOException failure) {
       throw new QueryException(
           QueryError.ofRefusal(

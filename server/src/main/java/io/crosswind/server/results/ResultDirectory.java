@@ -77,10 +77,15 @@ final class ResultDirectory {
         .map(nanos -> Duration.ofNanos(System.nanoTime() - nanos));
   }
 
-  void checkFreeSpace() throws IOException {
-    if (directory.toFile().getUsableSpace() < RESERVED_BYTE_COUNT) {
+  /**
+   * A result of {@code fileByteCount} bytes must leave as many free, so that large results fail
+   * while smaller ones still fit.
+   */
+  void checkFreeSpace(long fileByteCount) throws IOException {
+    long minFreeByteCount = RESERVED_BYTE_COUNT + fileByteCount;
+    if (directory.toFile().getUsableSpace() < minFreeByteCount) {
       throw new IOException(
-          "the data directory has less than %d MiB free".formatted(RESERVED_BYTE_COUNT >> 20));
+          "the data directory has less than %d MiB free".formatted(minFreeByteCount >> 20));
     }
   }
 

@@ -126,7 +126,7 @@ final class ResultReplicator {
     Transfer transfer = transfers.asMap().computeIfAbsent(path, _ -> new Transfer());
     try (FileChannel file =
         FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      directory.checkFreeSpace();
+      directory.checkFreeSpace(chunk.offset());
       ResultFile.writeBytes(file, chunk.offset(), chunk.bytes());
       if (!transfer.recordChunk(chunk)) {
         return false;

@@ -2,6 +2,7 @@ package io.crosswind.server.source;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -27,8 +30,8 @@ import org.slf4j.LoggerFactory;
  * runs the others too, in a snapshot that is taken after all of them were queued.
  *
  * <p>Merging is only an attempt. After any error each statement runs by itself, so it never gets
- * another statement's error. A shape whose merged statement fails or is not faster, as with an
- * index on the key, is not merged again for a minute.
+ * another statement's error. A shape is not merged for up to a minute after such an error, or while
+ * merged statements are not faster than separate ones, as with an index on the key.
  */
 final class ScanMerger {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScanMerger.class);
@@ -37,11 +40,14 @@ final class ScanMerger {
   /** A faster statement reads no table worth sharing. */
   private static final double MIN_SECONDS = 0.004;
 
-  /**
-   * A merged statement cannot be cancelled for one of its members, so it must be short. With this
-   * timeout, a cancelled query still leaves nothing at the source after 2 s.
-   */
-  private static final Duration TIMEOUT = Duration.ofMillis(1_500);
+  /** Bounds the delay that one underestimated member imposes on the others. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  /** How long a merged statement runs on for the other members after one has been cancelled. */
+  private static final Duration CANCELLATION_DELAY = Duration.ofMillis(1_200);
+
+  private static final QueryError MEMBER_CANCELLED =
+      QueryError.ofCancellation("a member of the merged statement was cancelled");
 
   private static final double MAX_IDLE_SECONDS = 0.15;
   private static final double MAX_EXPECTED_BYTE_COUNT = 64 * 1024;
@@ -66,7 +72,17 @@ final class ScanMerger {
     /** The time at the server of a statement that runs alone; 0 until one has. */
     private double separateSeconds;
 
-    private boolean isRejected;
+    /** The time at the server of a merged statement, for each of its members; 0 until measured. */
+    private double mergedSeconds;
+
+    private boolean hasFailed;
+
+    /** Separate runs go on while this is false, so it also recovers from a change of load. */
+    private boolean isWorthMerging() {
+      return !hasFailed
+          && separateSeconds >= MIN_SECONDS
+          && mergedSeconds <= MAX_TIME_FRACTION * separateSeconds;
+    }
   }
 
   /** A statement from its arrival until it runs, alone or merged. Closing it leaves the queue. */
@@ -81,9 +97,15 @@ final class ScanMerger {
     private final KeyedScan scan;
     private final SourceStatement statement;
     private final BooleanSupplier leaseBinder;
+    private final CancellationToken cancellation;
 
     private Member(
-        Shape shape, KeyedScan scan, SourceStatement statement, BooleanSupplier leaseBinder) {
+        Shape shape,
+        KeyedScan scan,
+        SourceStatement statement,
+        BooleanSupplier leaseBinder,
+        CancellationToken cancellation) {
+      this.cancellation = cancellation;
       this.shape = shape;
       this.scan = scan;
       this.statement = statement;
@@ -115,7 +137,8 @@ final class ScanMerger {
    *
    * @param leaseBinder binds the lease to this server, or returns false if it is suspended
    */
-  Optional<Member> addStatement(SourceStatement statement, BooleanSupplier leaseBinder) {
+  Optional<Member> addStatement(
+      SourceStatement statement, BooleanSupplier leaseBinder, CancellationToken cancellation) {
     if (statement.expectedIdleSeconds() < MIN_SECONDS
         || statement.expectedIdleSeconds() > MAX_IDLE_SECONDS
         || statement.expectedByteCount() > MAX_EXPECTED_BYTE_COUNT
@@ -130,7 +153,7 @@ final class ScanMerger {
         .map(scan -> {
           var key = new ShapeKey(scan.formatShape(), statement.tables(), statement.settings());
           Shape shape = shapes.get(key, _ -> new Shape());
-          var member = new Member(shape, scan, statement, leaseBinder);
+          var member = new Member(shape, scan, statement, leaseBinder, cancellation);
           synchronized (this) {
             shape.queuedMembers.add(member);
           }
@@ -149,10 +172,7 @@ final class ScanMerger {
     }
     List<Member> members = new ArrayList<>(List.of(leader));
     Iterator<Member> queue = shape.queuedMembers.iterator();
-    while (!shape.isRejected
-        && shape.separateSeconds >= MIN_SECONDS
-        && members.size() < MAX_MEMBER_COUNT
-        && queue.hasNext()) {
+    while (shape.isWorthMerging() && members.size() < MAX_MEMBER_COUNT && queue.hasNext()) {
       Member member = queue.next();
       if (member.leaseBinder.getAsBoolean()) {
         queue.remove();
@@ -165,26 +185,33 @@ final class ScanMerger {
 
   /** Records the time of a member that ran alone. */
   synchronized void recordSeparateRun(Member member, SourceTiming timing) {
-    double seconds = timing.executionSeconds() - timing.networkSeconds();
-    Shape shape = member.shape;
-    shape.separateSeconds =
-        shape.separateSeconds == 0 ? seconds : (shape.separateSeconds + seconds) / 2;
+    member.shape.separateSeconds = averageSeconds(member.shape.separateSeconds, timing, 1);
+  }
+
+  private static double averageSeconds(double oldSeconds, SourceTiming timing, int memberCount) {
+    double seconds = (timing.executionSeconds() - timing.networkSeconds()) / memberCount;
+    return oldSeconds == 0 ? seconds : (oldSeconds + seconds) / 2;
   }
 
   /** Runs the result of {@link #claimMembers}, and completes the result of every member. */
   void executeMembers(List<Member> members, Supplier<ServerSession> session, Runnable onStart) {
     Shape shape = members.getFirst().shape;
+    var cancellation = new CancellationToken();
+    Executor delayedExecutor =
+        CompletableFuture.delayedExecutor(CANCELLATION_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+    Runnable onMemberCancelled =
+        () -> delayedExecutor.execute(() -> cancellation.cancel(MEMBER_CANCELLED));
+    List<CancellationToken.Registration> registrations =
+        members.stream().map(member -> member.cancellation.onCancel(onMemberCancelled)).toList();
     try (ServerSession.Snapshot snapshot = session.get().acquireSnapshot(System.nanoTime(), true)) {
       onStart.run();
       var rows = new MergedRows(members.size());
       SourceTiming timing =
-          snapshot.executeStatement(
-              mergeStatements(members), rows::addBatch, new CancellationToken());
-      synchronized (this) {
-        shape.isRejected |=
-            members.size() >= MIN_JUDGED_MEMBER_COUNT
-                && timing.executionSeconds() - timing.networkSeconds()
-                    > MAX_TIME_FRACTION * members.size() * shape.separateSeconds;
+          snapshot.executeStatement(mergeStatements(members), rows::addBatch, cancellation);
+      if (members.size() >= MIN_JUDGED_MEMBER_COUNT) {
+        synchronized (this) {
+          shape.mergedSeconds = averageSeconds(shape.mergedSeconds, timing, members.size());
+        }
       }
       Metrics.counter("crosswind.source.merged.statements", "server", server)
           .increment(members.size());
@@ -198,9 +225,10 @@ final class ScanMerger {
     } catch (QueryException failure) {
       LOGGER.debug("a merged statement failed at server {}: {}", server, failure.getMessage());
       synchronized (this) {
-        shape.isRejected = true;
+        shape.hasFailed |= !cancellation.isCancelled();
       }
     } finally {
+      registrations.forEach(CancellationToken.Registration::close);
       members.forEach(member -> member.result.complete(Optional.empty()));
     }
   }

@@ -61,12 +61,12 @@ public final class SnapshotLease implements AutoCloseable {
   }
 
   /**
-   * Waits for a slot, calls {@code onStart} and streams the rows to {@code output}, which must not
+   * Waits for a slot, tells {@code listener} and streams the rows to {@code output}, which must not
    * wait for a consumer. Concurrent calls read the same snapshot.
    */
   public SourceTiming execute(
       SourceStatement statement,
-      Runnable onStart,
+      StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
     OwnedServer server = serverFinder.get();
@@ -77,8 +77,8 @@ public final class SnapshotLease implements AutoCloseable {
         StatementSplitter.splitStatement(
             statement, roundTripSeconds, server.getScheduler().getFreeConnectionCount());
     return parts.size() == 1
-        ? executePart(server, statement, onStart, output, cancellation)
-        : executeParts(server, parts, onStart, output, cancellation);
+        ? executePart(server, statement, listener, output, cancellation)
+        : executeParts(server, parts, listener, output, cancellation);
   }
 
   /** Queues later statements as those of a query that arrived {@code ageNanos} before the lease. */
@@ -128,7 +128,7 @@ public final class SnapshotLease implements AutoCloseable {
   private SourceTiming executeParts(
       OwnedServer server,
       List<SourceStatement> parts,
-      Runnable onStart,
+      StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
     synchronized (this) {
@@ -136,10 +136,10 @@ public final class SnapshotLease implements AutoCloseable {
     }
     var partsToken = new CancellationToken();
     var hasStarted = new AtomicBoolean();
-    Runnable onFirstStart =
+    StatementListener firstPartListener =
         () -> {
           if (!hasStarted.getAndSet(true)) {
-            onStart.run();
+            listener.markRunning();
           }
         };
     Consumer<Batch> serialOutput =
@@ -156,7 +156,7 @@ public final class SnapshotLease implements AutoCloseable {
       for (SourceStatement part : parts) {
         executor.execute(() -> {
           try {
-            timings.add(executePart(server, part, onFirstStart, serialOutput, partsToken));
+            timings.add(executePart(server, part, firstPartListener, serialOutput, partsToken));
           } catch (RuntimeException failure) {
             partsToken.cancel(QueryError.fromThrowable(failure));
           }
@@ -173,7 +173,7 @@ public final class SnapshotLease implements AutoCloseable {
   private SourceTiming executePart(
       OwnedServer server,
       SourceStatement statement,
-      Runnable onStart,
+      StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
     long startNanos = System.nanoTime();
@@ -186,7 +186,7 @@ public final class SnapshotLease implements AutoCloseable {
         };
     try {
       SourceTiming timing =
-          executeMergedOrAlone(server, statement, onStart, trackedOutput, cancellation);
+          executeMergedOrAlone(server, statement, listener, trackedOutput, cancellation);
       double queueSeconds = (System.nanoTime() - startNanos) / 1e9 - timing.executionSeconds();
       return new SourceTiming(
           queueSeconds,
@@ -206,13 +206,13 @@ public final class SnapshotLease implements AutoCloseable {
   private SourceTiming executeMergedOrAlone(
       OwnedServer server,
       SourceStatement statement,
-      Runnable onStart,
+      StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
     ScanMerger merger = server.getMerger();
     ScanMerger.Member member =
         server.getScheduler().getQueuedCount() > 0 && isMergeable()
-            ? merger.addStatement(statement, this::tryBind).orElse(null)
+            ? merger.addStatement(statement, this::tryBind, cancellation).orElse(null)
             : null;
     if (member != null) {
       List<ScanMerger.Member> members;
@@ -221,14 +221,15 @@ public final class SnapshotLease implements AutoCloseable {
         members = merger.claimMembers(member);
         if (members.size() == 1) {
           SourceTiming timing =
-              executeInSlot(server, slot, statement, onStart, output, cancellation);
+              executeInSlot(server, slot, statement, listener, output, cancellation);
           merger.recordSeparateRun(member, timing);
           return timing;
         } else if (members.size() > 1) {
-          merger.executeMembers(members, () -> awaitUsableSession(server), onStart);
+          merger.executeMembers(members, () -> awaitUsableSession(server), listener::markRunning);
           slot.markFinished(member.result.join().isPresent() ? members.size() : 0);
         }
       }
+      listener.markMerged();
       ScanMerger.Result result = cancellation.await(member.result).orElse(null);
       if (result != null) {
         mergedReport = result.snapshot();
@@ -238,7 +239,7 @@ public final class SnapshotLease implements AutoCloseable {
       }
     }
     try (var slot = awaitSlot(server, statement, new CompletableFuture<>(), cancellation)) {
-      return executeInSlot(server, slot, statement, onStart, output, cancellation);
+      return executeInSlot(server, slot, statement, listener, output, cancellation);
     }
   }
 
@@ -246,11 +247,11 @@ public final class SnapshotLease implements AutoCloseable {
       OwnedServer server,
       SlotScheduler.Slot slot,
       SourceStatement statement,
-      Runnable onStart,
+      StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
     ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
-    onStart.run();
+    listener.markRunning();
     SourceTiming timing = current.executeStatement(statement, output, cancellation);
     slot.markFinished(1);
     return timing;

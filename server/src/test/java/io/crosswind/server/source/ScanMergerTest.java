@@ -3,9 +3,12 @@ package io.crosswind.server.source;
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
+import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
@@ -15,8 +18,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +42,8 @@ class ScanMergerTest {
 
   @TempDir Path directory;
   private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+  private final Map<Integer, CancellationToken> cancellations = new HashMap<>();
+  private final AtomicInteger mergedCount = new AtomicInteger();
   private TestGateway gateway;
 
   @BeforeAll
@@ -109,6 +117,24 @@ class ScanMergerTest {
   }
 
   @Test
+  void stopsMergedStatementForCancelledMemberAndRunsOthersAlone() {
+    // Only the member with key 3 sleeps, so its cancellation is all that lets the others end.
+    String template =
+        "SELECT count(pg_sleep(600 * (`a`.`k` = 3)::integer)::text) FROM `public`.`t` `a` WHERE (`a`.`k` = #)";
+
+    List<CompletableFuture<String>> outcomes = startQueued(template);
+    waitUntil(() -> mergedCount.get() == STATEMENT_COUNT - 2);
+    cancellations.get(3).cancel(QueryError.ofCancellation("cancelled by test"));
+
+    assertThat(outcomes.stream().map(CompletableFuture::join))
+        .containsExactly(
+            "[[42]]", "[[43]]", "[[43]]", "57014", "[[43]]", "[[43]]", "[[0]]", "[[0]]");
+    // The shape is still merged.
+    executeQueued(template.replace("= #", "= 1#"));
+    assertThat(countMergedStatements()).isEqualTo(STATEMENT_COUNT);
+  }
+
+  @Test
   void suspendedLeaseStartsNothingUntilItResumes() {
     try (SnapshotLease lease = gateway.openSnapshot()) {
       assertThat(lease.suspendIfUnbound(Duration.ofHours(1))).isTrue();
@@ -138,8 +164,13 @@ class ScanMergerTest {
         .toList();
   }
 
-  /** The gateway has one connection, which a statement occupies until all others are queued. */
   private List<String> executeQueued(String template) {
+    return startQueued(template).stream().map(CompletableFuture::join).toList();
+  }
+
+  /** The gateway has one connection, which a statement occupies until all others are queued. */
+  private List<CompletableFuture<String>> startQueued(String template) {
+    cancellations.clear();
     List<CompletableFuture<String>> outcomes = new ArrayList<>();
     try (PostgresConnection lockHolder = server.openConnection("postgres")) {
       lockHolder.execute("SELECT pg_advisory_lock(1)");
@@ -149,25 +180,41 @@ class ScanMergerTest {
       IntStream.range(0, STATEMENT_COUNT)
           .forEach(index -> statements.add(createStatement(template, index)));
       for (SourceStatement statement : statements) {
+        var cancellation = new CancellationToken();
+        cancellations.put(outcomes.size() - 2, cancellation);
         outcomes.add(
             CompletableFuture.supplyAsync(
-                () -> executeStatement(statement), Thread::startVirtualThread));
+                () -> executeStatement(statement, cancellation), Thread::startVirtualThread));
         waitUntil(() -> {
           ServerActivity activity = gateway.gateway.listOwnedServers().getFirst();
           return activity.runningCount() + activity.queuedCount() == outcomes.size();
         });
       }
     }
-    return outcomes.stream().skip(2).map(CompletableFuture::join).toList();
+    return outcomes.subList(2, outcomes.size());
+  }
+
+  private String executeStatement(SourceStatement statement) {
+    return executeStatement(statement, new CancellationToken());
   }
 
   /** Returns the rows or the SQLSTATE. */
-  private String executeStatement(SourceStatement statement) {
+  private String executeStatement(SourceStatement statement, CancellationToken cancellation) {
     try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
-      String rows =
-          TestGateway.executeStatement(lease, statement, new CancellationToken()).toString();
+      List<Batch> batches = new ArrayList<>();
+      StatementListener listener =
+          new StatementListener() {
+            @Override
+            public void markRunning() {}
+
+            @Override
+            public void markMerged() {
+              mergedCount.incrementAndGet();
+            }
+          };
+      lease.execute(statement, listener, batches::add, cancellation);
       assertThat(lease.findReport()).isPresent();
-      return rows;
+      return TestBatches.listRows(batches).toString();
     } catch (QueryException failure) {
       return failure.getError().sqlState();
     }

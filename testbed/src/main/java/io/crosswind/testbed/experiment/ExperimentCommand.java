@@ -39,6 +39,7 @@ public final class ExperimentCommand implements Callable<Integer> {
     NODE_LOSS,
     FAIRNESS,
     CLEANUP,
+    PROTECTION,
     SOURCE_IMPACT
   }
 
@@ -89,8 +90,10 @@ public final class ExperimentCommand implements Callable<Integer> {
     Workload workload = workloadOptions.createWorkload();
     checkArgument(
         workload.name().equals(DashboardWorkload.NAME)
-            || Collections.disjoint(experiments, List.of(Experiment.FAIRNESS, Experiment.CLEANUP)),
-        "FAIRNESS and CLEANUP need --workload dashboard");
+            || Collections.disjoint(
+                experiments,
+                List.of(Experiment.FAIRNESS, Experiment.CLEANUP, Experiment.PROTECTION)),
+        "FAIRNESS, CLEANUP and PROTECTION need --workload dashboard");
     try (Deployment deployment =
         deploymentOptions.startDeployment(
             workload, /* simulatesWan= */ true, outputDirectory.resolve("logs"))) {
@@ -130,6 +133,11 @@ public final class ExperimentCommand implements Callable<Integer> {
         case CLEANUP -> {
           try (var cleanup = new CleanupExperiment(session)) {
             cleanup.measureCleanup();
+          }
+        }
+        case PROTECTION -> {
+          try (var protection = new ProtectionExperiment(session)) {
+            protection.measureProtection();
           }
         }
         case SOURCE_IMPACT ->

@@ -49,6 +49,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A deployment with a running cluster, and a client for each node. */
@@ -238,7 +239,11 @@ final class Session implements AutoCloseable {
             Percentiles.computePercentile(99, answered, Execution::seconds),
             executions.size() - answered.size() - failed.size(),
             failed.size(),
-            failed.isEmpty() ? "" : ", first " + failed.getFirst().outcome());
+            Stream.concat(failed.stream(), executions.stream().filter(Execution::isRefused))
+                .findFirst()
+                .map(each ->
+                    ", first " + each.outcome().toString().lines().findFirst().orElseThrow())
+                .orElse(""));
   }
 
   /** Returns the seconds that {@code executions} have spent at the servers of each source. */

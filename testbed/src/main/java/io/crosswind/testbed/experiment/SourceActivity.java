@@ -10,12 +10,8 @@ import java.util.List;
 /** Watches {@code pg_stat_activity} of some servers for Crosswind's sessions. */
 final class SourceActivity implements AutoCloseable {
   /** Probes and schema checks, which belong to no query, end within the minimum age. */
-  private static final String COUNT_SQL =
-      """
-      SELECT count(*) FROM pg_stat_activity
-      WHERE usename = '%s' AND xact_start < clock_timestamp() - interval '100 ms'\
-      """
-          .formatted(PostgresServer.READER_USER);
+  private static final String TRANSACTION_CONDITION =
+      "xact_start < clock_timestamp() - interval '100 ms'";
 
   private final List<Connection> connections = new ArrayList<>();
 
@@ -31,17 +27,28 @@ final class SourceActivity implements AutoCloseable {
 
   /** Returns the number of statements and transactions that are older than 100 ms. */
   int countTransactions() {
-    int transactionCount = 0;
+    return countSessions(TRANSACTION_CONDITION);
+  }
+
+  int countConnections() {
+    return countSessions("true");
+  }
+
+  private int countSessions(String condition) {
+    String sql =
+        "SELECT count(*) FROM pg_stat_activity WHERE usename = '%s' AND %s"
+            .formatted(PostgresServer.READER_USER, condition);
+    int sessionCount = 0;
     for (Connection connection : connections) {
       try (var statement = connection.createStatement();
-          var rows = statement.executeQuery(COUNT_SQL)) {
+          var rows = statement.executeQuery(sql)) {
         rows.next();
-        transactionCount += rows.getInt(1);
+        sessionCount += rows.getInt(1);
       } catch (SQLException failure) {
         throw new TestbedException("cannot read pg_stat_activity", failure);
       }
     }
-    return transactionCount;
+    return sessionCount;
   }
 
   @Override

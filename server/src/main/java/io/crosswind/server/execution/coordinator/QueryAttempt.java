@@ -116,14 +116,22 @@ final class QueryAttempt {
   BatchSource openResult() {
     rowCount = 0;
     ResultReader reader = new ResultReader(execution, services.worker());
+    long maxResultMb = services.config().get().limits().maxResultMb();
     return new BatchSource() {
       private long readRowCount;
+      private long readByteCount;
 
       @Override
       public @Nullable Batch readBatch() {
         cancellation.throwIfCancelled();
         Batch batch = reader.readBatch();
         if (batch != null) {
+          readByteCount += batch.getByteCount();
+          if (readByteCount > maxResultMb << 20) {
+            throw new QueryException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the result exceeds limits.max_result_mb, which is %d".formatted(maxResultMb));
+          }
           readRowCount += batch.rowCount();
           rowCount = readRowCount;
         }

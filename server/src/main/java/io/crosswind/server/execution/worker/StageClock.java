@@ -6,12 +6,13 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.source.SourceTiming;
+import io.crosswind.server.source.StatementListener;
 import io.crosswind.server.telemetry.StageTracker;
 import java.util.EnumMap;
 import java.util.Map;
 
 /** Tracks a stage's state, and attributes its time to input wait, queue and execution. */
-final class StageClock {
+final class StageClock implements StatementListener {
   private final long assignedNanos = System.nanoTime();
   private final Map<State, Long> nanosByState = new EnumMap<>(State.class);
   private State state = State.WAITING;
@@ -32,8 +33,16 @@ final class StageClock {
     enterState(State.QUEUED);
   }
 
-  void markRunning() {
+  @Override
+  public void markRunning() {
     enterState(State.RUNNING);
+  }
+
+  /** To the load and work models the stage has ended without a sample. */
+  @Override
+  public synchronized void markMerged() {
+    tracker.recordProgress(createProgress(State.CANCELLED));
+    markRunning();
   }
 
   void markFinished() {
@@ -75,14 +84,14 @@ final class StageClock {
 
   synchronized StageProgress getProgress() {
     if (state == State.RUNNING) {
-      attainedSeconds = tracker.recordProgress(createProgress());
+      attainedSeconds = tracker.recordProgress(createProgress(state));
     }
-    return createProgress();
+    return createProgress(state);
   }
 
-  private StageProgress createProgress() {
+  private StageProgress createProgress(State reportedState) {
     return new StageProgress(
-        state,
+        reportedState,
         output.getRowCount(),
         output.getByteCount(),
         getNanos(State.WAITING) / 1e9,
@@ -103,7 +112,7 @@ final class StageClock {
       nanosByState.put(state, getNanos(state));
       stateSinceNanos = System.nanoTime();
       state = newState;
-      attainedSeconds = tracker.recordProgress(createProgress());
+      attainedSeconds = tracker.recordProgress(createProgress(state));
     }
   }
 }

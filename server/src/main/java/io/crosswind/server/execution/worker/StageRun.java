@@ -214,8 +214,7 @@ final class StageRun {
             stage.work().expected().idleSeconds(),
             stage.work().expected().byteCount(),
             context.timeoutMillis());
-    clock.applyTiming(
-        lease.execute(statement, clock::markRunning, this::appendBatch, cancellation));
+    clock.applyTiming(lease.execute(statement, clock, this::appendBatch, cancellation));
     Objects.requireNonNull(snapshot).recordReport();
   }
 

@@ -1,0 +1,46 @@
+# Binding a query to a replica late
+
+## Problem
+
+With live backlogs and random ties the simulator's shares were stable, but on the cluster they swung
+between 0 and 80% once a server was slowed. With 200 queries in flight each queue is 4 s deep. A
+slowdown estimate that is 20% off misjudges that wait by 0.8 s, which is most of one second's queries,
+and all coordinators make the same error because they read the same report. The simulator's probes
+have no such noise.
+
+## Options
+
+`experiment herding --workload dashboard --replicas --duration-s 36` at `bf699f1`, on a quiet machine,
+one run each. Each cell counts the seconds in which the primary's share was within 10 points of its
+median, from 3 s after it was slowed four times.
+
+| Option | Stable seconds | Largest distance | Queries/s | p99 | Switches per query |
+|---|---|---|---|---|---|
+| Greedy on a view up to 2 s old | 2 of 15 | 71 | 37.8 | 10.38 s | 0.23 |
+| The same view, late binding | 10 of 15 | 31 | 39.7 | 6.81 s | 0.75 |
+| Live backlog, random ties | 9 of 15 | 31 | 40.6 | 7.33 s | 0.04 |
+| and the drain rate | 11 of 15 | 19 | 49.7 | 5.47 s | 0.00 |
+| and late binding | 15 of 15 | 10 | 49.1 | 4.98 s | 0.26 |
+
+The speed of a core varied by 20% between runs, so only the greedy policy's loss of throughput is
+certain: in 16 of its 36 seconds one server got no query at all.
+
+**Drain rate.** The gateway measures how fast its queue moves, in the units of its backlog, and scales the
+reported backlog to match. Errors of the work model and of the load model then cancel. The first
+version averaged over a few statements and gained nothing (10 of 17 stable seconds against 11 of 17,
+on three shared cores): its own noise was multiplied by the queue's length just as the probe's had been.
+The memory is now at least as long as the queue.
+
+**Late binding.** No estimate made at planning time can foresee a slowdown that begins while the query is
+queued. A queued query has no snapshot, so it can move for free. Every 40 ms a gateway shows its oldest queued
+queries to the other copies. A copy accepts those that it would start next, and the coordinator
+switches the plan. A copy accepts no more than its free slots plus its completions of the last 250 ms;
+otherwise an idle server would attract the whole queue during the round trip in which the first
+arrivals are on their way.
+
+Late binding alone has to move three queries in four, and each move costs a round trip to the
+coordinator, so it does not replace fresh reports.
+
+## Decision
+
+All of them run. `planner.herd_remedies` keeps each as a switch, so that the comparison can be repeated.

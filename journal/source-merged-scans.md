@@ -1,0 +1,34 @@
+# Merging the scans of one dashboard
+
+## Problem
+
+A burst is often one statement with 200 different constants. Without an index on the key, the source
+scans the same table 200 times: 7.4 to 9.8 s on one core for 400,000 rows. No scheduling beats that.
+
+## Options
+
+Five bursts of 200 on one core, `experiment burst --workload dashboard`:
+
+| Option | Last answer | CPU at the source |
+|---|---|---|
+| Separate statements | 5.5 to 8.5 s | 5.0 to 7.4 s |
+| Up to 16 queued statements share a scan | 2.6 to 3.6 s | 2.3 to 3.3 s |
+
+The merged statement filters the table once by the union of all keys, into a materialized CTE, and runs
+each member's unchanged text over that. Nothing is reinterpreted, so it is exact for any select list,
+grouping or window. Rewriting the members into one `GROUP BY` was not built, because it needs a proof
+for each clause. There is no batching timer: only statements that are queued anyway are merged, so an
+idle server adds no delay.
+
+## What failed
+
+The first version (`b510721`) was fast and unstable. On a quiet machine two of five bursts had 125 and 131
+of 200 queries refused, and in the herding experiment 57 queries were refused and the primary's share
+swung between 4 and 79%.
+
+| Cause | Correction |
+|---|---|
+| The statement that had the slot reported the time of all 16 as its own, so the work and load models overestimated the next burst. | A merged statement is no sample for either model. |
+| The other members still counted as backlog, at their full work. | They leave the backlog when they are claimed. |
+| A merged statement had a timeout of 1.5 s, so that a cancelled query would leave the source within 2 s. On a slowed server it expired, which turned merging off for a minute and cut the capacity to a third. | The timeout is 8 s. The statement is stopped 1.2 s after a member is cancelled, and the others then run alone. |
+| One merged statement that was slower than the separate runs turned merging off for a minute, although those runs predated the slowdown. | The averages of both are compared each time, so merging resumes when the separate runs are slow too. |

@@ -1,0 +1,14 @@
+package io.crosswind.server.source;
+
+/** Follows one statement through its gateway. */
+@FunctionalInterface
+public interface StatementListener {
+  /** Called when the statement is sent to the server, and again if it must be repeated. */
+  void markRunning();
+
+  /**
+   * Called once the statement has no work of its own at the server, because it shares a merged
+   * statement. Its time then says nothing about its work or about the server's load.
+   */
+  default void markMerged() {}
+}
