@@ -89,11 +89,15 @@ class ReplannerTest {
 
   @Test
   void switchesWhenFinishTimeSlips() {
-    modelChangeCount++;
+    replanner.observeOverdueStage(
+        currentPlan.stages().getFirst(),
+        new Prediction.StagePrediction(0, 0, 0.1, 0),
+        new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 0.15, 0));
     assertThat(reviewPlan(0.3, 12.6, 5, 0)).isEmpty();
-    modelChangeCount++;
-    PlanSwitch planSwitch = reviewPlan(0.4, 12.7, 5, 0).orElseThrow();
-    assertThat(planSwitch.reason()).startsWith("slower than planned");
+    PlanSwitch planSwitch = reviewPlan(0.5, 12.7, 5, 0).orElseThrow();
+    assertThat(planSwitch.reason())
+        .startsWith("slower than planned")
+        .endsWith("stage at us: expected 100 ms, unfinished after 150 ms");
     assertThat(planSwitch.plan()).isEqualTo(otherPlan);
     assertThat(planSwitch.gainSeconds()).isEqualTo(12.7 - 5);
   }
