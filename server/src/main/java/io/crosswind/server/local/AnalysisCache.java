@@ -38,6 +38,9 @@ final class AnalysisCache {
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])");
 
+  /** The outcome of {@link GroupingSetCheck} depends on whether two literals are equal. */
+  private static final Pattern GROUPING_SETS = Pattern.compile("ROLLUP|CUBE|GROUPING SETS");
+
   private final QueryAnalyzer analyzer;
   private final LiteralConverter converter;
   private final Cache<Key, Entry> entries =
@@ -47,7 +50,7 @@ final class AnalysisCache {
           .executor(Runnable::run)
           .build();
 
-  private record Key(String sql, List<Integer> parameterTypeOids, SessionSettings settings) {}
+  private record Key(String sql, List<Integer> parameterTypeOids, int literalCount, SessionSettings settings) {}
 
   private sealed interface Entry {}
 
@@ -73,7 +76,7 @@ final class AnalysisCache {
     if (shape == null) {
       return analyzer.analyzeQuery(sql, parameterTypeOids, settings, schema);
     }
-    var key = new Key(shape.sql(), shape.parameterTypeOids(), settings);
+    var key = new Key(shape.sql(), shape.parameterTypeOids(), shape.literals().size(), settings);
     if (entries.getIfPresent(key) instanceof Template template) {
       Optional<AnalyzedQuery> query = fillTemplate(template, shape, sql, settings, schema);
       if (query.isPresent()) {
@@ -105,7 +108,8 @@ final class AnalysisCache {
       QueryShape shape, AnalyzedQuery expected, SessionSettings settings, LogicalSchema schema) {
     if (expected.tables().isEmpty()
         || mayHaveRelativeTime(shape.sql())
-        || hasContextDependentType(expected)) {
+        || hasContextDependentType(expected)
+        || GROUPING_SETS.matcher(expected.canonicalSql()).find()) {
       return Optional.empty();
     }
     AnalyzedQuery query;

@@ -144,6 +144,7 @@ final class QueryAnalyzer {
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "Crosswind is read-only: FOR UPDATE and FOR SHARE cannot lock rows");
     }
+    GroupingSetCheck.checkTree(tree);
     tree.listValues("funcid").forEach(functions::checkAllowed);
     checkLength("analyzed query", tree.canonicalSql(), MAX_CANONICAL_LENGTH);
     int depth = CanonicalText.measureNestingDepth(tree.canonicalSql());

@@ -103,7 +103,11 @@ class AnalysisCacheTest {
           "select @ >= ? from t where @ between ? and ? order by 1 limit 3",
           "select count(*) from t where @ in (?, ?) and i <> $1",
           "select @ = ?, count(*) from t group by @ = ?",
-          "select user from v where @ < ?::text::numeric(6, 1)");
+          "select user from v where @ < ?::text::numeric(6, 1)",
+          "select distinct @ = ?, @ = ? from t order by @ = ?",
+          "select case when @ = ? then ? end from t where @ not in (?) or @ is distinct from ?",
+          "select from t where (@, i) > (?, 1) and @ = any (?) offset ?",
+          "select from t where ? = @ and ? collate \"C\" = t and t ilike ? escape ''");
   private static final SessionSettings EUROPEAN_SETTINGS =
       new SessionSettings("America/New_York", "SQL, DMY", "iso_8601", -3, "escape", "crm, public");
   private static final SimpleMeterRegistry METRICS = new SimpleMeterRegistry();
@@ -136,7 +140,7 @@ class AnalysisCacheTest {
                   analyzeQuery("select from t where " + name + " = " + literal, SETTINGS)
                       instanceof List)
               .toList();
-      for (int index = 0; index < 150; index++) {
+      for (int index = 0; index < 200; index++) {
         String pattern = PATTERNS.get(random.nextInt(PATTERNS.size())).replace("@", name);
         String sql =
             Pattern.compile("\\?")
@@ -195,7 +199,55 @@ class AnalysisCacheTest {
     }
   }
 
+  @Test
+  void resolvesNamesInEachSessionsSearchPath() {
+    String sql = "select i from shadowed where i = '1'";
+    double initialHitCount = countHits();
+    for (int round = 0; round < 3; round++) {
+      assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, "ann").canonicalSql())
+          .contains("public.shadowed", "i = 1)");
+      assertThat(database.analyzeQuery(sql, List.of(), EUROPEAN_SETTINGS, "ann").canonicalSql())
+          .contains("crm.shadowed", "i = '1'::text)");
+    }
+    assertThat(countHits()).isEqualTo(initialHitCount + 2);
+  }
+
+  @Test
+  void keepsClientParametersApartFromLiterals() {
+    for (int round = 0; round < 3; round++) {
+      database.analyzeQuery("select from t where s in ( $1 )", List.of(23), SETTINGS, "ann");
+    }
+    String sql = "select from t where s in (3)";
+    assertThat(analyzeQuery(sql, SETTINGS)).isEqualTo(analyzeFully(sql, SETTINGS));
+  }
+
+  @Test
+  void checksGroupingSetsOfEachQuery() {
+    for (int bound : List.of(2, 3, 4, 1)) {
+      String sql = "select s > 1 , s > %d from t group by rollup (1, 2)".formatted(bound);
+      assertThat(analyzeQuery(sql, SETTINGS)).isEqualTo(analyzeFully(sql, SETTINGS));
+    }
+  }
+
+  @Test
+  void followsChangedViews() {
+    String sql = "select count(*) from v where i = 3";
+    for (int round = 0; round < 3; round++) {
+      assertThat(analyzeQuery(sql, SETTINGS).toString()).doesNotContain("12345");
+    }
+    try {
+      installSchema(COLUMNS, "SELECT * FROM t WHERE b = 12345");
+      assertThat(analyzeQuery(sql, SETTINGS).toString()).contains("12345");
+    } finally {
+      installTable(COLUMNS);
+    }
+  }
+
   private static void installTable(List<String> columns) {
+    installSchema(columns, "SELECT * FROM t");
+  }
+
+  private static void installSchema(List<String> columns, String viewSql) {
     database.installCatalog(
         LocalFixtures.createCatalog(
             List.of(
@@ -204,8 +256,10 @@ class AnalysisCacheTest {
                     "crm.positive",
                     "CREATE DOMAIN crm.positive AS integer CHECK (VALUE > 0)",
                     Map.of())),
-            createTable("public", "t", columns.toArray(String[]::new))),
-        Map.of("v", "SELECT * FROM t"));
+            createTable("public", "t", columns.toArray(String[]::new)),
+            createTable("public", "shadowed", "i integer"),
+            createTable("crm", "shadowed", "i text")),
+        Map.of("v", viewSql));
   }
 
   private static double countHits() {

@@ -125,10 +125,21 @@ class QueryAnalysisTest {
           0A000 | select pg_advisory_lock(1), lo_creat(1)
           0A000 | select pg_terminate_backend(0)
           0A000 | select ctid from orders
+          0A000 | select note a, note b, count(*) from orders group by rollup (1, 2)
+          0A000 | select 1 where exists (select id > 1 "}", id > 1 b from orders group by b, cube ("}"))
           """)
   void refusesAllButReadOnlySelect(String sqlState, String sql) {
     assertThat(getError(sql).sqlState()).isEqualTo(sqlState);
     assertThat(analyzeQuery("select 1").canonicalSql()).isEqualTo("SELECT 1");
+  }
+
+  @Test
+  void acceptsGroupingSetsThatRepeatOneColumn() {
+    for (String clause :
+        List.of("rollup (note, note)", "rollup (2) order by 1", "grouping sets ((1), (1, id))")) {
+      assertThat(analyzeQuery("select note, note \":expr {(\" from orders group by " + clause).columns())
+          .hasSize(2);
+    }
   }
 
   @Test

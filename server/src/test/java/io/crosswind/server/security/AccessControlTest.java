@@ -64,6 +64,19 @@ class AccessControlTest {
     assertThat(readAuditLog()).contains("\"event\":\"permission_denied\",\"user\":\"analyst\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT FROM salaries WHERE amount = 1", "SELECT FROM payroll LIMIT 1"})
+  void refusesQueryWhoseAnalysisAnotherUserHasCached(String sql) throws SQLException {
+    try (Connection analyst = cluster.connect(0, "analyst");
+        Connection root = cluster.connect(0, "root")) {
+      for (int round = 0; round < 3; round++) {
+        assertThat(queryRows(root, sql)).hasSize(1);
+      }
+      assertThatThrownBy(() -> queryRows(analyst, sql))
+          .hasMessageContaining("permission denied for table");
+    }
+  }
+
   @Test
   void listsOnlyGrantedTablesInCatalog() throws SQLException {
     try (Connection analyst = cluster.connect(0, "analyst");

@@ -1,5 +1,7 @@
 package io.crosswind.testbed.differential;
 
+import java.time.Duration;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -119,6 +121,27 @@ class ExactnessTest {
       }
     }
     assertSameAnswers(queries, NEW_YORK, PlanVariant.CHOSEN, PlanVariant.RANDOM);
+  }
+
+  @Test
+  void javaOperatorsEvaluateArithmeticBoundsAndSubqueries() throws SQLException {
+    List<String> queries =
+        Stream.generate(new OperatorQueries(SCHEMA_SEED)::generateQuery).limit(200).toList();
+    var settings = new HashMap<>(NEW_YORK);
+    settings.put("crosswind.disabled_rewrites", "join_shipping,partial_aggregation");
+    assertSameAnswers(queries, settings, PlanVariant.RANDOM);
+
+    var plans = new StringBuilder();
+    try (var node =
+        new SettingsSession(fleet.getNodes().getFirst()::openConnection, Duration.ofMinutes(1))) {
+      for (String sql : queries) {
+        settings.putAll(PlanVariant.RANDOM.createSettings(new Choices(sql.hashCode())));
+        plans.append(node.executeQuery("EXPLAIN " + sql, settings));
+      }
+    }
+    for (String operator : List.of("Arithmetic", "PeriodStart", "RangeFilter", "Inequality")) {
+      assertThat(Splitter.on(operator).split(plans)).as(operator).hasSizeGreaterThan(4);
+    }
   }
 
   @Test
