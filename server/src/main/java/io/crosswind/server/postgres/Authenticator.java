@@ -1,5 +1,14 @@
 package io.crosswind.server.postgres;
 
+import java.security.SecureRandom;
+import java.util.Base64;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.ongres.scram.common.ServerFirstMessage;
+import com.ongres.scram.common.ClientFirstMessage;
+import com.ongres.scram.common.StringPreparation;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.ScramFunctions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -20,6 +29,25 @@ record Authenticator(ConnectionOptions options, MessageReader reader, MessageWri
   private static final int SASL_CONTINUE = 11;
   private static final int SASL_FINAL = 12;
   private static final String SCRAM_MECHANISM = "SCRAM-SHA-256";
+
+  private static final String SCRAM_USER = "*";
+  private static final int NONCE_LENGTH = 24;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** A derivation takes thousands of hashes, and a burst opens many connections to each server. */
+  private static final LoadingCache<Derivation, byte[]> SALTED_PASSWORDS =
+      Caffeine.newBuilder().maximumSize(4_096).executor(Runnable::run).build(Derivation::saltPassword);
+
+  private record Derivation(String password, String base64Salt, int iterationCount) {
+    byte[] saltPassword() {
+      return ScramFunctions.saltedPassword(
+          ScramMechanism.SCRAM_SHA_256,
+          StringPreparation.POSTGRESQL_PREPARATION,
+          password.toCharArray(),
+          Base64.getDecoder().decode(base64Salt),
+          iterationCount);
+    }
+  }
 
   /** Returns once the server has sent AuthenticationOk. */
   void authenticateUser() throws IOException {
@@ -44,14 +72,10 @@ record Authenticator(ConnectionOptions options, MessageReader reader, MessageWri
   }
 
   private void exchangeScramMessages() throws IOException {
-    ScramClient client =
-        ScramClient.builder()
-            .advertisedMechanisms(List.of(SCRAM_MECHANISM))
-            .username("*")
-            .password(getPassword().toCharArray())
-            .build();
+    String password = getPassword();
+    String nonce = ScramFunctions.nonce(NONCE_LENGTH, RANDOM);
     try {
-      byte[] first = client.clientFirstMessage().toString().getBytes(UTF_8);
+      byte[] first = new ClientFirstMessage(SCRAM_USER, nonce).toString().getBytes(UTF_8);
       sendResponse(
           writer
               .startMessage('p')
@@ -59,7 +83,20 @@ record Authenticator(ConnectionOptions options, MessageReader reader, MessageWri
               .writeInt(first.length)
               .writeBytes(first));
       expectRequest(SASL_CONTINUE);
-      client.serverFirstMessage(new String(reader.readRemainingBytes(), UTF_8));
+      String challenge = new String(reader.readRemainingBytes(), UTF_8);
+      ServerFirstMessage parsed = ServerFirstMessage.parseFrom(challenge, nonce);
+      ScramClient client =
+          ScramClient.builder()
+              .advertisedMechanisms(List.of(SCRAM_MECHANISM))
+              .username(SCRAM_USER)
+              .saltedPassword(
+                  SALTED_PASSWORDS.get(
+                      new Derivation(password, parsed.getSalt(), parsed.getIterationCount())))
+              .nonceSupplier(() -> nonce)
+              .build();
+      // The client is created late, because it needs the salt. This call only advances its state.
+      var _ = client.clientFirstMessage();
+      client.serverFirstMessage(challenge);
       byte[] proof = client.clientFinalMessage().toString().getBytes(UTF_8);
       sendResponse(writer.startMessage('p').writeBytes(proof));
       expectRequest(SASL_FINAL);
