@@ -61,8 +61,8 @@ public final class BatchBuilder {
       bytes[column] =
           Arrays.copyOf(bytes[column], Math.max(start + length, 2 * bytes[column].length));
     }
-    System.arraycopy(source, offset, bytes[column], start, length);
-    offsets[column][rowCount + 1] = start + length;
+    offsets[column][rowCount + 1] =
+        ShortCopies.appendBytes(source, offset, length, bytes[column], start);
     byteCount += length;
   }
 

@@ -108,9 +108,13 @@ public final class BatchCodec {
     }
     byte[] bytes = new byte[reader.readInt()];
     ENCODINGS.get(reader.readInt()).decodeValues(reader, bytes, ends);
-    int index = 0;
-    for (int row = 0; row < rowCount; row++) {
-      offsets[row + 1] = nulls.get(row) ? offsets[row] : ends[index++];
+    if (ends.length == rowCount) {
+      System.arraycopy(ends, 0, offsets, 1, rowCount);
+    } else {
+      int index = 0;
+      for (int row = 0; row < rowCount; row++) {
+        offsets[row + 1] = nulls.get(row) ? offsets[row] : ends[index++];
+      }
     }
     return new TextColumn(bytes, offsets, nulls);
   }

@@ -1,5 +1,8 @@
 package io.crosswind.server.batch;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.stream.LongStream;
 
 /** Parses and prints decimals of up to 18 digits without allocation. Not thread-safe. */
@@ -10,6 +13,10 @@ public final class DecimalText {
   private static final int MAX_DIGIT_COUNT = 18;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(MAX_DIGIT_COUNT + 1).toArray();
+
+  private static final VarHandle SHORTS =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+  private static final short[] DIGIT_PAIRS = createDigitPairs();
 
   private final byte[] buffer = new byte[MAX_LENGTH];
   private long unscaledValue;
@@ -75,16 +82,34 @@ public final class DecimalText {
       digitCount++;
     }
     int end = start + digitCount + (valueScale > 0 ? 1 : 0);
-    int pointIndex = valueScale > 0 ? end - valueScale - 1 : -1;
-    for (int index = end - 1; index >= start; index--) {
-      if (index == pointIndex) {
-        target[index] = '.';
-      } else {
-        long quotient = rest / 10;
-        target[index] = (byte) ('0' + (quotient * 10 - rest));
-        rest = quotient;
+    int index = end;
+    if (valueScale > 0) {
+      for (; index > end - valueScale; index--) {
+        target[index - 1] = (byte) ('0' - rest % 10);
+        rest /= 10;
       }
+      target[--index] = '.';
+    }
+    for (; index - start >= 2; index -= 2) {
+      printTwoDigits((int) -(rest % 100), target, index - 2);
+      rest /= 100;
+    }
+    if (index > start) {
+      target[start] = (byte) ('0' - rest);
     }
     return end;
+  }
+
+  /** Prints a {@code value} of 0 to 99 with its leading zero. */
+  static void printTwoDigits(int value, byte[] target, int offset) {
+    SHORTS.set(target, offset, DIGIT_PAIRS[value]);
+  }
+
+  private static short[] createDigitPairs() {
+    short[] pairs = new short[100];
+    for (int value = 0; value < pairs.length; value++) {
+      pairs[value] = (short) (('0' + value / 10) << 8 | ('0' + value % 10));
+    }
+    return pairs;
   }
 }

@@ -54,8 +54,7 @@ final class DictionaryEncoding implements ColumnEncoding {
     int end = 0;
     for (int index = 0; index < ends.length; index++) {
       int entry = (int) indexes[index];
-      System.arraycopy(entries, starts[entry], bytes, end, (int) lengths[entry]);
-      end += (int) lengths[entry];
+      end = ShortCopies.appendBytes(entries, starts[entry], (int) lengths[entry], bytes, end);
       ends[index] = end;
     }
   }

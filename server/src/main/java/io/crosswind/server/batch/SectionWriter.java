@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class SectionWriter implements AutoCloseable {
   private static final int MIN_COMPRESSED_LENGTH = 48;
 
+  private static final int MAX_SAMPLE_COUNT = 256;
+
   private final int level;
   private @Nullable ZstdCompressCtx compressor;
   private byte[] bytes = new byte[256];
@@ -92,7 +94,8 @@ final class SectionWriter implements AutoCloseable {
   private static boolean hasSmallDeltas(long[] values) {
     long min = findMin(values);
     long savedBitCount = 0;
-    for (int index = 1; index < values.length; index++) {
+    int stride = (values.length / MAX_SAMPLE_COUNT) | 1;
+    for (int index = 1; index < values.length; index += stride) {
       long delta = Math.abs(values[index] - values[index - 1]);
       savedBitCount += countBits(values[index] - min) - countBits(delta) - 2;
     }
@@ -102,7 +105,10 @@ final class SectionWriter implements AutoCloseable {
   private static long findMin(long[] values) {
     long min = Long.MAX_VALUE;
     for (long value : values) {
-      min = Math.min(min, value);
+      // A branch is faster here than the dependency chain of Math.min.
+      if (value < min) {
+        min = value;
+      }
     }
     return min;
   }

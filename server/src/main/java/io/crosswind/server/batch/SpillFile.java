@@ -30,11 +30,15 @@ final class SpillFile implements AutoCloseable {
     this.diskBudget = diskBudget;
   }
 
-  Extent writeBatch(Batch batch) {
+  byte[] encodeBatch(Batch batch) {
     boolean isCompressed =
         diskBudget.getUsedByteCount()
             > MAX_UNCOMPRESSED_BUDGET_FRACTION * (double) diskBudget.getMaxByteCount();
-    var buffer = ByteBuffer.wrap(BatchCodec.encodeBatch(batch, isCompressed ? 1 : 0));
+    return BatchCodec.encodeBatch(batch, isCompressed ? 1 : 0);
+  }
+
+  Extent writeBytes(byte[] encodedBatch) {
+    var buffer = ByteBuffer.wrap(encodedBatch);
     Extent extent = allocateExtent(buffer.remaining());
     try {
       while (buffer.hasRemaining()) {

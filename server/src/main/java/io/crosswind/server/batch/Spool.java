@@ -22,15 +22,19 @@ public final class Spool implements AutoCloseable {
   /** One spool takes at most this fraction of the budget, so that small queries stay in memory. */
   private static final double MAX_BUDGET_SHARE = 0.25;
 
+  private static final long ENCODED_OVERHEAD_BYTE_COUNT = 96;
+
   private final ByteBudget memoryBudget;
   private final SpillFile spillFile;
-  private final List<Supplier<Batch>> entries = new ArrayList<>();
+  private final List<Entry> entries = new ArrayList<>();
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
   private long reservedByteCount;
   private long rowCount;
   private long byteCount;
   private boolean isFinished;
   private @Nullable QueryError error;
+
+  private record Entry(Supplier<Batch> reader, boolean needsDecoding) {}
 
   Spool(ByteBudget memoryBudget, SpillFile spillFile) {
     this.memoryBudget = memoryBudget;
@@ -39,19 +43,20 @@ public final class Spool implements AutoCloseable {
 
   /** Appends a batch. Throws the spool's error if it has failed or is closed. */
   public void append(Batch batch) {
-    Supplier<Batch> entry = () -> batch;
-    if (!tryReserveMemory(batch.getHeapByteCount())) {
-      SpillFile.Extent extent = spillFile.writeBatch(batch);
-      entry = () -> spillFile.readBatch(extent);
-    }
-    synchronized (this) {
-      throwIfFailed();
-      Preconditions.checkState(!isFinished, "append after finish");
-      entries.add(entry);
-      rowCount += batch.rowCount();
-      byteCount += batch.getByteCount();
-      signalChange();
-    }
+    Entry entry =
+        tryReserveMemory(batch.getHeapByteCount())
+            ? new Entry(() -> batch, false)
+            : spillBytes(spillFile.encodeBatch(batch));
+    appendEntry(entry, batch.rowCount(), batch.getByteCount());
+  }
+
+  /** Like {@link #append}, but each reader decodes the batch. */
+  public void appendEncoded(EncodedBatch batch) {
+    Entry entry =
+        tryReserveMemory(ENCODED_OVERHEAD_BYTE_COUNT + batch.bytes().length)
+            ? new Entry(batch::decode, true)
+            : spillBytes(batch.bytes());
+    appendEntry(entry, batch.rowCount(), batch.textByteCount());
   }
 
   public synchronized void finish() {
@@ -67,19 +72,21 @@ public final class Spool implements AutoCloseable {
     }
   }
 
-  /** Returns a reader that starts at the first batch. It holds no resources. */
+  /** Returns a reader that starts at the first batch. It needs no closing. */
   public BatchSource openReader(CancellationToken cancellation) {
     return new BatchSource() {
       private int nextIndex;
+      private @Nullable CompletableFuture<Batch> readAhead;
 
       @Override
       public @Nullable Batch readBatch() {
-        Supplier<Batch> entry = awaitEntry(nextIndex, cancellation);
+        Entry entry = awaitEntry(nextIndex, cancellation);
         if (entry == null) {
           return null;
         }
-        nextIndex++;
-        return entry.get();
+        CompletableFuture<Batch> current = readAhead;
+        readAhead = startReadAhead(++nextIndex);
+        return current == null ? entry.reader().get() : cancellation.await(current);
       }
     };
   }
@@ -116,6 +123,27 @@ public final class Spool implements AutoCloseable {
     spillFile.close();
   }
 
+  private Entry spillBytes(byte[] encoded) {
+    SpillFile.Extent extent = spillFile.writeBytes(encoded);
+    return new Entry(() -> spillFile.readBatch(extent), true);
+  }
+
+  private synchronized void appendEntry(Entry entry, int entryRowCount, long entryByteCount) {
+    throwIfFailed();
+    Preconditions.checkState(!isFinished, "append after finish");
+    entries.add(entry);
+    rowCount += entryRowCount;
+    byteCount += entryByteCount;
+    signalChange();
+  }
+
+  /** Decodes a batch on another thread; null if it has not arrived or needs no decoding. */
+  private synchronized @Nullable CompletableFuture<Batch> startReadAhead(int index) {
+    return index < entries.size() && entries.get(index).needsDecoding()
+        ? CompletableFuture.supplyAsync(entries.get(index).reader(), Thread::startVirtualThread)
+        : null;
+  }
+
   private synchronized boolean tryReserveMemory(long heapByteCount) {
     throwIfFailed();
     if (reservedByteCount + heapByteCount > MAX_BUDGET_SHARE * memoryBudget.getMaxByteCount()
@@ -126,7 +154,7 @@ public final class Spool implements AutoCloseable {
     return true;
   }
 
-  private @Nullable Supplier<Batch> awaitEntry(int index, CancellationToken cancellation) {
+  private @Nullable Entry awaitEntry(int index, CancellationToken cancellation) {
     while (true) {
       cancellation.throwIfCancelled();
       CompletableFuture<Boolean> change;

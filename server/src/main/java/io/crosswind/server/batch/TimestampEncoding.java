@@ -76,7 +76,7 @@ final class TimestampEncoding implements ColumnEncoding {
       int zone = (int) zones[index];
       if (zone != 0) {
         bytes[end] = (byte) (zone < NEGATIVE_ZONE_BASE ? '+' : '-');
-        printTwoDigits((zone - 1) % 100, bytes, end + 1);
+        DecimalText.printTwoDigits((zone - 1) % 100, bytes, end + 1);
         end += 3;
       }
       ends[index] = end;
@@ -105,15 +105,15 @@ final class TimestampEncoding implements ColumnEncoding {
   /** The radixes are literals, because division by a constant is several times faster. */
   private static void printFields(long number, boolean isDate, byte[] bytes, int start) {
     int date = (int) (isDate ? number : number / (24 * 60 * 60));
-    printTwoDigits(date / (100 * 13 * 32), bytes, start);
-    printTwoDigits(date / (13 * 32) % 100, bytes, start + 2);
-    printTwoDigits(date / 32 % 13, bytes, start + 5);
-    printTwoDigits(date % 32, bytes, start + 8);
+    DecimalText.printTwoDigits(date / (100 * 13 * 32), bytes, start);
+    DecimalText.printTwoDigits(date / (13 * 32) % 100, bytes, start + 2);
+    DecimalText.printTwoDigits(date / 32 % 13, bytes, start + 5);
+    DecimalText.printTwoDigits(date % 32, bytes, start + 8);
     if (!isDate) {
       int time = (int) (number % (24 * 60 * 60));
-      printTwoDigits(time / (60 * 60), bytes, start + 11);
-      printTwoDigits(time / 60 % 60, bytes, start + 14);
-      printTwoDigits(time % 60, bytes, start + 17);
+      DecimalText.printTwoDigits(time / (60 * 60), bytes, start + 11);
+      DecimalText.printTwoDigits(time / 60 % 60, bytes, start + 14);
+      DecimalText.printTwoDigits(time % 60, bytes, start + 17);
     }
   }
 
@@ -142,10 +142,5 @@ final class TimestampEncoding implements ColumnEncoding {
     int tens = bytes[offset] - '0';
     int ones = bytes[offset + 1] - '0';
     return tens < 0 || tens > 9 || ones < 0 || ones > 9 ? -1 : 10 * tens + ones;
-  }
-
-  private static void printTwoDigits(int value, byte[] bytes, int offset) {
-    bytes[offset] = (byte) ('0' + value / 10);
-    bytes[offset + 1] = (byte) ('0' + value % 10);
   }
 }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
+import io.crosswind.server.batch.ShortCopies;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
@@ -92,7 +93,7 @@ final class PageWriter {
       TextColumn column, int row, boolean mayNeedEscapes, byte[] json, int start) {
     int length = column.getLength(row);
     if (length == 0 && column.isNull(row)) {
-      return copyBytes(NULL, 0, NULL.length, json, start);
+      return ShortCopies.appendBytes(NULL, 0, NULL.length, json, start);
     }
     byte[] bytes = column.getBytes();
     int offset = column.getOffset(row);
@@ -104,19 +105,14 @@ final class PageWriter {
         if (escape == null) {
           json[end++] = bytes[index];
         } else {
-          end = copyBytes(escape, 0, escape.length, json, end);
+          end = ShortCopies.appendBytes(escape, 0, escape.length, json, end);
         }
       }
     } else {
-      end = copyBytes(bytes, offset, length, json, end);
+      end = ShortCopies.appendBytes(bytes, offset, length, json, end);
     }
     json[end] = '"';
     return end + 1;
-  }
-
-  private static int copyBytes(byte[] source, int offset, int length, byte[] json, int start) {
-    System.arraycopy(source, offset, json, start, length);
-    return start + length;
   }
 
   private static int countEscapeBytes(TextColumn column, int rowCount) {

@@ -50,7 +50,8 @@ final class AnalysisCache {
           .executor(Runnable::run)
           .build();
 
-  private record Key(String sql, List<Integer> parameterTypeOids, int literalCount, SessionSettings settings) {}
+  private record Key(
+      String sql, List<Integer> parameterTypeOids, int literalCount, SessionSettings settings) {}
 
   private sealed interface Entry {}
 

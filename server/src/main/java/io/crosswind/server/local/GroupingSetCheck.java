@@ -1,7 +1,7 @@
 package io.crosswind.server.local;
 
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +18,8 @@ final class GroupingSetCheck {
   private static final String QUERY_PREFIX = "{QUERY ";
   private static final Pattern LOCATION = Pattern.compile(" :(\\w*location|stmt_len) -?\\d+");
   private static final Pattern GROUP_REFERENCE =
-      Pattern.compile(" :ressortgroupref (\\d+) :resorigtbl \\d+ :resorigcol -?\\d+ :resjunk \\w+}$");
+      Pattern.compile(
+          " :ressortgroupref (\\d+) :resorigtbl \\d+ :resorigcol -?\\d+ :resjunk \\w+}$");
 
   private GroupingSetCheck() {}
 
@@ -42,7 +43,8 @@ final class GroupingSetCheck {
       Matcher reference = GROUP_REFERENCE.matcher(target);
       if (reference.find()
           && groupClause.contains(" :tleSortGroupRef " + reference.group(1) + " ")
-          && !groupedExpressions.add(LOCATION.matcher(findField(target, 0, "expr")).replaceAll(""))) {
+          && !groupedExpressions.add(
+              LOCATION.matcher(findField(target, 0, "expr")).replaceAll(""))) {
         throw new QueryException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "ROLLUP, CUBE and GROUPING SETS over two equal output columns are not supported");

@@ -56,14 +56,7 @@ final class DataRowWriter implements RowSink {
     for (int rowOffset = 0; rowOffset < endRow - startRow; rowOffset++) {
       MessageWriter message = startRow().writeShort(columnCount);
       for (int index = 0; index < columnCount; index++) {
-        TextColumn column = columns[index];
-        int row = firstRows[index] + rowOffset;
-        int length = column.getLength(row);
-        if (length == 0 && column.isNull(row)) {
-          message.writeInt(-1);
-        } else {
-          message.writeInt(length).writeBytes(column.getBytes(), column.getOffset(row), length);
-        }
+        message.writeValue(columns[index], firstRows[index] + rowOffset);
       }
       writer.finishMessage();
     }

@@ -1,23 +1,23 @@
 package io.crosswind.server.postgres;
 
-import java.security.SecureRandom;
-import java.util.Base64;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.ongres.scram.common.ServerFirstMessage;
-import com.ongres.scram.common.ClientFirstMessage;
-import com.ongres.scram.common.StringPreparation;
-import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.ScramFunctions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.ongres.scram.client.ScramClient;
+import com.ongres.scram.common.ClientFirstMessage;
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.ServerFirstMessage;
+import com.ongres.scram.common.StringPreparation;
 import com.ongres.scram.common.exception.ScramException;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Base64;
 import java.util.List;
 
 /** Answers the server's authentication requests: trust, cleartext, MD5 and SCRAM-SHA-256. */
@@ -36,7 +36,10 @@ record Authenticator(ConnectionOptions options, MessageReader reader, MessageWri
 
   /** A derivation takes thousands of hashes, and a burst opens many connections to each server. */
   private static final LoadingCache<Derivation, byte[]> SALTED_PASSWORDS =
-      Caffeine.newBuilder().maximumSize(4_096).executor(Runnable::run).build(Derivation::saltPassword);
+      Caffeine.newBuilder()
+          .maximumSize(4_096)
+          .executor(Runnable::run)
+          .build(Derivation::saltPassword);
 
   private record Derivation(String password, String base64Salt, int iterationCount) {
     byte[] saltPassword() {

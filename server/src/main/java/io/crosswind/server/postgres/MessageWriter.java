@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.ShortCopies;
+import io.crosswind.server.batch.TextColumn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -54,7 +56,8 @@ public final class MessageWriter {
   }
 
   public MessageWriter writeBytes(byte[] bytes, int offset, int length) {
-    reserveBytes(length).put(bytes, offset, length);
+    int start = reserveBytes(length).position();
+    buffer.position(ShortCopies.appendBytes(bytes, offset, length, buffer.array(), start));
     return this;
   }
 
@@ -64,6 +67,20 @@ public final class MessageWriter {
           SqlState.CHARACTER_NOT_IN_REPERTOIRE, "text must not contain U+0000");
     }
     return writeBytes(text.getBytes(UTF_8)).writeByte(0);
+  }
+
+  /** Writes a field of a DataRow: the value's length, or -1 for NULL, and its bytes. */
+  public void writeValue(TextColumn column, int row) {
+    int length = column.getLength(row);
+    int start = reserveBytes(Integer.BYTES + length).position();
+    buffer.putInt(start, length == 0 && column.isNull(row) ? -1 : length);
+    buffer.position(
+        ShortCopies.appendBytes(
+            column.getBytes(),
+            column.getOffset(row),
+            length,
+            buffer.array(),
+            start + Integer.BYTES));
   }
 
   public int getBufferedByteCount() {

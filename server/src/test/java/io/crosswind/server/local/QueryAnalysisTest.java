@@ -137,7 +137,9 @@ class QueryAnalysisTest {
   void acceptsGroupingSetsThatRepeatOneColumn() {
     for (String clause :
         List.of("rollup (note, note)", "rollup (2) order by 1", "grouping sets ((1), (1, id))")) {
-      assertThat(analyzeQuery("select note, note \":expr {(\" from orders group by " + clause).columns())
+      assertThat(
+              analyzeQuery("select note, note \":expr {(\" from orders group by " + clause)
+                  .columns())
           .hasSize(2);
     }
   }

@@ -142,12 +142,16 @@ public final class ExportCommand implements Callable<Integer> {
     BulkClient.Download download = exporter.exportRows(checksum);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     double linkSeconds = 0;
+    String busiestLink = "none";
     for (LinkCounters counters : fleet.getNetwork().readCounters()) {
       double megabits =
           (counters.deliveredBytes() - startBytes.getOrDefault(counters.link(), 0L)) * 8 / 1e6;
       double capacity =
           fleet.getSpec().topology().getConditions(counters.link()).megabitsPerSecond();
-      linkSeconds = Math.max(linkSeconds, megabits / capacity);
+      if (megabits / capacity > linkSeconds) {
+        linkSeconds = megabits / capacity;
+        busiestLink = counters.link().fromRegion() + " to " + counters.link().toRegion();
+      }
     }
     double sourceSeconds =
         startCpuSeconds.entrySet().stream()
@@ -156,8 +160,8 @@ public final class ExportCommand implements Callable<Integer> {
             .orElseThrow();
     download.parseRows(checksum);
     System.out.printf(
-        "%s: %s in %.2f s; busiest link %.2f s at capacity, busiest source %.2f s of CPU%n",
-        name, checksum, seconds, linkSeconds, sourceSeconds);
+        "%s: %s in %.2f s; busiest link (%s) %.2f s at capacity, busiest source %.2f s of CPU%n",
+        name, checksum, seconds, busiestLink, linkSeconds, sourceSeconds);
     return checksum.toString();
   }
 

@@ -86,7 +86,9 @@ final class OperatorQueries {
                 "a.%1$s IN (SELECT b.%1$s FROM one b WHERE a.%2$s <> b.%2$s)",
                 "(a.%1$s, a.%2$s) IN (SELECT b.%1$s, b.%2$s FROM one b)")
             .formatted(choices.pickItem(KEY_COLUMNS), choices.pickItem(KEY_COLUMNS));
-    return "SELECT a.id, a.v_text FROM parts a WHERE " + choices.pickText("", "", "NOT ") + subquery;
+    return "SELECT a.id, a.v_text FROM parts a WHERE "
+        + choices.pickText("", "", "NOT ")
+        + subquery;
   }
 
   private String pickColumn(List<String> columns) {

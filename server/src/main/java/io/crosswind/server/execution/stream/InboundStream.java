@@ -2,19 +2,21 @@ package io.crosswind.server.execution.stream;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.batch.Batch;
-import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.EncodedBatch;
 import io.crosswind.server.batch.Spool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a stream. */
 public final class InboundStream {
   /** Chunks this close to the next one are decoded in parallel. Later ones wait compressed. */
   private static final int MAX_DECODE_AHEAD_COUNT = 8;
+
+  /** The rest of a longer stream stays encoded until it is read, in about a tenth of the memory. */
+  private static final long MAX_DECODED_BYTE_COUNT = 4 << 20;
 
   private final int streamId;
   private final Spool spool;
@@ -45,7 +47,9 @@ public final class InboundStream {
       routeChange = chunk.routeChange();
     }
     try {
-      boolean isNeededSoon = chunk.sequence() < nextSequence + MAX_DECODE_AHEAD_COUNT;
+      boolean isNeededSoon =
+          chunk.sequence() < nextSequence + MAX_DECODE_AHEAD_COUNT
+              && spool.getByteCount() < MAX_DECODED_BYTE_COUNT;
       appendInOrder(new EarlyChunk(chunk, isNeededSoon ? decodeBatches(chunk) : null));
     } catch (RuntimeException | OutOfMemoryError failure) {
       spool.fail(QueryError.fromThrowable(failure));
@@ -82,8 +86,12 @@ public final class InboundStream {
           next = earlyChunks.remove(nextSequence)) {
         StreamChunk chunk = next.chunk();
         recordArrival(chunk);
-        Objects.requireNonNullElseGet(next.decodedBatches(), () -> decodeBatches(chunk))
-            .forEach(spool::append);
+        List<Batch> decodedBatches = next.decodedBatches();
+        if (decodedBatches == null) {
+          chunk.batches().forEach(spool::appendEncoded);
+        } else {
+          decodedBatches.forEach(spool::append);
+        }
         if (chunk.isLast()) {
           spool.finish();
         }
@@ -98,6 +106,6 @@ public final class InboundStream {
   }
 
   private static List<Batch> decodeBatches(StreamChunk chunk) {
-    return chunk.batches().stream().map(BatchCodec::decodeBatch).toList();
+    return chunk.batches().stream().map(EncodedBatch::decode).toList();
   }
 }

@@ -2,8 +2,8 @@ package io.crosswind.server.execution.stream;
 
 import io.crosswind.planner.plan.Site;
 import io.crosswind.server.batch.Batch;
-import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.EncodedBatch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.telemetry.Telemetry;
@@ -71,7 +71,7 @@ public final class OutboundStream {
     long sentByteCount = 0;
     boolean isLast = false;
     for (int sequence = 0; !isLast; sequence++) {
-      List<byte[]> encodedBatches = new ArrayList<>();
+      List<EncodedBatch> encodedBatches = new ArrayList<>();
       long textByteCount = 0;
       while (textByteCount < MIN_CHUNK_TEXT_BYTES && !isLast) {
         Batch batch = source.readBatch();
@@ -79,7 +79,7 @@ public final class OutboundStream {
         if (batch != null) {
           textByteCount += batch.getByteCount();
           encodedBatches.add(
-              BatchCodec.encodeBatch(batch, telemetry.chooseCompressionLevel(targetNode)));
+              EncodedBatch.encode(batch, telemetry.chooseCompressionLevel(targetNode)));
         }
       }
       cancellation.await(resumption);

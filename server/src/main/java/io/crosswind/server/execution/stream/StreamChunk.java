@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.stream;
 
 import io.crosswind.planner.plan.Site;
+import io.crosswind.server.batch.EncodedBatch;
 import io.crosswind.server.query.SnapshotReport;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ public record StreamChunk(
     int streamId,
     int sequence,
     boolean isLast,
-    List<byte[]> batches,
+    List<EncodedBatch> batches,
     Map<Site, SnapshotReport> snapshots,
     @Nullable RouteChange routeChange) {
   /** Identifies a chunk. Sent back as a message, it is the chunk's acknowledgement. */
@@ -31,6 +32,6 @@ public record StreamChunk(
   }
 
   int getWireByteCount() {
-    return batches.stream().mapToInt(batch -> batch.length).sum();
+    return batches.stream().mapToInt(batch -> batch.bytes().length).sum();
   }
 }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
-import io.crosswind.server.batch.BatchCodec;
+import io.crosswind.server.batch.EncodedBatch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,9 +74,9 @@ class ReliableStreamTest {
     InboundStream stream = new InboundStream(0, spool);
     int chunkCount = 1 + random.nextInt(20);
     for (int sequence = 0; sequence < chunkCount; sequence++) {
-      List<byte[]> batches = new ArrayList<>();
+      List<EncodedBatch> batches = new ArrayList<>();
       BatchBuilder builder =
-          new BatchBuilder(1, batch -> batches.add(BatchCodec.encodeBatch(batch, 1)));
+          new BatchBuilder(1, batch -> batches.add(EncodedBatch.encode(batch, 1)));
       builder.setString(0, Integer.toString(sequence));
       builder.finishRow();
       builder.flush();
@@ -113,10 +115,28 @@ class ReliableStreamTest {
   }
 
   @Test
+  void keepsLongStreamEncodedUntilItIsRead(@TempDir Path directory) {
+    // The 20 MB of rows would exceed the spool's quarter of the memory, and there is no disk.
+    Spool spool = new SpoolFactory(directory, 24 << 20, 0).createSpool();
+    var stream = new InboundStream(0, spool);
+    List<List<String>> rows =
+        IntStream.range(0, 200).mapToObj(row -> List.of(row + "x".repeat(100_000))).toList();
+    for (int sequence = 0; sequence < rows.size(); sequence++) {
+      Batch batch = BatchBuilder.createBatches(1, List.of(rows.get(sequence))).getFirst();
+      List<EncodedBatch> batches = List.of(EncodedBatch.encode(batch, 1));
+      stream.receiveChunk(
+          new StreamChunk(0, 0, sequence, sequence == rows.size() - 1, batches, Map.of(), null));
+    }
+    assertThat(spool.getRowCount()).isEqualTo(rows.size());
+    assertThat(spool.getByteCount()).isGreaterThan(20_000_000);
+    assertThat(TestBatches.readRows(spool.openReader(cancellation))).isEqualTo(rows);
+  }
+
+  @Test
   void defersDecodingOfChunksFarBehindAGap(@TempDir Path directory) {
     Spool spool = new SpoolFactory(directory, 1 << 20, 0).createSpool();
     var stream = new InboundStream(0, spool);
-    List<byte[]> undecodableBatches = List.of(new byte[1]);
+    var undecodableBatches = List.of(new EncodedBatch(1, 1, new byte[1]));
     stream.receiveChunk(new StreamChunk(0, 0, 100, false, undecodableBatches, Map.of(), null));
     stream.receiveChunk(new StreamChunk(0, 0, 0, true, List.of(), Map.of(), null));
     assertThat(spool.isFinished()).isTrue();
@@ -182,6 +202,13 @@ class ReliableStreamTest {
   }
 
   private static StreamChunk createChunk(int sequence, int byteCount) {
-    return new StreamChunk(1, 0, sequence, false, List.of(new byte[byteCount]), Map.of(), null);
+    return new StreamChunk(
+        1,
+        0,
+        sequence,
+        false,
+        List.of(new EncodedBatch(1, 1, new byte[byteCount])),
+        Map.of(),
+        null);
   }
 }
