@@ -37,6 +37,13 @@ public final class WorkFormulas {
   private static final double OPERATOR_PROBE_ROW_SECONDS = 35e-9;
   private static final double OPERATOR_VALUE_SECONDS = 12e-9;
 
+  private static final double OPERATOR_BYTE_SECONDS = 0.5e-9;
+  private static final double SPILLED_ROW_SECONDS = 600e-9;
+  private static final double SPILLED_BYTE_SECONDS = 3e-9;
+
+  /** The build side that a node with the usual heap joins without partitioning. */
+  private static final double IN_MEMORY_BUILD_BYTES = 250e6;
+
   private WorkFormulas() {}
 
   /** A sequential scan that evaluates {@code predicateCount} conditions. */
@@ -107,6 +114,16 @@ public final class WorkFormulas {
         + buildRowCount * OPERATOR_BUILD_ROW_SECONDS
         + probeRowCount * OPERATOR_PROBE_ROW_SECONDS
         + outputRowCount * outputColumnCount * OPERATOR_VALUE_SECONDS;
+  }
+
+  /** What a Java hash join adds for the size of its inputs: hashing, and partitioning on disk. */
+  public static double estimateJoinVolumeSeconds(
+      double inputRowCount, double buildByteCount, double probeByteCount) {
+    double byteCount = buildByteCount + probeByteCount;
+    return byteCount * OPERATOR_BYTE_SECONDS
+        + (buildByteCount > IN_MEMORY_BUILD_BYTES
+            ? inputRowCount * SPILLED_ROW_SECONDS + byteCount * SPILLED_BYTE_SECONDS
+            : 0);
   }
 
   /** Returns the mean size of a value as text, from sampled values if the statistics have any. */

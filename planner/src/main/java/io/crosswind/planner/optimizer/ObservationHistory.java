@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.TableName;
 import java.util.HashMap;
@@ -16,6 +17,13 @@ final class ObservationHistory {
   /** The steps with the same tables and key filters, whatever they compute from them. */
   record RowFamily(long tablesHash, Set<Integer> keySourceIds) {}
 
+  /** The steps that probably share an error in their estimated work. */
+  sealed interface WorkFamily {
+    record TableRead(TableName table) implements WorkFamily {}
+
+    record JavaOperator(Class<? extends Operation> type) implements WorkFamily {}
+  }
+
   /** A ratio of rows to statistics that is far above 1, and whether the plan did not expect it. */
   record RowSurplus(double ratio, boolean isSurprise) {}
 
@@ -23,8 +31,8 @@ final class ObservationHistory {
 
   final Map<Long, Double> idleSecondsByKey = new HashMap<>();
 
-  /** The dispatched step on each table whose work most exceeds statistics. */
-  final Map<TableName, Map.Entry<Long, StepSeconds>> costliestSteps = new HashMap<>();
+  /** The dispatched step of each family whose work most exceeds statistics. */
+  final Map<WorkFamily, Map.Entry<Long, StepSeconds>> costliestSteps = new HashMap<>();
 
   /** The number of stages that each step was split into at each site. */
   final Map<StepSite, Integer> stageCounts = new HashMap<>();

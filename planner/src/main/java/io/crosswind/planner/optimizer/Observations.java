@@ -4,12 +4,15 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.optimizer.ObservationHistory.RowFamily;
 import io.crosswind.planner.optimizer.ObservationHistory.RowSurplus;
 import io.crosswind.planner.optimizer.ObservationHistory.StepSite;
+import io.crosswind.planner.optimizer.ObservationHistory.WorkFamily;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.plan.WorkEstimate.Work;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,12 +27,14 @@ final class Observations {
   private final ExecutionProgress progress;
   private final Map<RowFamily, RowSurplus> surpluses;
   private final ObservedWork work;
+  private final CostModel costModel;
 
   /** The stages of each step at each site, where the step still has all of them. */
   private final Map<Long, Map<Site, List<DispatchedStage>>> stagesByKey = new HashMap<>();
 
   Observations(ExecutionProgress progress, ObservationHistory history, CostModel costModel) {
     this.progress = progress;
+    this.costModel = costModel;
     surpluses = history.surpluses;
     work = new ObservedWork(history, costModel);
     progress.stages().values().stream()
@@ -55,8 +60,32 @@ final class Observations {
 
   /** Returns the idle seconds of a step, given those from statistics and from the work model. */
   double findIdleSeconds(Step step, double priorSeconds, double learnedSeconds) {
+    TableModel largest = step.vertex().largestTable();
+    WorkFamily family =
+        largest == null || step.filtering() != null
+            ? null
+            : new WorkFamily.TableRead(largest.table.name());
     return work.findIdleSeconds(
-        step, priorSeconds, learnedSeconds, stagesByKey.getOrDefault(step.key(), Map.of()));
+        step.key(),
+        family,
+        priorSeconds,
+        learnedSeconds,
+        stagesByKey.getOrDefault(step.key(), Map.of()));
+  }
+
+  /**
+   * Returns the work of a Java operator, with the time that this and earlier queries have shown.
+   */
+  WorkEstimate estimateOperatorWork(long shape, long key, Operation operation, Work prior) {
+    double idleSeconds =
+        work.findIdleSeconds(
+            key,
+            new WorkFamily.JavaOperator(operation.getClass()),
+            prior.idleSeconds(),
+            costModel.correctWork(shape, prior).idleSeconds(),
+            stagesByKey.getOrDefault(key, Map.of()));
+    return new WorkEstimate(
+        shape, key, prior, new Work(prior.rowCount(), prior.byteCount(), idleSeconds));
   }
 
   /** Returns the part of the work of an evaluated step at {@code site} that is left. */

@@ -4,20 +4,21 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.optimizer.ObservationHistory.StepSeconds;
 import io.crosswind.planner.optimizer.ObservationHistory.StepSite;
+import io.crosswind.planner.optimizer.ObservationHistory.WorkFamily;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.StageProgress.State;
-import io.crosswind.planner.schema.TableName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Corrects the idle seconds of steps by the service that this query's stages have received.
  *
  * <p>Time that the load and link models do not explain is work. The same step needs it on a replica
- * too, and another step on the same table probably does, so an overrun alone never makes an untried
- * plan look faster than the running one.
+ * or another node too, and another step of its family probably does, so an overrun alone never
+ * makes an untried plan look faster than the running one.
  */
 final class ObservedWork {
   private final ObservationHistory history;
@@ -32,30 +33,32 @@ final class ObservedWork {
   }
 
   /**
-   * Returns the idle seconds of the largest partition of {@code step}.
+   * Returns the idle seconds of the largest partition of the step or operator with {@code key}.
    *
-   * @param stagesBySite the step's dispatched stages
+   * @param stagesBySite its dispatched stages
    */
   double findIdleSeconds(
-      Step step, double prior, double learned, Map<Site, List<DispatchedStage>> stagesBySite) {
-    TableModel largest = step.vertex().largestTable();
-    TableName table = largest == null || step.filtering() != null ? null : largest.table.name();
+      long key,
+      @Nullable WorkFamily family,
+      double prior,
+      double learned,
+      Map<Site, List<DispatchedStage>> stagesBySite) {
     if (stagesBySite.isEmpty()) {
-      Double observed = history.idleSecondsByKey.get(step.key());
+      Double observed = history.idleSecondsByKey.get(key);
       if (observed != null) {
         return Math.max(observed, learned);
       }
-      var costliest = table == null ? null : history.costliestSteps.get(table);
+      var costliest = family == null ? null : history.costliestSteps.get(family);
       return costliest == null ? learned : inheritExcess(costliest.getValue(), prior, learned);
     }
-    double observed = observeStages(step.key(), learned, stagesBySite);
-    history.idleSecondsByKey.put(step.key(), observed);
-    if (table != null) {
+    double observed = observeStages(key, learned, stagesBySite);
+    history.idleSecondsByKey.put(key, observed);
+    if (family != null) {
       history.costliestSteps.merge(
-          table,
-          Map.entry(step.key(), new StepSeconds(prior, learned, observed)),
+          family,
+          Map.entry(key, new StepSeconds(prior, learned, observed)),
           (old, current) ->
-              old.getKey() == step.key()
+              old.getKey() == key
                       || observed - prior > old.getValue().observed() - old.getValue().prior()
                   ? current
                   : old);

@@ -317,12 +317,23 @@ record OperatorPipeline(
       double seconds =
           WorkFormulas.estimateOperatorSeconds(
               buildRowCount, rowCount, outputRowCount, outputs.size());
+      // PostgreSQL would hash and spill as much, so this time does not count against the operator.
+      double volumeSeconds =
+          build == null
+              ? 0
+              : WorkFormulas.estimateJoinVolumeSeconds(
+                  rowCount + buildRowCount,
+                  build.getByteCount(),
+                  stages.isEmpty() ? probe.getByteCount() : stages.getLast().work().byteCount());
       stages.add(
           new OperatorStage(
               operation,
               build,
               types,
-              new Work(outputRowCount, outputRowCount * outputs.size() * VALUE_BYTES, seconds)));
+              new Work(
+                  outputRowCount,
+                  outputRowCount * outputs.size() * VALUE_BYTES,
+                  seconds + volumeSeconds)));
       savedSeconds -= seconds;
       columns = outputs;
       rowCount = outputRowCount;

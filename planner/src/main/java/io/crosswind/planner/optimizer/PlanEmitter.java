@@ -324,8 +324,11 @@ final class PlanEmitter {
                   output, createInput(InputUse.ofAllColumns(operator.build()), false, List.of()));
       shape = FragmentGraph.mixHashes(shape, 1);
       WorkEstimate work =
-          new WorkEstimate(
-              shape, FragmentGraph.mixHashes(step.key(), shape), operator.work(), operator.work());
+          observations.estimateOperatorWork(
+              shape,
+              FragmentGraph.mixHashes(step.key(), shape),
+              operator.operation(),
+              operator.work());
       int columnCount = operator.types().size();
       long stageId =
           addStage(

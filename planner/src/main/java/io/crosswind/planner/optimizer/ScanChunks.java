@@ -77,7 +77,10 @@ final class ScanChunks {
     return conditions;
   }
 
-  /** Returns whether the step reads its whole table. A selective index scan is not split. */
+  /**
+   * Returns whether the step reads its whole table. A selective index scan is not split, nor is a
+   * clustered range: its first chunks would return all rows, and be mistaken for an underestimate.
+   */
   static boolean isLongScan(QueryContext context, Step step) {
     TableModel model = step.vertex().largestTable();
     if (model == null || context.isRandom()) {
@@ -88,6 +91,7 @@ final class ScanChunks {
     return Math.max(step.prior().idleSeconds(), step.expected().idleSeconds()) >= MIN_SCAN_SECONDS
         && step.prior().idleSeconds() >= scanSeconds
         && model.accessSeconds >= scanSeconds
+        && !model.hasClusteredRange()
         && !hasIndexedKeyFilter(step, model)
         && estimateRepeatedSeconds(step, model)
             <= MAX_REPEATED_WORK_FRACTION * step.prior().idleSeconds();

@@ -31,6 +31,9 @@ final class TableModel {
   /** The fraction of an index that a search on its second column alone reads in vain. */
   private static final double FULL_INDEX_SCAN_FRACTION = 0.3;
 
+  private static final double MIN_CLUSTERED_CORRELATION = 0.9;
+  private static final double MAX_CLUSTERED_RANGE_FRACTION = 0.5;
+
   private static final Set<String> DISTINGUISHING_FUNCTIONS =
       Set.of(
           "lower",
@@ -97,6 +100,22 @@ final class TableModel {
     accessSeconds = seconds;
   }
 
+  /** Returns whether an index finds all matching rows in one part of the table's pages. */
+  boolean hasClusteredRange() {
+    return filtersByOperand.entrySet().stream()
+        .anyMatch(entry ->
+            entry.getKey() instanceof Column column
+                && findIndexPosition(column) == 0
+                && Math.abs(getCorrelation(column)) >= MIN_CLUSTERED_CORRELATION
+                && SelectivityEstimator.estimateSelectivity(entry.getValue(), table)
+                    <= MAX_CLUSTERED_RANGE_FRACTION);
+  }
+
+  private double getCorrelation(Column column) {
+    ColumnStatistics statistics = table.columnStatistics().get(column.name());
+    return statistics == null ? 0 : statistics.correlation();
+  }
+
   private static Expression removeTextCast(Expression operand) {
     return operand instanceof Cast(Column column, var type) && type.equals("text")
         ? column
@@ -149,10 +168,9 @@ final class TableModel {
     if (position < 0) {
       return Double.POSITIVE_INFINITY;
     }
-    ColumnStatistics statistics = table.columnStatistics().get(column.name());
     double seconds =
         WorkFormulas.estimateIndexLookupSeconds(
-            table, keyCount, matchedRowCount, statistics == null ? 0 : statistics.correlation());
+            table, keyCount, matchedRowCount, getCorrelation(column));
     return position == 0
         ? seconds
         : seconds

@@ -95,6 +95,16 @@ class PlanChoiceTest {
   }
 
   @Test
+  void splitsLongScanUnlessItsRowsAreClustered() {
+    String sqlPattern = "SELECT page FROM visits WHERE %s = 1";
+    assertThat(formatSourceSql(createPlan(sqlPattern.formatted("zone_id"), Set.of(), 1)))
+        .contains("ctid");
+    assertThat(formatSourceSql(createPlan(sqlPattern.formatted("day_id"), Set.of(), 1)))
+        .contains("day_id")
+        .doesNotContain("ctid");
+  }
+
+  @Test
   void skipsPartitionsThatConstantsExclude() {
     assertThat(
             listSites(

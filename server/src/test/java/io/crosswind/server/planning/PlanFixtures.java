@@ -93,7 +93,7 @@ final class PlanFixtures {
                 "visits",
                 shops,
                 50_000_000,
-                "key bigint 50000000, shop text 1, visitor integer 1000000, page integer 9"),
+                "key bigint 50000000, shop text 1, visitor integer 1000000, page integer 9, day_id integer 3, zone_id integer 3"),
             createTable(
                 "bills",
                 List.of("billing"),
@@ -113,7 +113,7 @@ final class PlanFixtures {
 
   /**
    * Each column is "name type distinct_count". Columns whose name ends in "id" are indexed, "key"
-   * is the primary key of a heap table, and "body" is wide.
+   * is the primary key of a heap table, "day_id" is in the order of the pages, and "body" is wide.
    */
   private static LogicalTable createTable(
       String name, List<String> sources, int rowCount, String definitions) {
@@ -132,7 +132,7 @@ final class PlanFixtures {
               List.of(),
               List.of(),
               List.of(),
-              0));
+              parts.get(0).equals("day_id") ? 1 : 0));
       if (parts.get(0).endsWith("id")) {
         indexes.add(new SourceTable.Index(List.of(parts.get(0)), false));
       }

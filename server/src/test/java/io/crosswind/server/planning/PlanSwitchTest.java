@@ -9,6 +9,7 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
@@ -98,8 +99,35 @@ class PlanSwitchTest {
         .allMatch(stage -> stages.containsKey(stage.id()));
   }
 
+  @Test
+  void keepsRunningJoinWhoseOverrunEveryCandidateWouldRepeat() {
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    startQuery(
+        "SELECT sum(b.amount) FROM sales s JOIN bills b ON b.user_id = s.id AND b.item = s.item",
+        costModel,
+        Set.of("join_shipping", "semi_join_reduction", "partial_aggregation"));
+    for (Stage stage : plan.stages()) {
+      if (stage.site() instanceof Site.Server) {
+        long rowCount = (long) stage.work().expected().rowCount();
+        report(stage, createProgress(State.FINISHED, rowCount, 0.5, 0.5));
+      } else if (stage.operation() instanceof Operation.HashJoin) {
+        report(stage, createProgress(State.RUNNING, 0, 100, 100));
+      }
+    }
+    Plan candidate = planSpace.choosePlan(costModel, getProgress(), new SplittableRandom(1));
+    assertThat(candidate.stages())
+        .filteredOn(stage -> stage.operation() instanceof Operation.HashJoin)
+        .isNotEmpty()
+        .allMatch(stage -> stage.work().expected().idleSeconds() > 100);
+    assertThat(reviewPlan(costModel, 101)).isEmpty();
+  }
+
   private void startQuery(String sql, CostModel costModel) {
-    planSpace = PlanFixtures.createPlanSpace(database, CATALOG, SETTINGS, sql, Set.of());
+    startQuery(sql, costModel, Set.of());
+  }
+
+  private void startQuery(String sql, CostModel costModel, Set<String> disabledRewrites) {
+    planSpace = PlanFixtures.createPlanSpace(database, CATALOG, SETTINGS, sql, disabledRewrites);
     plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
     replanner = new Replanner(planSpace, new SplittableRandom(1), false);
     replanner.expectRemainder(costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED), 0);
@@ -113,10 +141,12 @@ class PlanSwitchTest {
     List<Stage> reported =
         plan.stages().stream().filter(stage -> stage.site().getName().equals(site)).toList();
     assertThat(reported).isNotEmpty();
-    for (Stage stage : reported) {
-      stages.put(stage.id(), new DispatchedStage(stage, progress, List.of()));
-      replanner.observeStage(stage, progress);
-    }
+    reported.forEach(stage -> report(stage, progress));
+  }
+
+  private void report(Stage stage, StageProgress progress) {
+    stages.put(stage.id(), new DispatchedStage(stage, progress, List.of()));
+    replanner.observeStage(stage, progress);
   }
 
   private Optional<PlanSwitch> reviewPlan(CostModel costModel, double elapsedSeconds) {
