@@ -26,11 +26,20 @@ again before it is compared. After that: one switch, 2.5 s and 2.3 s regional, 4
 only from finished statements, and none finished. The gateway already sampled whether a backend was blocked on its socket; the bytes
 received between two blocked samples are now a bandwidth sample. That change alone: 5.4 s.
 
-**An underestimate still switches 2 to 4 times** and is slower than staying (2.6 s against 2.2 regional, 7.7 against 3.7 central).
-Not solved. The keys leave for the next stage before the coordinator hears their count, so a switch always abandons started work, and
-the margin does not price the uncertainty of the alternative. Holding a consumer at the worker when its input is far out of range
-is the next thing to try.
+**An underestimate switched 2 to 4 times** and was slower than staying (2.6 s against 2.2 regional, 7.7 against 3.7 central). The
+keys left for the next stage before the coordinator heard their count, so a switch always abandoned started work. Holding the
+consumer at its worker (`72f2458`) was not enough: the work model had learned from the finished stage before the review, so its rows
+no longer looked like a surplus, and the next plan read them again under the old estimate. The surplus is now measured against what
+the plan expected (`0b194a4`), and the margin includes the candidate's uncertainty.
 
-## Left out
-Hedged stages, a change of parallelism other than chunks, and a switch after the first 1 MiB of the result has left. Queries of
-10 s and 2 minutes, and runs without a replica, were not measured.
+## Dark links
+A dark link was noticed after a second, and the relay could be a node that had lost the same target: 3.9 s for a 1 s query, against
+2.8 s for the static plan. Heartbeats now announce silent links after 330 ms (`d10cdc8`). The static figure was itself misleading,
+because routes adapted with both planner settings off. They no longer do, as the configuration promises, so comparisons with
+`reoptimization` and `live_costs` off from before that commit have a stronger baseline than later ones.
+
+## The suite
+A query could start on the replica, so that the event missed it. The suite now disturbs the copy that the first plan reads, and
+counts completed chunks in the servers' own statement logs (`1980036`).
+
+See also [review triggers](execution-review-triggers.md) and [hedges](execution-hedges.md).

@@ -10,9 +10,6 @@ public final class RemainingWork {
   /** The fraction of the attained work that is assumed to be left even when a stage is on time. */
   private static final double MIN_REMAINING_RATIO = 0.15;
 
-  /** The time in which the load model usually notices a step. */
-  private static final double MAX_DETECTION_SECONDS = 1.5;
-
   private RemainingWork() {}
 
   /**
@@ -36,21 +33,9 @@ public final class RemainingWork {
                 site, new WorkEstimate.Work(0, (double) progress.byteCount(), 0), 0)
             : progress.networkSeconds();
     double serverSeconds = progress.executionSeconds() - pathSeconds;
-    if (serverSeconds <= 0) {
-      return 0;
-    }
-    double attainedSeconds =
-        progress.attainedSeconds() * serverSeconds / progress.executionSeconds();
-    double expectedSeconds = stage.work().expected().idleSeconds();
-    if (attainedSeconds <= expectedSeconds / 2 || progress.state() != StageProgress.State.RUNNING) {
-      return attainedSeconds;
-    }
-    // Load is noticed late, and until then the stage was credited the speed of an idle site.
-    double slowdown = model.getLoad(site).computeSlowdown(1);
-    double uncertainSeconds = Math.min(serverSeconds, MAX_DETECTION_SECONDS) * (1 - 1 / slowdown);
-    return Math.max(
-        Math.min(attainedSeconds, Math.max(expectedSeconds / 2, serverSeconds / slowdown)),
-        attainedSeconds - uncertainSeconds);
+    return serverSeconds <= 0
+        ? 0
+        : progress.attainedSeconds() * serverSeconds / progress.executionSeconds();
   }
 
   /** Returns the total output and the remaining idle seconds of a stage. */

@@ -24,6 +24,10 @@ public final class LoadProber {
   private static final int RESERVED_PROBE_COUNT = 2;
 
   private static final double CENSUS_INTERVAL_SECONDS = 0.5;
+
+  /** The interval while a long stage runs, which a switch can still move away from new load. */
+  private static final double LONG_STAGE_CENSUS_INTERVAL_SECONDS = 0.15;
+
   private static final double GAP_INTERVAL_SECONDS = 4;
 
   /** A server without a stage for this long is probed rarely, unless a census shows a change. */
@@ -40,6 +44,12 @@ public final class LoadProber {
   private boolean isGapProbeRequested;
   private boolean hasCensusChanged;
   private long censusChangeCount;
+  private boolean hasLongStage;
+
+  /** When the last probe found the explained count, and when the next one did not. */
+  private double lastUnchangedSeconds = Double.NEGATIVE_INFINITY;
+
+  private double firstChangedSeconds = Double.POSITIVE_INFINITY;
 
   public LoadProber(LoadEstimator load) {
     this.load = load;
@@ -63,7 +73,8 @@ public final class LoadProber {
         isGapProbeRequested = false;
         hasCensusChanged = false;
         budget.spendTokens(GAP_PROBE_SECONDS);
-      } else if (idleSeconds >= CENSUS_INTERVAL_SECONDS) {
+      } else if (idleSeconds
+          >= (hasLongStage ? LONG_STAGE_CENSUS_INTERVAL_SECONDS : CENSUS_INTERVAL_SECONDS)) {
         kind = ProbeKind.CENSUS;
       }
     }
@@ -73,8 +84,13 @@ public final class LoadProber {
 
   /** Records the number of other sessions that a probe of either kind found busy. */
   void recordBusyCount(ProbeKind kind, int busyCount) {
-    if (Math.abs(computeLogChange(busyCount)) > Math.log(1.3)) {
-      censusChangeCount++;
+    boolean isChanged = Math.abs(computeLogChange(busyCount)) > Math.log(1.3);
+    censusChangeCount += isChanged ? 1 : 0;
+    if (isChanged && kind == ProbeKind.CENSUS) {
+      firstChangedSeconds = Math.min(firstChangedSeconds, lastProbeSeconds);
+    } else {
+      lastUnchangedSeconds = lastProbeSeconds;
+      firstChangedSeconds = Double.POSITIVE_INFINITY;
     }
     if (kind == ProbeKind.GAP) {
       explainedBusyCount = busyCount;
@@ -98,6 +114,15 @@ public final class LoadProber {
   /** Counts the probes whose number of busy sessions differed from that at the last gap probe. */
   long getCensusChangeCount() {
     return censusChangeCount;
+  }
+
+  /** Returns when the step that the running gap probe finds has most likely happened. */
+  double estimateStepSeconds() {
+    return (lastUnchangedSeconds + Math.min(firstChangedSeconds, lastProbeSeconds)) / 2;
+  }
+
+  void setHasLongStage(boolean isLongStageRunning) {
+    hasLongStage = isLongStageRunning;
   }
 
   void recordUse(double nowSeconds) {

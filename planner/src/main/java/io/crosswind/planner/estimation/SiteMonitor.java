@@ -32,6 +32,7 @@ public final class SiteMonitor {
    */
   private static final double MAX_UNPROVEN_SECONDS = 60;
 
+  private static final double MIN_LONG_STAGE_SECONDS = 0.1;
   private static final double SURPRISE_DEVIATION_COUNT = 2.5;
   private static final double MAX_DEFERRAL_SECONDS = 2.5;
 
@@ -209,7 +210,12 @@ public final class SiteMonitor {
   /** Records a gap probe; see {@link LoadEstimator#recordProbe}. */
   public void recordProbe(double nowSeconds, double slowdown, double ownStageCount) {
     advanceClock(nowSeconds);
+    double oldRate = computeCpuRate(nowSeconds);
     boolean isStep = load.recordProbe(nowSeconds, slowdown, ownStageCount);
+    if (isStep) {
+      correctService(
+          nowSeconds - prober.estimateStepSeconds(), computeCpuRate(nowSeconds) / oldRate);
+    }
     for (Sample sample : deferredSamples) {
       // It is unknown how much of the stage ran before a step, so its time teaches nothing,
       // unless its shape is so uncertain that the step is the smaller error.
@@ -219,10 +225,32 @@ public final class SiteMonitor {
     deferredSamples.clear();
   }
 
+  private double computeCpuRate(double nowSeconds) {
+    return 1
+        / getCurrentLoad(nowSeconds, Math.max(1, runningCount)).computeSlowdown(runningWeight, 0);
+  }
+
+  /** Rescales the service that running stages were credited between a step and its detection. */
+  private void correctService(double unnoticedSeconds, double rateRatio) {
+    for (TrackedStage stage : stages) {
+      Exposure attained = stage.exposure.addScaled(exposure, 1);
+      if (stage.isRunning && attained.seconds() > 0) {
+        double service = attained.cpuService() * Math.min(1, unnoticedSeconds / attained.seconds());
+        stage.exposure = stage.exposure.addScaled(new Exposure(0, service, 0, 0, 0), rateRatio - 1);
+      }
+    }
+  }
+
   /** Treats overdue running stages as evidence of load; to be called several times a second. */
   public void checkStages(double nowSeconds) {
     advanceClock(nowSeconds);
     forecaster.recordSlowdown(nowSeconds, getCurrentLoad(nowSeconds, 1).computeSlowdown(1));
+    prober.setHasLongStage(
+        stages.stream()
+            .anyMatch(stage ->
+                stage.isRunning
+                    && Math.max(stage.work.expected().idleSeconds(), getAttainedService(stage))
+                        > MIN_LONG_STAGE_SECONDS));
     for (TrackedStage stage : stages) {
       if (stage.isRunning
           && !stage.isReportedOverdue

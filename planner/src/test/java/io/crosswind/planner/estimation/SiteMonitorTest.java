@@ -36,6 +36,23 @@ class SiteMonitorTest {
   }
 
   @Test
+  void takesBackServiceCreditedBetweenLoadStepAndItsDetection() {
+    LoadProber prober = site.getProber();
+    SiteMonitor.TrackedStage stage =
+        site.addStage(nowSeconds, new WorkEstimate(SHAPE, 0, PRIOR, PRIOR));
+    site.recordProgress(
+        nowSeconds, stage, new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 0, 0));
+    for (int busyCount : new int[] {0, 9}) {
+      nowSeconds += 1;
+      site.recordBusyCount(nowSeconds, prober.chooseProbe(nowSeconds, 0), busyCount);
+    }
+    nowSeconds += 0.5;
+    assertThat(prober.chooseProbe(nowSeconds, 0)).isEqualTo(LoadProber.ProbeKind.GAP);
+    site.recordProbe(nowSeconds, 11, 1);
+    assertThat(site.getAttainedService(stage)).isCloseTo(1.5 + 1.0 / 10, withinPercentage(2));
+  }
+
+  @Test
   void doesNotCountOwnStagesAsBackground() {
     recordProbes(4, 3, 5);
     assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(5));
