@@ -1,14 +1,26 @@
 package io.crosswind.server.batch;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** A limit on bytes of memory or disk that many threads share. */
 public final class ByteBudget {
   private final long maxByteCount;
   private final AtomicLong usedByteCount = new AtomicLong();
+  private final @Nullable ByteBudget parent;
 
   public ByteBudget(long maxByteCount) {
+    this(maxByteCount, null);
+  }
+
+  private ByteBudget(long maxByteCount, @Nullable ByteBudget parent) {
     this.maxByteCount = maxByteCount;
+    this.parent = parent;
+  }
+
+  /** Returns a budget of {@code fraction} of this one, whose reservations count here too. */
+  ByteBudget createShare(double fraction) {
+    return new ByteBudget((long) (fraction * (double) maxByteCount), this);
   }
 
   /** Reserves {@code byteCount} bytes unless that would exceed the limit. Never blocks. */
@@ -16,15 +28,30 @@ public final class ByteBudget {
     long previous =
         usedByteCount.getAndUpdate(
             used -> used + byteCount <= maxByteCount ? used + byteCount : used);
-    return previous + byteCount <= maxByteCount;
+    if (previous + byteCount > maxByteCount) {
+      return false;
+    }
+    if (parent != null && !parent.tryReserve(byteCount)) {
+      usedByteCount.addAndGet(-byteCount);
+      return false;
+    }
+    return true;
   }
 
   public void release(long byteCount) {
     usedByteCount.addAndGet(-byteCount);
+    if (parent != null) {
+      parent.release(byteCount);
+    }
   }
 
+  /** The limit of a share falls while other shares hold the bytes. */
   public long getMaxByteCount() {
-    return maxByteCount;
+    return parent == null
+        ? maxByteCount
+        : Math.min(
+            maxByteCount,
+            getUsedByteCount() + parent.getMaxByteCount() - parent.getUsedByteCount());
   }
 
   public long getUsedByteCount() {

@@ -1,5 +1,7 @@
 package io.crosswind.server.batch;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -7,9 +9,14 @@ import java.nio.file.Path;
 
 /** Creates spools that share a node's memory and disk budgets. Thread-safe. */
 public final class SpoolFactory {
+  /** Clients that stop reading keep their spools, so one user must leave the rest to others. */
+  private static final double MAX_USER_FRACTION = 0.75;
+
   private final Path spillDirectory;
   private final ByteBudget memoryBudget;
   private final ByteBudget diskBudget;
+  private final LoadingCache<String, ByteBudget> userMemoryBudgets;
+  private final LoadingCache<String, ByteBudget> userDiskBudgets;
 
   /** Creates {@code spillDirectory} if it is missing. Spill files vanish with the process. */
   public SpoolFactory(Path spillDirectory, long maxMemoryBytes, long maxDiskBytes) {
@@ -20,6 +27,14 @@ public final class SpoolFactory {
     }
     memoryBudget = new ByteBudget(maxMemoryBytes);
     diskBudget = new ByteBudget(maxDiskBytes);
+    userMemoryBudgets = createUserBudgets(memoryBudget);
+    userDiskBudgets = createUserBudgets(diskBudget);
+  }
+
+  /** Creates a spool that counts against the share of {@code user}. */
+  public Spool createSpool(String user) {
+    return new Spool(
+        userMemoryBudgets.get(user), new SpillFile(spillDirectory, userDiskBudgets.get(user)));
   }
 
   public Spool createSpool() {
@@ -32,5 +47,10 @@ public final class SpoolFactory {
 
   public ByteBudget getDiskBudget() {
     return diskBudget;
+  }
+
+  /** A user's budget exists for as long as a spool refers to it. */
+  private static LoadingCache<String, ByteBudget> createUserBudgets(ByteBudget total) {
+    return Caffeine.newBuilder().weakValues().build(_ -> total.createShare(MAX_USER_FRACTION));
   }
 }

@@ -61,7 +61,7 @@ public final class LocalEvaluator {
 
   /** Starts a query that reads no source. A slow client holds a spool, never a connection. */
   RowStream startQuery(QueryRequest request, long timeoutMillis, CancellationToken cancellation) {
-    Spool spool = spoolFactory.createSpool();
+    Spool spool = spoolFactory.createSpool(request.user());
     Command command =
         Command.of(request.query().canonicalSql(), request.parameterValues().toArray(String[]::new))
             .withParameterTypes(request.query().parameterTypeOids())

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -78,6 +79,24 @@ class SpoolTest {
       assertThat(TestBatches.readRows(spool.openReader(cancellation)))
           .isEqualTo(TestBatches.listRows(batches));
     }
+  }
+
+  @Test
+  void leavesDiskToOtherUsersWhileOneUserHoldsManySpools() {
+    var factory = new SpoolFactory(directory, 0, 4_000);
+    List<Spool> heldSpools =
+        Stream.generate(() -> factory.createSpool("heavy")).limit(1_000).toList();
+
+    assertThatThrownBy(() -> heldSpools.forEach(spool -> spool.append(createBatch(1))))
+        .hasMessageContaining("spill limit");
+    assertThat(factory.getDiskBudget().getUsedByteCount()).isBetween(2_500L, 3_000L);
+    try (Spool other = factory.createSpool("other")) {
+      other.append(createBatch(2));
+      assertThat(other.getRowCount()).isOne();
+    }
+
+    heldSpools.forEach(Spool::close);
+    assertThat(factory.getDiskBudget().getUsedByteCount()).isZero();
   }
 
   @Test

@@ -240,6 +240,7 @@ public final class TestCluster implements AutoCloseable {
       - {name: orders, source: sales}
     views:
       - {name: payroll, sql: 'SELECT sum(amount) AS total FROM salaries'}
+    limits: {max_result_mb: 64}
     """
         .formatted(sourcePort);
   }

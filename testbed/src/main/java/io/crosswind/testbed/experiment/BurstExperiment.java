@@ -47,19 +47,39 @@ record BurstExperiment(Session session) {
 
   private void measureBurst(List<CrosswindNode> nodes) {
     double startCpuSeconds = readSourceCpuSeconds();
+    double startNodeCpuSeconds = readNodeCpuSeconds();
     List<Session.Execution> executions =
         session.runAtRate(
             QUERY_COUNT,
             1,
             index -> session.executeQuery(nodes.get(index % nodes.size()), session.drawQuery()));
     double cpuSeconds = readSourceCpuSeconds() - startCpuSeconds;
+    double nodeCpuSeconds = readNodeCpuSeconds() - startNodeCpuSeconds;
     System.out.printf(
-        "  last answer after %.2f s; %s; %d wrong; %.2f CPU s at the sources%n",
+        "  last answer after %.2f s; %s; %d wrong; %.2f CPU s at the sources, %.2f at the nodes; stages on each node: %s%n",
         computePercentile(100, executions, Session.Execution::getEndSeconds)
             - executions.getFirst().startSeconds(),
         Session.formatSummary(executions),
         session.countWrongAnswers(executions),
-        cpuSeconds);
+        cpuSeconds,
+        nodeCpuSeconds,
+        countNodeStages(executions));
+  }
+
+  /** Counts the stages that ran on each node itself, such as joins. */
+  private List<Long> countNodeStages(List<Session.Execution> executions) {
+    List<String> sites =
+        session.fetchReports(executions).values().stream()
+            .flatMap(report -> report.path("stages").valueStream())
+            .map(stage -> stage.path("site").asText())
+            .toList();
+    return session.getFleet().getNodes().stream()
+        .map(node -> sites.stream().filter(node.getId()::equals).count())
+        .toList();
+  }
+
+  private double readNodeCpuSeconds() {
+    return session.getFleet().getNodes().stream().mapToDouble(CrosswindNode::readCpuSeconds).sum();
   }
 
   private double readSourceCpuSeconds() {

@@ -58,7 +58,7 @@ final class StageRun {
     this.context = context;
     this.services = services;
     this.onChange = onChange;
-    output = services.spoolFactory().createSpool();
+    output = services.spoolFactory().createSpool(context.user());
     clock = new StageClock(output, services.telemetry().trackStage(stage));
     if (siteSnapshot != null && !siteSnapshot.addStage()) {
       error = siteSnapshot.createReleasedError();

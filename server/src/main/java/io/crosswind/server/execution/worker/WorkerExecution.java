@@ -312,7 +312,15 @@ final class WorkerExecution {
 
   private InboundStream getInboundStream(int streamId) {
     return inboundStreams.computeIfAbsent(
-        streamId, _ -> new InboundStream(streamId, services.spoolFactory().createSpool()));
+        streamId, _ -> new InboundStream(streamId, createInboundSpool()));
+  }
+
+  /** A chunk can overtake the assignment that names the user. */
+  private Spool createInboundSpool() {
+    Assignment assignment = lastAssignment;
+    return assignment == null
+        ? services.spoolFactory().createSpool()
+        : services.spoolFactory().createSpool(assignment.context().user());
   }
 
   private synchronized Reporter.State getState() {
