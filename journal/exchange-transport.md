@@ -71,6 +71,24 @@ together, headers included. An idle link carries 620 bytes a second each way, or
 or mix-ins for sealed interfaces, and treats helper methods such as `getName()` as properties. Reflection
 over record components has none of these cases. It was chosen for that, and not timed against Smile.
 
+**Second copies go only to the messages that a query waits for** (`92944d3`). The first rule copied every small
+message on a lossy link, including acknowledgements, releases, gossip and probes, while results of 12 to 48 KiB and the
+first assignment to meet a loss had no copy. Now an assignment is always copied on a long link, a result of up to 48 KiB
+is copied on a lossy one, and background messages never are; they also wait up to 30 ms to share a packet. Two more
+changes were in that commit, and their gains were not separated:
+
+- Every 10 s BBR limits a connection to 4 packets for 200 ms and a round trip. A quiet connection now restarts BBR
+  every 4 s, which resets that timer.
+- A relay had to save 25% of the whole time. It must now save 25% of the transfer time and 5% of the delay, because a
+  congested link with 40% more delay never qualified.
+
+Freight at scale 1 without its four heaviest templates, links shifting, 845 queries in 100 s, one run each:
+
+| | p50 ms | p95 ms | p99 ms | WAN MB |
+|---|---|---|---|---|
+| Before | 204 | 295 | 371 | 20.1 |
+| After, with 4.5 MB of link probes from another change | 198 | 272 | 346 | 21.2 |
+
 ## Failure detection
 
 Heartbeats go four times a second and carry the nodes that the sender does not hear. A node is down only

@@ -24,8 +24,7 @@ with a scalar subquery is the same placeholder with another operator (`x > ANY (
 - **Composite keys** are one array per column, which passes every combination of their values. If under a tenth
   of those occur, they become one `(a, b) IN (SELECT unnest($1), unnest($2))` instead. Sending both forms, or a key
   filter next to a join with the same shipped rows, would make PostgreSQL count one selectivity twice.
-- **A filter at the gateway** instead of at the source was not built. It overlaps the scan with the wait for
-  keys, but the source then formats every row, which the work formulas price at several times the scan.
+- **A filter at the gateway** came later; see [its entry](planner-late-fetch-and-gateway-filters.md).
 
 ## Partitions selected at run time
 

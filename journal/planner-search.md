@@ -68,4 +68,4 @@ Partial `variance` and `stddev` repeat the final function's arithmetic in SQL. `
 aggregate does, so the root is taken with enough digits to exclude double rounding and then rounded. Floats are left
 out, because a sum of squares cancels badly.
 
-Not built: fetching wide columns after a top-N, which costs a second round trip to save N rows per source.
+Late fetch has [its own entry](planner-late-fetch-and-gateway-filters.md).

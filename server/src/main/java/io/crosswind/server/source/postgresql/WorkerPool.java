@@ -5,13 +5,13 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.PostgresConnection;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -32,7 +32,16 @@ final class WorkerPool {
   private final int maxSize;
   private final CancellationToken sessionToken;
   private final Set<Worker> workers = new HashSet<>();
-  private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+
+  /**
+   * The worker that has received the most comes first. Both ends' TCP windows grow with use, so a
+   * result from a distant server takes one round trip on it and up to four on an unused one.
+   */
+  private final Queue<Worker> idleWorkers =
+      new PriorityQueue<>(
+          Comparator.comparingLong((Worker worker) -> worker.connection.getReceivedByteCount())
+              .reversed());
+
   private final List<Waiter> waiters = new ArrayList<>();
   private int openingCount;
   private int closingCount;
@@ -86,7 +95,7 @@ final class WorkerPool {
         worker.leaseCount++;
         Thread.startVirtualThread(() -> rollBack(worker));
       } else {
-        idleWorkers.addFirst(worker);
+        idleWorkers.add(worker);
       }
     }
     assignWorkers();
@@ -114,7 +123,7 @@ final class WorkerPool {
     int exclusiveWaiterCount = 0;
     for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
       Waiter waiter = iterator.next();
-      Worker worker = idleWorkers.pollFirst();
+      Worker worker = idleWorkers.poll();
       if (worker != null) {
         worker.isShared = waiter.canShare();
         worker.resetTurn();
