@@ -43,6 +43,16 @@ class WorkModelTest {
   }
 
   @Test
+  void followsLastingChangeWithinFifteenSamples() {
+    WorkModel trained = createTrainedModel(1);
+    for (int index = 0; index < 15; index++) {
+      trained.recordWork(SHAPE, createWork(1e4), createWork(2e4), 1);
+    }
+    assertThat(trained.correctWork(SHAPE, createWork(1e4)).idleSeconds())
+        .isCloseTo(0.2, withinPercentage(10));
+  }
+
+  @Test
   void keepsTheCopyWithMoreSamples() {
     WorkModel trained = createTrainedModel(4);
     WorkModel.ShapeEstimate older = model.recordWork(SHAPE, createWork(1e4), createWork(1e4), 1);

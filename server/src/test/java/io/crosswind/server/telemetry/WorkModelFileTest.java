@@ -20,7 +20,14 @@ class WorkModelFileTest {
   record FirstContents(int formatVersion, List<FirstEstimate> estimates) {}
 
   record FirstEstimate(
-      long shape, int sampleCount, LogRegression rows, LogRegression width, LogRegression time) {}
+      long shape,
+      int sampleCount,
+      FirstRegression rows,
+      FirstRegression width,
+      FirstRegression time) {}
+
+  record FirstRegression(
+      float weight, float meanX, float meanY, float varianceX, float covariance, float varianceY) {}
 
   @TempDir private Path directory;
 
@@ -40,9 +47,9 @@ class WorkModelFileTest {
   @Test
   void opensFileWhoseShapesHaveNoWaitSamples() throws IOException {
     Path path = directory.resolve("work-model.gz");
-    var regression = new LogRegression(3, 1, 2, 0, 0, 0);
-    var contents =
-        new FirstContents(1, List.of(new FirstEstimate(7, 3, regression, regression, regression)));
+    var stored = new FirstRegression(3, 1, 2, 0, 0, 0);
+    var regression = new LogRegression(3, 1, 2, 0, 0, 0, 0);
+    var contents = new FirstContents(1, List.of(new FirstEstimate(7, 3, stored, stored, stored)));
     try (var output = new GZIPOutputStream(Files.newOutputStream(path))) {
       output.write(RecordCodec.encodeValue(FirstContents.class, contents));
     }
