@@ -15,7 +15,7 @@ final class ElectionTimer {
 
   private static final long MAX_TURN_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Each attempt raises the term, so a node that merely cannot see the leader must stop. */
+  /** Each attempt raises the term, which interrupts an election that Ratis has started. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   private final LongSupplier nanoClock;
@@ -36,8 +36,8 @@ final class ElectionTimer {
   /**
    * Returns whether this node, which knows no leader, should campaign now.
    *
-   * @param rank how many running voters precede this one
-   * @param rttMillis the longest round trip to a running voter
+   * @param rank how many candidates precede this one
+   * @param rttMillis the longest round trip to a candidate
    */
   boolean tryStartAttempt(long term, int rank, int rttMillis) {
     long nowNanos = nanoClock.getAsLong();

@@ -180,6 +180,18 @@ final class GossipMembership implements Membership {
         .max(Comparator.comparingLong(this::getLeaderTerm));
   }
 
+  /** Includes a leader that {@code raft} follows before it has committed and claimed its role. */
+  Optional<Long> findLeaderTerm(RaftVoter.State raft) {
+    return raft.followedLeader() != null && isVoterRunning(raft.followedLeader())
+        ? Optional.of(raft.term())
+        : findLeader().map(this::getLeaderTerm);
+  }
+
+  /** A live node's Raft server stops on a full disk, and has not yet started after a restart. */
+  boolean isVoterRunning(String node) {
+    return findStatus(node).filter(status -> !status.role().activeVoters().isEmpty()).isPresent();
+  }
+
   long getHighestCommittedIndex() {
     return highestCommittedIndex.get();
   }
@@ -210,7 +222,8 @@ final class GossipMembership implements Membership {
             getGateways().version(),
             raft.voters(),
             Set.copyOf(listConfiguredVoters()),
-            isLogFull);
+            isLogFull,
+            findLeaderTerm(raft).isPresent() ? null : raft.lastIndex());
     highestCommittedIndex.accumulateAndGet(raft.committedIndex(), Math::max);
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
@@ -231,10 +244,12 @@ final class GossipMembership implements Membership {
             nodeRttMillis,
             regionRttMillis);
     receiveStatus(localNode, status);
+    Exchange.Priority priority =
+        isChanged ? Exchange.Priority.CONTROL : Exchange.Priority.BACKGROUND;
     listNodes().stream()
         .map(NodeConfig::id)
         .filter(node -> !node.equals(localNode) && exchange.isReachable(node))
-        .forEach(node -> exchange.send(node, status, Exchange.Priority.BACKGROUND));
+        .forEach(node -> exchange.send(node, status, priority));
   }
 
   private void receiveStatus(String node, NodeStatus status) {

@@ -78,8 +78,9 @@ final class LogService {
   }
 
   private Command.Result answerCommit(String sender, Commit commit) {
-    // A query saved by a process that the leader has not heard of would be taken over at once.
-    if (membership.getIncarnation(sender) != commit.incarnation()) {
+    // A query saved by a process that the leader does not count as alive would be taken over at
+    // once.
+    if (!membership.isAlive(sender) || membership.getIncarnation(sender) != commit.incarnation()) {
       throw createRefusal("the leader has not yet heard from node " + sender);
     }
     if (commit.command() instanceof Command.Batch(List<Command> commands)) {

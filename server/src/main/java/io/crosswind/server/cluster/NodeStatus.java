@@ -2,6 +2,7 @@ package io.crosswind.server.cluster;
 
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells every other node, each second and whenever its {@code role} changes.
@@ -25,6 +26,7 @@ record NodeStatus(
    * @param activeVoters the voters according to the node's log
    * @param configuredVoters the voters according to the node's configuration file
    * @param isLogFull whether the node has no memory for further queries until some expire
+   * @param leaderlessLastIndex the last index of the node's log if it knows no leader, else null
    */
   record Role(
       boolean isDraining,
@@ -33,5 +35,6 @@ record NodeStatus(
       long gatewayVersion,
       Set<String> activeVoters,
       Set<String> configuredVoters,
-      boolean isLogFull) {}
+      boolean isLogFull,
+      @Nullable Long leaderlessLastIndex) {}
 }

@@ -33,6 +33,7 @@ final class ReplicatedQueryLog implements QueryLog {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(2_500);
   private static final Duration OVERDUE_CALL_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration LATE_ANSWER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -121,9 +122,9 @@ final class ReplicatedQueryLog implements QueryLog {
             .filter(node -> !node.id().equals(membership.getLocalNode()))
             .toList();
     boolean isAccepted =
-        TakeoverScheduler.createClaim(report, otherNodes, membership)
-            .filter(claim -> commitUntilClosed(claim).isAccepted())
-            .isPresent();
+        !otherNodes.isEmpty()
+            && commitUntilClosed(TakeoverScheduler.createClaim(report, otherNodes, membership))
+                .isAccepted();
     if (isAccepted) {
       unfinishedSaves.remove(report.id());
     }
@@ -274,7 +275,10 @@ final class ReplicatedQueryLog implements QueryLog {
         shouldRetry);
   }
 
-  /** Repeats the call after {@code callTimeout}, but still accepts a slow leader's first answer. */
+  /**
+   * Repeats the call after {@code callTimeout} or a change of leader, but still accepts a slow
+   * leader's first answer.
+   */
   private <R> R callLeader(
       Object request, Class<R> type, Duration callTimeout, BooleanSupplier shouldRetry) {
     CompletableFuture<R> firstAnswer = new CompletableFuture<>();
@@ -286,10 +290,10 @@ final class ReplicatedQueryLog implements QueryLog {
         if (leader.isPresent()) {
           CompletableFuture<R> call =
               exchange.call(leader.get(), request, type, LATE_ANSWER_TIMEOUT);
-          new CancellationToken()
-              .await(
-                  CompletableFuture.anyOf(call.thenAccept(firstAnswer::complete), firstAnswer)
-                      .completeOnTimeout(false, callTimeout.toMillis(), TimeUnit.MILLISECONDS));
+          awaitAnswer(
+              CompletableFuture.anyOf(call.thenAccept(firstAnswer::complete), firstAnswer),
+              leader,
+              callTimeout);
         }
       } catch (QueryException failure) {
         if (!isRetryable(failure)) {
@@ -306,6 +310,21 @@ final class ReplicatedQueryLog implements QueryLog {
       }
       Uninterruptibles.sleepUninterruptibly(delay);
     }
+  }
+
+  private void awaitAnswer(
+      CompletableFuture<Object> answer, Optional<String> leader, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      new CancellationToken()
+          .await(
+              answer
+                  .copy()
+                  .completeOnTimeout(
+                      false, LEADER_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+    } while (!answer.isDone()
+        && membership.findLeader().equals(leader)
+        && System.nanoTime() - deadlineNanos < 0);
   }
 
   private BooleanSupplier createElectionWait() {

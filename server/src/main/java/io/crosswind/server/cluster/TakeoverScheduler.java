@@ -1,7 +1,6 @@
 package io.crosswind.server.cluster;
 
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.QueryReport;
@@ -12,9 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +18,10 @@ import org.slf4j.LoggerFactory;
 final class TakeoverScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(TakeoverScheduler.class);
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
-  private static final int TRANSFER_THREAD_COUNT = 256;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Keeps one log entry below the size at which appends are no longer pipelined. */
+  private static final int MAX_BATCH_CLAIM_COUNT = 600;
 
   /**
    * Tells the process with {@code incarnation} that it owns the query. It answers true or false.
@@ -35,17 +33,7 @@ final class TakeoverScheduler {
   private final ClusterState state;
   private final LogService log;
 
-  /** Platform threads, because a commit takes Ratis's locks. Each query is queued at most once. */
-  private final ThreadPoolExecutor transferExecutor =
-      new ThreadPoolExecutor(
-          TRANSFER_THREAD_COUNT,
-          TRANSFER_THREAD_COUNT,
-          10,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().daemon().name("takeover-", 0).factory());
-
-  private final Set<String> busyIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> deliveringIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> deliveredAttempts = new ConcurrentHashMap<>();
 
   TakeoverScheduler(
@@ -54,7 +42,6 @@ final class TakeoverScheduler {
     this.membership = membership;
     this.state = state;
     this.log = log;
-    transferExecutor.allowCoreThreadTimeOut(true);
   }
 
   void scheduleTakeovers() {
@@ -64,10 +51,19 @@ final class TakeoverScheduler {
     deliveredAttempts
         .keySet()
         .removeIf(id -> state.findQuery(id).map(LoggedQuery::isFinished).orElse(true));
+    List<NodeConfig> available = membership.listAvailableNodes();
+    List<QueryReport> orphans =
+        state.listUnfinishedQueries().stream()
+            .filter(this::isOrphaned)
+            .map(LoggedQuery::getReport)
+            .limit(MAX_BATCH_CLAIM_COUNT)
+            .toList();
+    if (!orphans.isEmpty() && !available.isEmpty()) {
+      claimQueries(orphans, available);
+    }
     for (LoggedQuery query : state.listUnfinishedQueries()) {
-      String id = query.getReport().id();
-      if ((isOrphaned(query) || isUndelivered(query)) && busyIds.add(id)) {
-        transferExecutor.execute(() -> transferQuery(id));
+      if (isUndelivered(query) && !isOrphaned(query) && deliveringIds.add(query.getReport().id())) {
+        deliverQuery(query);
       }
     }
   }
@@ -83,62 +79,58 @@ final class TakeoverScheduler {
     return query.getReport().attempt() > deliveredAttempts.getOrDefault(query.getReport().id(), 1);
   }
 
-  private void transferQuery(String id) {
-    try {
-      state
-          .findQuery(id)
-          .filter(this::isOrphaned)
-          .ifPresent(query -> claimQuery(query.getReport()));
-      state
-          .findQuery(id)
-          .filter(query -> !query.isFinished() && isUndelivered(query))
-          .ifPresent(this::deliverQuery);
-    } catch (QueryException failure) {
-      LOG.debug("the takeover of query {} will be retried", id, failure);
-    } finally {
-      busyIds.remove(id);
-    }
-  }
-
-  /** The ID's hash spreads a failed node's queries over its region or, failing that, all nodes. */
-  static Optional<Command.Claim> createClaim(
+  /**
+   * The ID's hash spreads a failed node's queries over its region or, failing that, all {@code
+   * available} nodes, of which there must be one.
+   */
+  static Command.Claim createClaim(
       QueryReport report, List<NodeConfig> available, GossipMembership membership) {
     Optional<String> region =
         membership.getConfig().findNode(report.node()).map(NodeConfig::region);
-
     List<NodeConfig> nearby =
         available.stream().filter(node -> region.equals(Optional.of(node.region()))).toList();
     List<NodeConfig> candidates = nearby.isEmpty() ? available : nearby;
-    if (candidates.isEmpty()) {
-      return Optional.empty();
-    }
     String node = candidates.get(Math.floorMod(report.id().hashCode(), candidates.size())).id();
-    return Optional.of(
-        new Command.Claim(
-            report.id(), report.attempt() + 1, node, membership.getIncarnation(node)));
+    return new Command.Claim(
+        report.id(), report.attempt() + 1, node, membership.getIncarnation(node));
   }
 
-  private void claimQuery(QueryReport report) {
-    Command.Claim claim =
-        createClaim(report, membership.listAvailableNodes(), membership).orElse(null);
-    if (claim != null && log.commitCommand(claim).isAccepted()) {
-      Metrics.counter("crosswind.query_log.takeovers").increment();
-      LOG.atInfo()
-          .addKeyValue("query_id", report.id())
-          .log(
-              "node {} takes over from node {} with attempt {}",
-              claim.node(),
-              report.node(),
-              claim.attempt());
+  private void claimQueries(List<QueryReport> reports, List<NodeConfig> available) {
+    List<Command.Claim> claims =
+        reports.stream().map(report -> createClaim(report, available, membership)).toList();
+    List<Command.Result> results;
+    try {
+      results = log.commitCommand(new Command.Batch(List.copyOf(claims))).batchResults();
+    } catch (QueryException failure) {
+      LOG.debug("the takeover of {} queries will be retried", claims.size(), failure);
+      return;
+    }
+    for (int index = 0; index < claims.size(); index++) {
+      Command.Claim claim = claims.get(index);
+      if (results.get(index).isAccepted()) {
+        Metrics.counter("crosswind.query_log.takeovers").increment();
+        LOG.atInfo()
+            .addKeyValue("query_id", claim.id())
+            .log(
+                "node {} takes over from node {} with attempt {}",
+                claim.node(),
+                reports.get(index).node(),
+                claim.attempt());
+      }
     }
   }
 
   private void deliverQuery(LoggedQuery query) {
     QueryReport report = query.getReport();
     Takeover takeover = new Takeover(query.expandQuery(), query.ownerIncarnation());
-    if (new CancellationToken()
-        .await(exchange.call(report.node(), takeover, Boolean.class, CALL_TIMEOUT))) {
-      deliveredAttempts.put(report.id(), report.attempt());
-    }
+    var _ =
+        exchange
+            .call(report.node(), takeover, Boolean.class, CALL_TIMEOUT)
+            .whenComplete((isAccepted, failure) -> {
+              if (failure == null && isAccepted) {
+                deliveredAttempts.put(report.id(), report.attempt());
+              }
+              deliveringIds.remove(report.id());
+            });
   }
 }

@@ -5,8 +5,11 @@ import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +37,6 @@ final class VoterSupervisor {
   }
 
   synchronized void superviseVoter() {
-
     if (isClosed || System.nanoTime() < nextStartNanos) {
       return;
     }
@@ -122,42 +124,46 @@ final class VoterSupervisor {
     }
   }
 
+  /**
+   * Campaigns only once a majority has announced that it knows no leader, as in Raft's pre-vote.
+   * Ratis's own pre-vote is refused until the election timeout has passed.
+   */
   private void replaceDeadLeader() throws IOException {
     RaftVoter.State state = voter.getState();
-    String localNode = membership.getLocalNode();
-    // A new leader claims its role only once it has committed an entry.
-    if (state.followedLeader() != null && isVoterRunning(state.followedLeader())) {
-      electionTimer.recordLeader(state.term());
+    Optional<Long> leaderTerm = membership.findLeaderTerm(state);
+    if (leaderTerm.isPresent()) {
+      electionTimer.recordLeader(leaderTerm.get());
       return;
     }
-    Optional<NodeStatus> leader = membership.findLeader().flatMap(membership::findStatus);
-    if (leader.isPresent()) {
-      // This node's term is higher if a voter that noticed the failure earlier is campaigning.
-      electionTimer.recordLeader(leader.get().role().leaderTerm());
-      return;
-    }
-    List<String> runningVoters =
-        membership.listNodes().stream()
-            .map(NodeConfig::id)
-            .filter(node -> state.voters().contains(node) && isVoterRunning(node))
-            .toList();
-    if (runningVoters.contains(localNode)
-        && runningVoters.size() > state.voters().size() / 2
+    List<String> candidates = listLeaderlessVoters(state.voters());
+    int rank = candidates.indexOf(membership.getLocalNode());
+    if (rank >= 0
+        && candidates.size() > state.voters().size() / 2
+        && !state.isElectionPending()
         && electionPolicy.isElectable(state.lastIndex())
         && electionTimer.tryStartAttempt(
             state.term(),
-            runningVoters.indexOf(localNode),
-            runningVoters.stream().mapToInt(membership::getRttMillis).max().orElseThrow())) {
+            rank,
+            candidates.stream().mapToInt(membership::getRttMillis).max().orElseThrow())) {
       LOG.info("campaigning for the leadership of the query log after term {}", state.term());
-      voter.startElection();
+      voter.startElection(state.term());
     }
   }
 
-  /** A live node's Raft server stops on a full disk, and has not yet started after a restart. */
-  private boolean isVoterRunning(String node) {
-    return membership
-        .findStatus(node)
-        .filter(status -> !status.role().activeVoters().isEmpty())
-        .isPresent();
+  /** Returns the running voters that know no leader, those with the longest logs first. */
+  private List<String> listLeaderlessVoters(Set<String> voters) {
+    Map<String, Long> lastIndexes = new LinkedHashMap<>();
+    for (NodeConfig node : membership.listNodes()) {
+      if (voters.contains(node.id()) && membership.isVoterRunning(node.id())) {
+        membership
+            .findStatus(node.id())
+            .map(status -> status.role().leaderlessLastIndex())
+            .ifPresent(lastIndex -> lastIndexes.put(node.id(), lastIndex));
+      }
+    }
+    return lastIndexes.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

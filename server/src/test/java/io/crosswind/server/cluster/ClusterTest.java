@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,46 @@ class ClusterTest {
           .isEqualTo(finalReport);
       assertThat(cluster.getLog("n3").findQuery("q2")).isEmpty();
       assertThat(cluster.listTakeovers()).hasSize(1);
+    }
+  }
+
+  @Test
+  void takesOverMoreQueriesThanOneLogEntryClaimsAndDeliversEachOnce() throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
+      List<String> ids = IntStream.range(0, 700).mapToObj(index -> "q" + index).toList();
+      for (List<String> group : Lists.partition(ids, 50)) {
+        group.stream()
+            .map(id -> cluster.getLog("n2").saveQuery(createQuery(id, "n2", null)))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+
+      cluster.stopNode("n2");
+
+      await().atMost(TIMEOUT).until(() -> cluster.listTakeovers().size() >= ids.size());
+      assertThat(cluster.listTakeovers())
+          .extracting(query -> query.report().id())
+          .containsExactlyInAnyOrderElementsOf(ids);
+    }
+  }
+
+  @Test
+  void announcesItsLastIndexOnlyWhileItKnowsNoLeader() throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
+      saveQueries(cluster, "q", 1);
+      awaitLocalCopy(cluster, "n2", 1);
+      var membership = (GossipMembership) cluster.getNode("n2").cluster().getMembership();
+      Supplier<Optional<Long>> announcedIndex =
+          () -> membership.findStatus("n2").map(status -> status.role().leaderlessLastIndex());
+      await().atMost(TIMEOUT).until(() -> announcedIndex.get().isEmpty());
+
+      List.of("n0", "n1").forEach(cluster::stopNode);
+      await().atMost(TIMEOUT).until(() -> announcedIndex.get().orElse(0L) > 0);
+
+      cluster.startNode("n1");
+      await().atMost(TIMEOUT).until(() -> announcedIndex.get().isEmpty());
     }
   }
 

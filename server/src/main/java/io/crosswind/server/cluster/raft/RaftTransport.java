@@ -18,6 +18,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -80,6 +82,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private volatile CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(null);
   private volatile @Nullable RaftServer server;
+  private final AtomicLong votedTerm = new AtomicLong(-1);
+  private final AtomicInteger pendingVoteCount = new AtomicInteger();
 
   RaftTransport(Exchange exchange, ElectionPolicy electionPolicy) {
     this.exchange = exchange;
@@ -100,6 +104,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   boolean isFollowerCurrent(String follower) {
     PipelinedLogAppender appender = appenders.get(follower);
     return appender != null && appender.isFollowerCurrent();
+  }
+
+  /** Includes a vote that is being decided, because Ratis raises the term before it syncs it. */
+  boolean hasVotedIn(long term) {
+    return pendingVoteCount.get() > 0 || votedTerm.get() == term;
   }
 
   void sendAppend(String follower, AppendEntriesRequestProto request) {
@@ -236,7 +245,16 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     if (!isElectable(request)) {
       throw new IOException("the candidate's log lacks committed entries");
     }
-    return getServer().requestVote(request);
+    pendingVoteCount.incrementAndGet();
+    try {
+      RequestVoteReplyProto reply = getServer().requestVote(request);
+      if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
+        votedTerm.accumulateAndGet(request.getCandidateTerm(), Math::max);
+      }
+      return reply;
+    } finally {
+      pendingVoteCount.decrementAndGet();
+    }
   }
 
   private boolean isElectable(RequestVoteRequestProto request) {

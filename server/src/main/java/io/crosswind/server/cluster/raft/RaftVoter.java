@@ -53,6 +53,8 @@ public final class RaftVoter {
    * @param leaderTerm the term if this node is the leader and has applied all earlier terms, else 0
    * @param followedLeader the leader, if this node is a follower that knows one
    * @param voters the old voters until a change of voters is complete
+   * @param isElectionPending whether this node is a candidate or a leader, or has voted for another
+   *     node in {@code term}
    */
   public record State(
       long leaderTerm,
@@ -60,8 +62,9 @@ public final class RaftVoter {
       long term,
       long lastIndex,
       long committedIndex,
-      Set<String> voters) {
-    public static final State STOPPED = new State(0, null, 0, -1, -1, Set.of());
+      Set<String> voters,
+      boolean isElectionPending) {
+    public static final State STOPPED = new State(0, null, 0, -1, -1, Set.of(), false);
   }
 
   private record Instance(
@@ -198,7 +201,8 @@ public final class RaftVoter {
         (configuration.getPreviousPeers().isEmpty()
                 ? configuration.getCurrentPeers()
                 : configuration.getPreviousPeers())
-            .stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()));
+            .stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()),
+        !division.getInfo().isFollower() || transport.hasVotedIn(term));
   }
 
   /**
@@ -276,9 +280,12 @@ public final class RaftVoter {
     awaitReply(server -> server.setConfigurationAsync(request));
   }
 
-  /** Campaigns now instead of after the election timeout, if this node is a follower. */
-  public void startElection() throws IOException {
-    RatisInternals.startElection(getInstance().division());
+  /**
+   * Campaigns now instead of after the election timeout, if this node still follows in {@code
+   * term}.
+   */
+  public void startElection(long term) throws IOException {
+    RatisInternals.startElection(getInstance().division(), term);
   }
 
   private RaftClientReply awaitReply(

@@ -16,12 +16,12 @@ final class RatisInternals {
   private RatisInternals() {}
 
   /** The public request for a leadership transfer is refused after one election has failed. */
-  static void startElection(RaftServer.Division division) throws IOException {
+  static void startElection(RaftServer.Division division, long term) throws IOException {
     try {
       Method method = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
       method.setAccessible(true);
       synchronized (division) {
-        if (division.getInfo().isFollower()) {
+        if (division.getInfo().isFollower() && division.getInfo().getCurrentTerm() == term) {
           method.invoke(division, /* skipPreVote */ true);
         }
       }

@@ -32,8 +32,11 @@ final class StoredQuery {
       }
     } catch (RuntimeException | OutOfMemoryError failure) {
       QueryError error = QueryError.fromThrowable(failure);
-      if (!attempt.getCancellation().isCancelled()
-          && QueryHandover.tryHandOver(attempt.getSavedReport(), error, services)) {
+      // A save that timed out may be in the log. If a resubmission got its ID, it is taken over.
+      boolean isSaved = save.handle((_, refusal) -> refusal == null).join();
+      if (!isSaved
+          || (!attempt.getCancellation().isCancelled()
+              && QueryHandover.tryHandOver(attempt.getSavedReport(), error, services))) {
         attempt.discard(error);
       } else {
         attempt.fail(error);

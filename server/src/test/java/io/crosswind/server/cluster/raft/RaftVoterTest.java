@@ -172,7 +172,7 @@ class RaftVoterTest {
       await()
           .atMost(TIMEOUT)
           .until(() -> {
-            voter.startElection();
+            voter.startElection(voter.getState().term());
             return voter.getState().term() >= 2;
           });
       voter.stop();
