@@ -83,6 +83,23 @@ A query can slow itself: its later chunks leave the cache, the load model rises,
 never learns, because the slowdown is divided out and has faded before the next run. Slowdown that
 appears after a stage's dispatch without a change of the census is therefore learned as work.
 
+## Work that changes
+
+On an I/O-bound server, a scan took 150 to 250 ms of idle time while concurrent queries shared its
+pages, and 430 ms alone. Two minutes after the concurrency had ended the estimate was still 25 to 40%
+low, and a steady run had a median error of 30%, against 9% for a running median. Three runs of the
+metering workload were replayed; the figures are the median absolute log error of a stage's idle time.
+
+| Estimator | Cached | Partly cached | I/O-bound |
+|---|---|---|---|
+| Window of 24 samples, outliers clipped | 0.188 | 0.297 | 0.351 |
+| Window of 6 | 0.192 | 0.303 | 0.327 |
+| Window of 24, plus the mean of recent residuals (gain 0.2) | 0.194 | 0.280 | 0.274 |
+| The same, shrunk toward 0 where it is within the noise | 0.194 | 0.273 | 0.295 |
+
+The last was chosen. A short window gains little, and would lose the slope, which needs different
+constants: one query over many partitions would fill it.
+
 ## Forecast
 
 A mean-reverting process was the obvious model, but load comes in episodes: it holds and then steps.
