@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -101,7 +102,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
         "--rate, --overload-rate, --duration-s and --burst-period-s must be positive");
     checkArgument(
         nodeAddresses.isEmpty()
-            || !(scenarios.contains(Scenario.SHIFTING) || scenarios.contains(Scenario.CLIFF)),
+            || Collections.disjoint(
+                scenarios, List.of(Scenario.SHIFTING, Scenario.SHIFTING_HERD, Scenario.CLIFF)),
         "--node needs a --scenario that changes no link or source: serial, steady, herd or overload");
     List<EngineSpec> engineSpecs = engineTexts.stream().map(EngineSpec::parseText).toList();
     Workload workload = workloadOptions.createWorkload();

@@ -1,0 +1,29 @@
+# Sources larger than memory
+
+## Problem
+
+Every earlier run had sources that fit in memory and results of a few megabytes. Bexley's sources have 20 to 200 GB.
+
+A reference server with 100 GB was not available, so the `archive` workload derives every value from an order's ID, and
+`check-archive` computes each answer by one pass over the IDs. The runs below had five sources of 20 GB and five nodes, each on
+a machine with 2 cores and 8 GB, and a heap of 3 GB. `wide_key_join` joins two inputs of 10 GB, and `full_join` two of 98 million rows.
+
+## What failed, in the order found
+
+| Observation | Cause | Change |
+|---|---|---|
+| A node ran out of heap on the 10 GB inputs | It acknowledged chunks before decoding them, so senders outran it, and it kept out-of-order chunks decoded | Acknowledge after spooling, and decode at most 8 chunks ahead (`59f2eb7`) |
+| Spill files would have exceeded their 30% of the disk | They were not compressed | Compress once 5% of the disk budget is used, so small spills do not pay three times the CPU (`59f2eb7`) |
+| Each of 32 chunks returned 670,000 of a million groups, or hashed a million shipped rows again | Splitting ignored the work that each chunk repeats | No split if that adds over 30% (`62c762b`) |
+| `wide_key_join` switched plans twice in its first 65 s and discarded finished scans | `id <= N` is clustered: the first chunks returned three times their share, which was extrapolated to the chunks that were going to be empty | A clustered range of up to half a table is not split (`44578fe`) |
+| Its join was started on four nodes in turn. `full_join` discarded 126 s of work to swap its sides. | A Java operator's time came from row counts alone: 4 s for a join that took 154 s. The overrun was charged only to the running stage, so any other placement looked 4 s from done. | The prior counts bytes and spilling, the work model corrects it, and an overrun applies to every candidate (`44578fe`) |
+| Two gateways lost their source sessions to `idle_session_timeout`, 15 s after a join began | Probably starvation: virtual threads are not preempted, and there were two carriers | Operators yield every 10 ms (`44578fe`) |
+
+## Wrong guesses and options not taken
+
+- **Spools starving the hash table.** The slow join looked like recursive partitioning down to the 2 MB minimum. Operators have their
+  own budget, and a profile showed compression (19%) and hashing (17%) instead.
+- **A key range beside a large key array.** `month_balance` sends 2.9 million adjacent keys. PostgreSQL 15 prices each as a random read
+  and scans all 20 GB. Adding `BETWEEN min AND max` did not change its plan (30 s), because every index path also includes the array.
+- **Hiding the array's size** in a subquery would force the index. It was not built: PostgreSQL hashes only constant arrays, so a
+  lossy bitmap or a dropped index would compare every row with millions of keys.

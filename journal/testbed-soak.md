@@ -1,0 +1,15 @@
+# Detecting growth in a long run
+
+## Problem
+
+A leak of a few hundred bytes for each query is invisible in a benchmark of three minutes. Several resources also grow for a
+while by design: reports are kept for 10 minutes beyond the retention time, and the query log is truncated only at snapshots.
+
+## Choices
+
+- **Sample from outside.** `soak` reads `/proc`, the data directory, the catalogs and a class histogram after a full collection,
+  so a wrong gauge cannot hide a leak. The histograms are kept and name the class that grew.
+- **Compare peaks, not a slope.** Heap and disk are sawtooths. In one run the three heaps together went from 123 to 164 MB and
+  back to 140 within 22 minutes, so a slope over a few periods has either sign. The verdict compares the peak of the last quarter
+  with that of the second, and tolerates 10% or a fixed noise level.
+- **Shorten the retention** to 60 s, so that the first quarter fills every window.
