@@ -24,7 +24,8 @@ public record Stage(
               || join.type() == Operation.JoinType.INNER
               || join.type() == Operation.JoinType.SEMI;
       case Operation.BloomProbe _ -> index == 0;
-      default -> inputs.get(index).isRequired();
+      case Operation.SourceSql _, Operation.LocalSql _ -> inputs.get(index).isRequired();
+      default -> false;
     };
   }
 

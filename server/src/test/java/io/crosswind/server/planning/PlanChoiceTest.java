@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,7 +118,11 @@ class PlanChoiceTest {
     String sql =
         "SELECT s.id FROM users u JOIN sales s ON s.user_id = u.id AND s.shop = u.home WHERE u.id = 7";
     assertThat(createPlan(sql, Set.of(), 1).stages())
-        .anyMatch(stage -> stage.operation() instanceof Operation.PartitionUnion);
+        .filteredOn(stage -> stage.operation() instanceof Operation.PartitionUnion)
+        .isNotEmpty()
+        .as("an empty partition must not end the union")
+        .allMatch(
+            stage -> IntStream.range(0, stage.inputs().size()).noneMatch(stage::isInputRequired));
   }
 
   @ParameterizedTest
