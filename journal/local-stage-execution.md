@@ -44,3 +44,23 @@ Neither change is measurable at 10,000 rows (about 200 and 120 ns), where the ta
 
 A join that exceeds its memory budget partitions both inputs 16 ways, recursively. An aggregation
 keeps its existing groups and spills only the rows of new ones.
+
+Partitioning cannot split one key, so such a join failed with SQLSTATE 53200 after four levels. Since `3b48a44`, a partition that
+keeps more than 75% of its parent's build rows is joined one memory-sized block at a time, which reads the probe rows once for
+each block. The gain is an answer instead of an error; it was not timed.
+
+## Arithmetic, HAVING, IN and EXISTS in Java
+One expression that Java could not evaluate, such as `sum(price * (1 - discount))`, sent every joined row into the private
+PostgreSQL. `6c9c462` adds only what can be made exact in a few lines:
+
+| Construct | How it stays exact | Left to PostgreSQL |
+|---|---|---|
+| `+`, `-` and `*` of `numeric` under `sum` and `avg` | A `long` and a scale, `BigDecimal` on overflow, IEEE 754 for NaN and the infinities | Division, whose scale rule is intricate; integer arithmetic, which must raise overflow errors |
+| Year, quarter or month of a date | Java only coarsens the group key to the period's first day; PostgreSQL still evaluates the function | `timestamptz`, years before 1 and after 9999 |
+| HAVING against a constant | A pre-filter drops groups that are clearly outside; PostgreSQL evaluates HAVING on the rest | Keys without byte equality, whose groups may still merge |
+| `IN (subquery)`, and EXISTS with `<>` | A semi-join with a byte comparison for each candidate | `NOT IN` |
+
+TPC-H queries 9, 18 and 21 now send only their last few hundred rows to the private PostgreSQL.
+
+`OperatorsTest` compares 20,000 random operand pairs for each operator with PostgreSQL. `ExactnessTest` runs 200 generated queries
+over mixed scales, NaN, infinities and unusual dates on a cluster, and asserts that their plans use these operators.

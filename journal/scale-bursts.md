@@ -25,7 +25,33 @@ two bursts on that build, one of them a single template, had a median of 0.43 s 
 
 More carrier threads were not tried: 333 runnable searches on 8 cores would still share the CPU with the saves.
 
-## Open
+## The regression
 
 Forty minutes of other changes later, the same bursts had medians of 2.2 to 4.6 s, and the first after a start lost
-6 to 9% to save timeouts. Moving the log's requests to platform threads was among those changes. The cause was not isolated.
+6 to 9% to save timeouts. Profiles of one coordinator showed several causes:
+
+| Cause | Change | Own gain |
+|---|---|---|
+| The final report of a wide plan exceeded the size of a pipelined append, so the log sent one entry per round trip. Each command also held two platform threads on the leader, and saves waited behind both. | Reports are compressed, and commands are committed in batches whose spacing grows with the batches in flight (`e1fc72d`). | Not measured alone. A single node, which has no follower to wait for, showed no gain beyond the noise. |
+| A save that committed just after its call timed out was appended again, and then refused. | The first call's late answer is accepted (`7a2cb02`). | Not measured alone |
+| Each call built a cost model and its routes. | A model is shared for 10 ms (`7a2cb02`). | It was a seventh of the Java samples. |
+| Each control message had its own zstd block and system call. | Queued messages share a flush (`7a2cb02`). | Not measured alone |
+| Each query was analyzed in full. | [The cache by shape](local-analysis.md) | See there |
+| Each new source connection derived the SCRAM key again. | It is derived once for each salt (`50a6625`). | It was 14% of a starting node's Java samples. |
+| The JIT compilers took half of the process's CPU. | Two compiler threads and less inlining (`7a2cb02`) | Below |
+
+One node that is told it has 8 cores, on 5 cores shared with 20 small sources and the client, without a WAN. After 6 s of light
+load come three bursts of 250 freight queries in one second, then 16 clients for 8 s. One run each:
+
+| JVM options | Median of each burst, ms | Compiler CPU per query in the light load, ms | Queries a second |
+|---|---|---|---|
+| Defaults | 486, 261, 43 | 33.9 | 273 |
+| `CICompilerCount=2` | 80, 19, 29 | 21.1 | 297 |
+| Also `MaxInlineLevel=6`, `FreqInlineSize=120`, `InlineSmallCode=1000` (chosen) | 28, 17, 15 | 14.2 | 437 |
+| C1 only | 15, 15, 16 | 2.3 | 386 |
+
+C1 alone is best when cold, but it was already slower under sustained load, and the loops of the operators and codecs need C2.
+
+On 15 machines with 4,000 open connections, six bursts of 1,000 on `7790a79` had no refusal and no failure, not even the first
+after a start. The coordinators used about 22 ms of CPU for a query of 30 stages and were 55 to 80% busy; the one-core sources
+were the limit. The first burst was still slower: a p99 of 9 s against 4.4 s.

@@ -14,11 +14,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Runs queries on a fleet's cluster and on its reference, and lists the differences. */
-public final class Verifier {
+public final class Verifier implements AutoCloseable {
   /** The ways in which users submit queries. */
   public enum ClientKind {
     JDBC,
@@ -29,36 +30,65 @@ public final class Verifier {
   /** A query whose outcome through {@code client} is not equivalent to the reference's. */
   public record Difference(Query query, ClientKind client, String description) {}
 
-  private Verifier() {}
+  private final JdbcClient reference;
+  private final JdbcClient jdbcClient;
+  private final PsqlClient psqlClient;
+  private final HttpQueryClient httpClient;
+
+  Verifier(Fleet fleet, Duration timeout) {
+    CrosswindNode node = fleet.getNodes().getFirst();
+    reference = new JdbcClient(fleet.getReference()::openAdminConnection, 1, timeout);
+    jdbcClient = new JdbcClient(node::openConnection, 1, timeout);
+    psqlClient = new PsqlClient(node.getSqlUrl(), timeout);
+    httpClient = new HttpQueryClient(node.getHttpUri(), timeout);
+  }
 
   /** Runs each query through all {@code clients} at once, on the cluster's first node. */
   public static List<Difference> findDifferences(
       Fleet fleet, List<Query> queries, List<ClientKind> clients, Duration timeout)
       throws SQLException {
-    CrosswindNode node = fleet.getNodes().getFirst();
     Queue<Difference> differences = new ConcurrentLinkedQueue<>();
-    try (var reference = new JdbcClient(fleet.getReference()::openAdminConnection, 1, timeout);
-        var jdbcClient = new JdbcClient(node::openConnection, 1, timeout);
-        var httpClient = new HttpQueryClient(node.getHttpUri(), timeout)) {
+    try (var verifier = new Verifier(fleet, timeout)) {
       for (Query query : queries) {
-        QueryOutcome expected = reference.executeQuery(query.sql());
+        QueryOutcome expected = verifier.executeOnReference(query);
         Parallel.runForEach(
             clients,
-            kind -> {
-              QueryClient client =
-                  switch (kind) {
-                    case JDBC -> jdbcClient;
-                    case PSQL -> new PsqlClient(node.getSqlUrl(), timeout);
-                    case HTTP -> httpClient;
-                  };
-              AnswerComparator.EXACT
-                  .findDifference(query.sql(), expected, client.executeQuery(query.sql()))
-                  .ifPresent(text -> differences.add(new Difference(query, kind, text)));
-            });
+            client ->
+                compareOutcomes(query, client, expected, verifier.executeOnNode(query, client))
+                    .ifPresent(differences::add));
       }
     }
     return differences.stream()
         .sorted(Comparator.comparing(difference -> difference.query().templateName()))
         .toList();
+  }
+
+  static Optional<Difference> compareOutcomes(
+      Query query, ClientKind client, QueryOutcome expected, QueryOutcome actual) {
+    return AnswerComparator.EXACT
+        .findDifference(query.sql(), expected, actual)
+        .map(description -> new Difference(query, client, description));
+  }
+
+  QueryOutcome executeOnReference(Query query) {
+    return reference.executeQuery(query.sql());
+  }
+
+  QueryOutcome executeOnNode(Query query, ClientKind kind) {
+    QueryClient client =
+        switch (kind) {
+          case JDBC -> jdbcClient;
+          case PSQL -> psqlClient;
+          case HTTP -> httpClient;
+        };
+    return client.executeQuery(query.sql());
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (reference;
+        httpClient) {
+      jdbcClient.close();
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.crosswind.testbed.verification;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadKind;
+import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.Layout;
 import io.crosswind.testbed.verification.Verifier.ClientKind;
 import io.crosswind.testbed.verification.Verifier.Difference;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
@@ -27,6 +29,8 @@ import picocli.CommandLine.Option;
     description = "Compares every template's answer with one PostgreSQL. Exits 1 on a difference.",
     showDefaultValues = true)
 public final class VerifyCommand implements Callable<Integer> {
+  private static final long WARM_UP_SEED = 0;
+
   @Mixin private DeploymentOptions deploymentOptions = new DeploymentOptions();
 
   @Option(names = "--workload", split = ",", description = "${COMPLETION-CANDIDATES}")
@@ -58,6 +62,12 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--timeout-s", description = "Timeout of each query.")
   private int timeoutSeconds = 30;
 
+  @Option(
+      names = "--time",
+      description =
+          "Time the clients one after another, after a pass through the first client with other parameters.")
+  private boolean isTimed;
+
   @Option(names = "--output", description = "Directory for logs and differing queries.")
   private Path outputDirectory = Path.of("target", "verify");
 
@@ -76,8 +86,10 @@ public final class VerifyCommand implements Callable<Integer> {
         for (Layout layout : layouts) {
           deployment.fleet().startCluster(deployment.createClusterSpec(layout));
           List<Difference> differences =
-              Verifier.findDifferences(
-                  deployment.fleet(), queries, clients, Duration.ofSeconds(timeoutSeconds));
+              isTimed
+                  ? timeQueries(deployment.fleet(), workload, logDirectory.resolve(layout + ".csv"))
+                  : Verifier.findDifferences(
+                      deployment.fleet(), queries, clients, Duration.ofSeconds(timeoutSeconds));
           for (Difference difference : differences) {
             reportDifference(difference, logDirectory);
           }
@@ -90,6 +102,20 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     System.out.printf("%d differences; logs are in %s%n", differenceCount, outputDirectory);
     return differenceCount == 0 ? 0 : 1;
+  }
+
+  private List<Difference> timeQueries(Fleet fleet, Workload workload, Path csvFile)
+      throws IOException, SQLException {
+    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    List<Query> warmUpQueries = workload.createOneQueryPerTemplate(WARM_UP_SEED);
+    List<Difference> differences =
+        new ArrayList<>(
+            Verifier.findDifferences(fleet, warmUpQueries, clients.subList(0, 1), timeout));
+    var timer = new InterfaceTimer(clients);
+    differences.addAll(timer.timeQueries(fleet, createQueries(workload), timeout));
+    timer.writeCsv(csvFile);
+    System.out.print(timer.formatSummary());
+    return differences;
   }
 
   private List<Query> createQueries(Workload workload) {
