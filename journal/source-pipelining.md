@@ -25,6 +25,13 @@ A statement that fails, is aborted or was underestimated affects those behind it
 nothing yet, so they are sent again on a connection of their own: at once after an error, and after
 1 s behind a statement that turned out long.
 
+## The most used connection first
+The pool reused the connection that was released last. `ss` at a source 180 ms away showed congestion
+windows from 14 to 1,014 segments in one pool, so a result of 130 kB took one round trip or four, by
+chance. The pool now takes the idle connection that has received the most bytes. Central layout, freight
+at scale 1, links shifting, 423 queries, one run each: p97 fell from 905 to 727 ms and p99 from 1,320 to
+1,128 ms, while p95 (576, 594) did not change and the maximum rose from 2.1 to 3.2 s.
+
 ## Slots count work, not round trips
 A limit of 2 slots on a loaded server 180 ms away would allow 11 statements a second and leave the
 server idle. So a statement weighs `idle / (idle + round trip)` of a slot. In a region that is nearly

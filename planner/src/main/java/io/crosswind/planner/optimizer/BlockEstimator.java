@@ -146,11 +146,14 @@ final class BlockEstimator {
 
   /** Several key sets on one operand are usually nested, so the smallest decides. */
   private static void applyKeys(EntryState state, Expression operand, ValueEstimate keys) {
+    TableModel table = state.entry.table();
+    if (table != null && table.isCorrelatedWithSkew(operand)) {
+      return;
+    }
     double domainSize =
         Math.max(keys.domainSize(), estimateUnreducedValues(state, operand).domainSize());
     double fraction = Math.min(1, keys.distinctCount() / domainSize);
     state.keyFractions.merge(operand, fraction, Math::min);
-    TableModel table = state.entry.table();
     if (table != null) {
       state.accessSeconds =
           Math.min(

@@ -44,7 +44,11 @@ final class FragmentGraph {
       long possibleReducers,
       List<Integer> keySourceIds,
       List<PartitionSelector.PartitionFilter> partitionFilters,
-      @Nullable TableModel largestTable) {}
+      @Nullable TableModel largestTable) {
+    @Nullable PartitionSkew findSkew() {
+      return largestTable == null ? null : largestTable.skew;
+    }
+  }
 
   FragmentGraph(QueryContext context, Decomposition decomposition, QueryEstimator estimator) {
     this.decomposition = decomposition;

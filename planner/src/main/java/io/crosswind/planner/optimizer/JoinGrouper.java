@@ -57,6 +57,10 @@ final class JoinGrouper {
       select.from().forEach(this::mergeLateralEntry);
     }
     List<Expression> where = moveConjuncts(select.where(), JoinGroup::isInner);
+    if (context.isEnabled(Rewrite.FILTER_PROPAGATION)) {
+      List<Expression> filters = groups.stream().flatMap(group -> group.where.stream()).toList();
+      where = new ImpliedEqualities(context.types, filters).removeFrom(where);
+    }
     List<FromEntry> from = new ArrayList<>();
     for (FromEntry entry : select.from()) {
       JoinGroup group = findGroup(entry.alias());

@@ -10,6 +10,7 @@ import io.crosswind.planner.sql.Expression.Constant;
 import io.crosswind.planner.sql.Expression.Operator;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,10 @@ record PartitionSkew(SourceTable busiest, Map<String, Double> sharesBySource) {
     return new PartitionSkew(busiest, shares);
   }
 
+  double getShare(String source) {
+    return sharesBySource.getOrDefault(source, 1.0);
+  }
+
   double sumShares() {
     return sharesBySource.values().stream().mapToDouble(Double::doubleValue).sum();
   }
@@ -71,14 +76,18 @@ record PartitionSkew(SourceTable busiest, Map<String, Double> sharesBySource) {
             .anyMatch(index -> index.columns().getFirst().equals(column.name())))) {
       return false;
     }
-    int frequentCount = 0;
-    for (SourceTable table : partitions) {
-      ColumnStatistics statistics = table.columnStatistics().get(column.name());
-      if (statistics != null && statistics.mostCommonValues().contains(constant.text())) {
-        frequentCount++;
-      }
-    }
-    return frequentCount > 0 && frequentCount < partitions.size();
+    DoubleSummaryStatistics frequencies =
+        partitions.stream()
+            .mapToDouble(table -> findFrequency(table, column.name(), constant.text()))
+            .summaryStatistics();
+    return frequencies.getMax() > MIN_SKEW_RATIO * frequencies.getMin();
+  }
+
+  /** Returns 0 unless {@code value} is one of the column's most common values. */
+  private static double findFrequency(SourceTable table, String column, @Nullable String value) {
+    ColumnStatistics statistics = table.columnStatistics().get(column);
+    int index = statistics == null ? -1 : statistics.mostCommonValues().indexOf(value);
+    return statistics == null || index < 0 ? 0 : statistics.mostCommonFrequencies().get(index);
   }
 
   private static Expression removeCast(Expression expression) {

@@ -282,7 +282,7 @@ final class PlanEmitter {
       return 1;
     }
     if (largest.skew != null) {
-      return largest.skew.sharesBySource().getOrDefault(partitions.getFirst().source(), 1.0);
+      return largest.skew.getShare(partitions.getFirst().source());
     }
     double rowCount = partitions.stream().mapToDouble(SourceTable::rowCount).max().orElse(0);
     return Math.clamp(rowCount / largest.rowCount, 0.01, 1);

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 
 /** Groups a fragment's servers, so that a search takes time by regions and not by partitions. */
 final class ServerGroups {
@@ -28,22 +29,27 @@ final class ServerGroups {
 
   /**
    * The similarly fast servers of a fragment behind one node. {@code share} is their fraction of
-   * its servers.
+   * its output.
    */
-  record Group(Site.Server slowestServer, double share, double nodeShare, int serverCount) {}
+  record Group(Site.Server slowestServer, double share, double nodeShare) {}
 
   ServerGroups(CostModel costModel, Map<String, Site.Server> servers) {
     this.costModel = costModel;
     this.servers = servers;
   }
 
-  List<Group> listGroups(List<String> sources) {
-    return groupsBySources.computeIfAbsent(sources, this::groupServers);
+  List<Group> listGroups(FragmentGraph.Vertex vertex) {
+    List<String> sources = vertex.fragment().sources();
+    PartitionSkew skew = vertex.findSkew();
+    return skew == null
+        ? groupsBySources.computeIfAbsent(sources, _ -> groupServers(sources, _ -> 1))
+        : groupServers(sources, skew::getShare);
   }
 
-  private List<Group> groupServers(List<String> sources) {
+  private List<Group> groupServers(List<String> sources, ToDoubleFunction<String> sizeFunction) {
     Map<Map.Entry<String, Long>, List<Site.Server>> groups = new LinkedHashMap<>();
-    Map<String, Integer> countsByNode = new HashMap<>();
+    Map<String, Double> sizesByNode = new HashMap<>();
+    double totalSize = sources.stream().mapToDouble(sizeFunction).sum();
     for (String source : sources) {
       Site.Server server = Objects.requireNonNull(servers.get(source));
       long speedClass =
@@ -51,15 +57,15 @@ final class ServerGroups {
       groups
           .computeIfAbsent(Map.entry(server.node(), speedClass), _ -> new ArrayList<>())
           .add(server);
-      countsByNode.merge(server.node(), 1, Integer::sum);
+      sizesByNode.merge(server.node(), sizeFunction.applyAsDouble(source), Double::sum);
     }
     List<Group> result = new ArrayList<>();
     for (List<Site.Server> members : groups.values()) {
       Site.Server slowest =
           Collections.max(members, Comparator.comparingDouble(this::predictNominalSeconds));
-      double nodeShare = countsByNode.getOrDefault(slowest.node(), 0) / (double) sources.size();
-      result.add(
-          new Group(slowest, members.size() / (double) sources.size(), nodeShare, members.size()));
+      double size = members.stream().map(Site.Server::source).mapToDouble(sizeFunction).sum();
+      double nodeSize = sizesByNode.getOrDefault(slowest.node(), 0.0);
+      result.add(new Group(slowest, size / totalSize, nodeSize / totalSize));
     }
     return result;
   }

@@ -245,7 +245,8 @@ final class StepEvaluator {
   private Step createStep(
       FragmentGraph graph, FragmentGraph.Vertex vertex, long key, long reducers, Step[] known) {
     Fragment fragment = vertex.fragment();
-    long shape = vertex.shape();
+    // The errors of the statistics differ between frequent and rare values.
+    long shape = vertex.findSkew() == null ? vertex.shape() : ~vertex.shape();
     Map<Integer, Step> inputs = new LinkedHashMap<>();
     double inputSeconds = 0;
     for (int inputId : fragment.inputIds()) {
@@ -355,11 +356,13 @@ final class StepEvaluator {
   private Step placeAtSources(Step step) {
     List<Step.Location> locations = new ArrayList<>();
     double costSeconds = 0;
-    for (ServerGroups.Group group : serverGroups.listGroups(step.getFragment().sources())) {
+    for (ServerGroups.Group group : serverGroups.listGroups(step.vertex())) {
       Placement placement =
           predictPlacement(step, group.slowestServer(), group.share(), group.nodeShare(), 0);
       locations.add(placement.location());
-      costSeconds += placement.transferCost() + placement.workCost() * group.serverCount();
+      costSeconds +=
+          placement.transferCost()
+              + placement.workCost() * group.share() * getPartitionFactor(step.vertex());
     }
     double parameterBytes =
         step.inputs().values().stream().mapToDouble(Step::getByteCount).sum()
@@ -415,7 +418,7 @@ final class StepEvaluator {
   private Placement predictPlacement(
       Step step, Site site, double share, double nodeShare, double operatorSeconds) {
     String node = site.node();
-    double serverCount = share * step.getFragment().sources().size();
+    double serverCount = share * getPartitionFactor(step.vertex());
     List<DispatchedStage> dispatched = observations.listStages(step.key(), site);
     double startSeconds =
         dispatched.isEmpty()

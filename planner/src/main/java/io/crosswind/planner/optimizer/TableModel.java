@@ -100,6 +100,16 @@ final class TableModel {
     accessSeconds = seconds;
   }
 
+  /**
+   * Returns whether run-time keys on {@code operand} are expected to keep this partition's rows. A
+   * value that is frequent in one partition only is not independent of the partition column.
+   */
+  boolean isCorrelatedWithSkew(Expression operand) {
+    return skew != null
+        && removeTextCast(operand) instanceof Column column
+        && column.name().equals(partitionColumn);
+  }
+
   /** Returns whether an index finds all matching rows in one part of the table's pages. */
   boolean hasClusteredRange() {
     return filtersByOperand.entrySet().stream()

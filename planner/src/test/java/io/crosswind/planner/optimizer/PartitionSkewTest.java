@@ -15,13 +15,25 @@ import org.junit.jupiter.api.Test;
 
 class PartitionSkewTest {
   private static final List<SourceTable> PARTITIONS =
-      List.of(createPartition("large", 200_000, "1"), createPartition("small", 100_000, "2"));
+      List.of(
+          createPartition("large", 200_000, "1", 0.1), createPartition("small", 100_000, "2", 0.1));
 
   @Test
   void choosesThePartitionInWhichTheValueIsFrequent() {
     PartitionSkew skew = requireNonNull(PartitionSkew.findSkew(PARTITIONS, createLookup("2")));
     assertThat(skew.busiest().source()).isEqualTo("small");
     assertThat(skew.sumShares()).isBetween(1.0, 1.01);
+  }
+
+  @Test
+  void findsSkewForAValueThatIsCommonEverywhereButFarMoreInOnePartition() {
+    List<SourceTable> partitions =
+        List.of(
+            createPartition("large", 200_000, "2", 0.01),
+            createPartition("small", 100_000, "2", 0.1));
+    PartitionSkew skew = requireNonNull(PartitionSkew.findSkew(partitions, createLookup("2")));
+    assertThat(skew.busiest().source()).isEqualTo("small");
+    assertThat(skew.sumShares()).isBetween(1.19, 1.21);
   }
 
   @Test
@@ -35,7 +47,8 @@ class PartitionSkewTest {
             "=", new Expression.Column("t", "owner"), new Expression.Constant(value, "integer")));
   }
 
-  private static SourceTable createPartition(String source, int rowCount, String frequentValue) {
+  private static SourceTable createPartition(
+      String source, int rowCount, String frequentValue, double frequency) {
     return new SourceTable(
         source,
         new TableName("public", "t"),
@@ -47,6 +60,7 @@ class PartitionSkewTest {
         rowCount / 100,
         Map.of(
             "owner",
-            new ColumnStatistics(0, 5_000, 4, List.of(frequentValue), List.of(0.1), List.of(), 0)));
+            new ColumnStatistics(
+                0, 5_000, 4, List.of(frequentValue), List.of(frequency), List.of(), 0)));
   }
 }

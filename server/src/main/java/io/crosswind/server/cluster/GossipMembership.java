@@ -227,9 +227,8 @@ final class GossipMembership implements Membership {
     highestCommittedIndex.accumulateAndGet(raft.committedIndex(), Math::max);
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
-    if (!isStatusDue.getAndSet(false)
-        && !isChanged
-        && System.nanoTime() - lastStatusNanos < STATUS_INTERVAL_NANOS) {
+    boolean isUpdateDue = isStatusDue.getAndSet(false) || isChanged;
+    if (!isUpdateDue && System.nanoTime() - lastStatusNanos < STATUS_INTERVAL_NANOS) {
       return;
     }
     lastStatusNanos = System.nanoTime();
@@ -245,7 +244,7 @@ final class GossipMembership implements Membership {
             regionRttMillis);
     receiveStatus(localNode, status);
     Exchange.Priority priority =
-        isChanged ? Exchange.Priority.CONTROL : Exchange.Priority.BACKGROUND;
+        isUpdateDue ? Exchange.Priority.CONTROL : Exchange.Priority.PERIODIC;
     listNodes().stream()
         .map(NodeConfig::id)
         .filter(node -> !node.equals(localNode) && exchange.isReachable(node))

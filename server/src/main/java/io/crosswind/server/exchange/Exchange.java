@@ -24,14 +24,21 @@ public interface Exchange {
     REPLICATED,
     /** A control message that is sent once, and may wait 30 ms to share a packet. */
     BACKGROUND,
+    /** A control message that is sent once, and may wait for the link's next heartbeat. */
+    PERIODIC,
     /** Data. Up to 12 KiB it skips the bulk queue. */
     BULK,
     /**
-     * Data that a query waits for. Up to 48 KiB it is sent twice while a long link loses packets.
+     * Data that a query waits for. On a long link it is sent twice: up to two packets always, and
+     * up to 48 KiB while the link loses packets.
      */
     URGENT_BULK,
     /** Padding that travels like data, and is acknowledged however small it is. */
     PROBE;
+
+    boolean isDeferrable() {
+      return this == BACKGROUND || this == PERIODIC;
+    }
 
     boolean isBulk() {
       return this == BULK || this == URGENT_BULK || this == PROBE;

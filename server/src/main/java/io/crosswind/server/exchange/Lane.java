@@ -90,9 +90,13 @@ final class Lane {
     var _ = channel.writeAndFlush(encodeFrame(frame), channel.voidPromise());
   }
 
-  /** Sends {@code frame} with the next other one, or after {@link #FLUSH_DELAY_MILLIS}. */
+  /** Sends {@code frame} with the next other one, or at the next flush. */
   void queueFrame(Frame frame) {
     var _ = channel.write(encodeFrame(frame), channel.voidPromise());
+  }
+
+  /** Sends the queued frames within {@link #FLUSH_DELAY_MILLIS}. */
+  void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
       var _ =

@@ -30,6 +30,12 @@ final class Link {
   private static final int RECONNECT_TICK_COUNT = 24;
   private static final int MIN_ACKED_BYTE_COUNT = 4 << 10;
   private static final int MAX_COPIED_BYTE_COUNT = 48 << 10;
+
+  /**
+   * A quiet link shows its loss only after a query has met it, and two more packets cost little.
+   */
+  private static final int MAX_ALWAYS_COPIED_BYTE_COUNT = 2_800;
+
   private static final int BULK_LANE_COUNT = Lane.COUNT - Lane.FIRST_BULK;
 
   /** Near what Linux's default send buffer lets one connection deliver in a round trip. */
@@ -212,13 +218,16 @@ final class Link {
     Lane control = lanes[Lane.CONTROL];
     if (priority.isBulk()) {
       sendBulk(bytes, priority);
-    } else if (priority != Exchange.Priority.BACKGROUND || !isLong()) {
+    } else if (!priority.isDeferrable() || !isLong()) {
       boolean shouldCopy =
           (priority == Exchange.Priority.URGENT && isLong())
               || (priority == Exchange.Priority.CONTROL && isLongAndLossy());
       sendWhole(Lane.CONTROL, Lane.CONTROL_COPY, shouldCopy, 0, bytes);
     } else if (control != null && control.isWritable()) {
       control.queueFrame(new Frame.Whole(0, 0, bytes));
+      if (priority == Exchange.Priority.BACKGROUND) {
+        control.scheduleFlush();
+      }
     }
   }
 
@@ -234,7 +243,9 @@ final class Link {
         && smallLane.isWritable()) {
       long ackId =
           bytes.length < MIN_ACKED_BYTE_COUNT && !isProbe ? 0 : meter.recordSend(bytes.length);
-      sendWhole(Lane.SMALL, Lane.SMALL_COPY, isUrgent && isLongAndLossy(), ackId, bytes);
+      boolean shouldCopy =
+          isUrgent && (bytes.length <= MAX_ALWAYS_COPIED_BYTE_COUNT ? isLong() : isLongAndLossy());
+      sendWhole(Lane.SMALL, Lane.SMALL_COPY, shouldCopy, ackId, bytes);
     } else if (isUrgent && canCopyInBulk(bytes.length)) {
       sendWhole(Lane.FIRST_BULK, Lane.BULK_COPY, true, meter.recordSend(bytes.length), bytes);
     } else if (!bulkQueue.isFull()) {
