@@ -80,7 +80,7 @@ public final class ClusterCostModel implements CostModel {
     LinkState path = getServer(server).path();
     return executionSeconds
         + path.predictSeconds(MESSAGE_BYTE_COUNT + inputByteCount)
-        + path.predictSeconds(computeProtocolByteCount(work.byteCount()));
+        + path.predictSeconds(computeProtocolByteCount(work.rowCount(), work.byteCount()));
   }
 
   @Override
@@ -166,8 +166,8 @@ public final class ClusterCostModel implements CostModel {
   }
 
   /** Returns the size of text in DataRow messages, which add a length to each row and value. */
-  public static double computeProtocolByteCount(double textByteCount) {
-    return MESSAGE_BYTE_COUNT + textByteCount * 1.5;
+  public static double computeProtocolByteCount(double rowCount, double textByteCount) {
+    return MESSAGE_BYTE_COUNT + rowCount * 8 + textByteCount * 1.4;
   }
 
   /** A search asks for the same routes thousands of times, and each tries every node as a relay. */

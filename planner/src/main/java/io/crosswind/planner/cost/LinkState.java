@@ -9,6 +9,8 @@ package io.crosswind.planner.cost;
  * @param lossRate the fraction of segments that are retransmitted
  * @param queuedByteCount bytes that other queries have sent and that are not delivered yet
  * @param logDeviation the standard deviation of the logarithm of {@code bytesPerSecond}
+ * @param isPaced whether the sender spreads a window over the round trip, as BBR does. Otherwise a
+ *     transfer waits a whole round trip for each further window.
  */
 public record LinkState(
     boolean isUp,
@@ -17,7 +19,8 @@ public record LinkState(
     double initialBytesPerSecond,
     double lossRate,
     double queuedByteCount,
-    double logDeviation) {
+    double logDeviation,
+    boolean isPaced) {
   /** The state assumed for a path that has no measurement yet. */
   public static final LinkState UNMEASURED = new LinkState(true, 0.05, 12e6, 12e6, 0, 0, 1);
 
@@ -26,8 +29,31 @@ public record LinkState(
 
   private static final double SEGMENT_BYTE_COUNT = 1400;
 
+  /** {@link #FIRST_FLIGHT_BYTE_COUNT} is a lower bound; the window may hold this fraction more. */
+  private static final double WINDOW_TOLERANCE = 0.3;
+
   /** A quiet link carries too few segments to tell this loss rate from 0. */
   private static final double UNSEEN_LOSS_RATE = 0.002;
+
+  /** Creates the state of a paced path. */
+  public LinkState(
+      boolean isUp,
+      double roundTripSeconds,
+      double bytesPerSecond,
+      double initialBytesPerSecond,
+      double lossRate,
+      double queuedByteCount,
+      double logDeviation) {
+    this(
+        isUp,
+        roundTripSeconds,
+        bytesPerSecond,
+        initialBytesPerSecond,
+        lossRate,
+        queuedByteCount,
+        logDeviation,
+        true);
+  }
 
   /** Returns an idle path without loss, on which TCP has already reached the full rate. */
   public static LinkState of(double roundTripSeconds, double bytesPerSecond) {
@@ -56,6 +82,29 @@ public record LinkState(
 
   /** Returns the time lost while the sender's rate is below {@code bytesPerSecond}. */
   public double predictRampUpSeconds(double byteCount) {
+    return isPaced ? predictPacedRampUpSeconds(byteCount) : predictWindowWaitSeconds(byteCount);
+  }
+
+  /**
+   * Each wait sets in over a range of sizes, because both the size and the window are estimates.
+   */
+  private double predictWindowWaitSeconds(double byteCount) {
+    double waitSeconds = 0;
+    double sentByteCount = 0;
+    for (double window =
+            Math.max(FIRST_FLIGHT_BYTE_COUNT, initialBytesPerSecond * roundTripSeconds / 2);
+        initialBytesPerSecond < bytesPerSecond
+            && window < bytesPerSecond * roundTripSeconds
+            && sentByteCount < byteCount;
+        window *= 2) {
+      sentByteCount += window;
+      double probability = Math.clamp((byteCount / sentByteCount - 1) / WINDOW_TOLERANCE, 0, 1);
+      waitSeconds += probability * (roundTripSeconds - window / bytesPerSecond);
+    }
+    return waitSeconds;
+  }
+
+  private double predictPacedRampUpSeconds(double byteCount) {
     double lostSeconds = 0;
     double remainingByteCount = byteCount - FIRST_FLIGHT_BYTE_COUNT;
     for (double rate = initialBytesPerSecond;

@@ -234,8 +234,11 @@ final class PlanSimulator {
       SimulatedFlow rows =
           resources.createServerFlow(
               server,
-              Math.max(0, simulated.work.byteCount() - (double) simulated.progress.byteCount())
-                  / partCount,
+              ClusterCostModel.computeProtocolByteCount(
+                  Math.max(0, simulated.work.rowCount() - (double) simulated.progress.rowCount())
+                      / partCount,
+                  Math.max(0, simulated.work.byteCount() - (double) simulated.progress.byteCount())
+                      / partCount),
               () -> finishStage(simulated));
       double statementByteCount =
           ClusterCostModel.MESSAGE_BYTE_COUNT + simulated.inputByteCount / partCount;

@@ -63,12 +63,12 @@ final class SimulatedResources {
   }
 
   /** Returns the flow of a statement's rows from a server to its gateway. */
-  SimulatedFlow createServerFlow(Site.Server site, double textByteCount, Runnable onDelivery) {
+  SimulatedFlow createServerFlow(Site.Server site, double protocolByteCount, Runnable onDelivery) {
     ClusterState.ServerState server = model.getServer(site);
     return createFlow(
         new RegionPair(server.region(), model.getRegion(site.node()), null),
         server.path(),
-        ClusterCostModel.computeProtocolByteCount(textByteCount),
+        protocolByteCount,
         0,
         onDelivery);
   }

@@ -14,24 +14,24 @@ import java.util.Optional;
  */
 public final class BandwidthProber {
   private static final int MIN_PROBE_BYTE_COUNT = 14 << 10;
-  private static final int MAX_PROBE_BYTE_COUNT = 40 << 10;
+  private static final int MAX_PROBE_BYTE_COUNT = 28 << 10;
   private static final int MAX_SEARCH_BYTE_COUNT = 2 << 20;
 
   private static final int SLOW_LINK_PROBE_BYTE_COUNT = 4200;
 
-  private static final double IDLE_BUDGET_BYTES_PER_SECOND = 120;
+  private static final double IDLE_BUDGET_BYTES_PER_SECOND = 200;
   private static final double DEGRADED_BUDGET_BYTES_PER_SECOND = 800;
   private static final double IN_USE_BUDGET_BYTES_PER_SECOND = 1800;
-  private static final double TRAFFIC_BUDGET_FRACTION = 0.3;
+  private static final double TRAFFIC_BUDGET_FRACTION = 0.2;
   private static final double MAX_LINK_FRACTION = 0.003;
-  private static final double BUDGET_CAPACITY = 6 * MIN_PROBE_BYTE_COUNT;
-  private static final double HINT_RESERVE_BYTE_COUNT = 1.5 * MIN_PROBE_BYTE_COUNT;
+  private static final double BUDGET_CAPACITY = 3 * MIN_PROBE_BYTE_COUNT;
+  private static final double HINT_RESERVE_BYTE_COUNT = 1.2 * MIN_PROBE_BYTE_COUNT;
   private static final double DEGRADED_INTERVAL_SECONDS = 15;
   private static final double MIN_INTERVAL_SECONDS = 1;
   private static final double SENTINEL_INTERVAL_SECONDS = 0.85;
 
   /** A link is in use for this long after it has carried a query's data. */
-  private static final double IN_USE_SECONDS = 20;
+  private static final double IN_USE_SECONDS = 12;
 
   /** One packet. */
   private static final int MIN_SENTINEL_BYTE_COUNT = 1300;
@@ -156,12 +156,12 @@ public final class BandwidthProber {
 
     budget.addTokens(TRAFFIC_BUDGET_FRACTION * trafficByteCount);
     double bytesPerSecond =
-        link.isDegraded() ? DEGRADED_BUDGET_BYTES_PER_SECOND : IDLE_BUDGET_BYTES_PER_SECOND;
+        link.isDegraded() ? DEGRADED_BUDGET_BYTES_PER_SECOND : IN_USE_BUDGET_BYTES_PER_SECOND;
     return budget.refillTokens(
         nowSeconds,
         Math.min(
             MAX_LINK_FRACTION * state.bytesPerSecond(),
-            isInUse(nowSeconds) ? IN_USE_BUDGET_BYTES_PER_SECOND : bytesPerSecond));
+            isInUse(nowSeconds) ? bytesPerSecond : IDLE_BUDGET_BYTES_PER_SECOND));
   }
 
   private boolean isInUse(double nowSeconds) {

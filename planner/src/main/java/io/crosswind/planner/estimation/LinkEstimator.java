@@ -14,6 +14,7 @@ public final class LinkEstimator {
   /** Smaller messages have their own connection and pacing, so they measure only slow links. */
   private static final int MIN_QUEUED_BYTE_COUNT = 13 << 10;
 
+  private static final double MIN_TRANSFER_BYTE_COUNT = 60_000;
   private static final double VARIANCE_PER_SECOND = 0.004;
   private static final double MAX_LOG_DEVIATION = 0.4;
   private static final double MIN_TIMING_NOISE_SECONDS = 0.002;
@@ -42,14 +43,14 @@ public final class LinkEstimator {
   private final SampleWindow roundTrips = new SampleWindow(5);
   private final SampleWindow jitters = new SampleWindow(15);
   private final SampleWindow smallMessageDelays = new SampleWindow(15);
-  private final SampleWindow inferredInitialRates = new SampleWindow(9);
+  private final SampleWindow inferredInitialRates = new SampleWindow(5);
   private final StepFilter logBandwidth =
       new StepFilter(Math.log(LinkState.UNMEASURED.bytesPerSecond()), VARIANCE_PER_SECOND);
   private double settledRoundTripSeconds = Double.NaN;
   private double roundTripSampleSeconds = Double.NEGATIVE_INFINITY;
   private double initialBytesPerSecond = Double.POSITIVE_INFINITY;
   private double unackedByteCount;
-  private boolean isCold;
+  private boolean isPaced = true;
   private boolean isUp = true;
   private double segmentCount;
   private double lostSegmentCount;
@@ -73,10 +74,12 @@ public final class LinkEstimator {
   private double deliveredByteCount;
   private double peakBytesPerSecond;
 
-  /** Returns an estimator for connections that restart slow start after each idle period. */
-  public static LinkEstimator createForColdConnections() {
+  /**
+   * Returns an estimator for a server's connections: not paced, and in slow start after a pause.
+   */
+  public static LinkEstimator createForServerPath() {
     var estimator = new LinkEstimator();
-    estimator.isCold = true;
+    estimator.isPaced = false;
     return estimator;
   }
 
@@ -200,11 +203,16 @@ public final class LinkEstimator {
     double rate = computeColdBytesPerSecond();
     double linkSeconds = byteCount / getBytesPerSecond();
     while (rate < getBytesPerSecond()
-        && linkSeconds + predictRampUpSeconds(rate * Math.sqrt(2), byteCount) > excessSeconds) {
+        && linkSeconds + predictRampUpSeconds(rate, byteCount)
+            > excessSeconds + getRoundTripSeconds() / 2) {
       rate *= 2;
     }
     inferredInitialRates.addSample(rate);
     initialBytesPerSecond = inferredInitialRates.computeQuantile(0.5, rate);
+    // In a short result, one retransmission or a large statement would look like a slow link.
+    if (byteCount < MIN_TRANSFER_BYTE_COUNT) {
+      return;
+    }
     pendingByteCount = byteCount;
     pendingSeconds = excessSeconds;
     pendingRampUpSeconds = predictRampUpSeconds(rate, byteCount);
@@ -264,12 +272,13 @@ public final class LinkEstimator {
         bytesPerSecond,
         Math.min(
             bytesPerSecond,
-            isCold && inferredInitialRates.getSampleCount() == 0
+            !isPaced && inferredInitialRates.getSampleCount() == 0
                 ? computeColdBytesPerSecond()
                 : initialBytesPerSecond),
         lostSegmentCount / (segmentCount + LOSS_PRIOR_SEGMENT_COUNT),
         Math.max(0, unackedByteCount - bytesPerSecond * getRoundTripSeconds()),
-        Math.min(MAX_LOG_DEVIATION, Math.sqrt(logBandwidth.getVariance(nowSeconds))));
+        Math.min(MAX_LOG_DEVIATION, Math.sqrt(logBandwidth.getVariance(nowSeconds))),
+        isPaced);
   }
 
   public boolean hasRoundTrip() {
@@ -400,7 +409,7 @@ public final class LinkEstimator {
 
   private double predictRampUpSeconds(double startBytesPerSecond, double byteCount) {
     return new LinkState(
-            true, getRoundTripSeconds(), getBytesPerSecond(), startBytesPerSecond, 0, 0, 0)
+            true, getRoundTripSeconds(), getBytesPerSecond(), startBytesPerSecond, 0, 0, 0, isPaced)
         .predictRampUpSeconds(byteCount);
   }
 

@@ -56,9 +56,15 @@ class LinkEstimatorTest {
 
   @Test
   void assumesSlowStartOnServerPathBeforeAnyResult() {
-    LinkEstimator path = LinkEstimator.createForColdConnections();
+    LinkEstimator path = LinkEstimator.createForServerPath();
     path.recordRoundTrip(nowSeconds, ROUND_TRIP_SECONDS);
+    assertThat(path.getState(nowSeconds).predictSeconds(11_000)).isCloseTo(0.05, within(0.01));
+    assertThat(path.getState(nowSeconds).predictSeconds(17_000)).isCloseTo(0.15, within(0.01));
     assertThat(path.getState(nowSeconds).predictSeconds(84_000)).isCloseTo(0.25, within(0.02));
+    for (int index = 0; index < 3; index++) {
+      path.recordTransfer(nowSeconds++, 40_000, 1.05 * ROUND_TRIP_SECONDS);
+    }
+    assertThat(path.getState(nowSeconds).predictSeconds(40_000)).isCloseTo(0.05, within(0.01));
   }
 
   @Test

@@ -42,8 +42,8 @@ final class RegionPath {
   synchronized void recordResult(double byteCount, int partCount, double networkSeconds) {
     double nowSeconds = MonotonicClock.readSeconds();
     prober.recordResult(nowSeconds, byteCount);
-    // Smaller results arrive within TCP's first windows and say nothing about bandwidth.
-    if (byteCount / partCount > 2.5 * LinkState.FIRST_FLIGHT_BYTE_COUNT
+    // Smaller results arrive within TCP's first window and say nothing about the path.
+    if (byteCount / partCount > 1.5 * LinkState.FIRST_FLIGHT_BYTE_COUNT
         && nowSeconds - networkSeconds > contentionSeconds) {
       estimators
           .values()
@@ -131,6 +131,6 @@ final class RegionPath {
   }
 
   private LinkEstimator getEstimator(String server) {
-    return estimators.computeIfAbsent(server, _ -> LinkEstimator.createForColdConnections());
+    return estimators.computeIfAbsent(server, _ -> LinkEstimator.createForServerPath());
   }
 }

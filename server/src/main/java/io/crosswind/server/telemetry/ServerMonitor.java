@@ -62,7 +62,8 @@ final class ServerMonitor {
               path.getState(server));
         }
         path.recordResult(
-            ClusterCostModel.computeProtocolByteCount((double) progress.byteCount()),
+            ClusterCostModel.computeProtocolByteCount(
+                (double) progress.rowCount(), (double) progress.byteCount()),
             partCount,
             progress.networkSeconds());
       }
