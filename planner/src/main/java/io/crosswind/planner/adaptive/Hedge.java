@@ -65,7 +65,10 @@ public record Hedge(ServerMove move, String reason, double idleSeconds, double l
                 ? remainder.seconds() + 2 * dispatched.progress().executionSeconds()
                 : remainder.p90Seconds();
         return ServerMove.streamMoves(plan, origin, progress, costModel)
-            .filter(move -> isAllowed.test(move.plan()) && move.prediction().seconds() < maxSeconds)
+            .filter(move ->
+                isAllowed.test(move.plan())
+                    && !progress.repeatsFinishedWork(move.plan())
+                    && move.prediction().seconds() < maxSeconds)
             .min(Comparator.comparingDouble(move -> move.prediction().objectiveSeconds()))
             .map(move -> createHedge(plan, move, dispatched, isLate, costModel));
       }

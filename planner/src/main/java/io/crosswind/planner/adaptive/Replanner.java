@@ -10,7 +10,6 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -33,6 +32,11 @@ public final class Replanner {
   private static final double MIN_OVERTAKING_SECONDS = 0.5;
   private static final double REPORT_DELAY_SECONDS = 0.05;
   private static final double MAX_DEFERRAL_FRACTION = 0.5;
+
+  /** A switch for time must still win after this fraction of the candidate's time. */
+  private static final double CONFIRMATION_FRACTION = 0.06;
+
+  private static final double MAX_CONFIRMATION_SECONDS = 5;
 
   /** The age that a report or a link state can have. */
   private static final double MAX_DEFERRAL_SECONDS = 0.25;
@@ -72,6 +76,7 @@ public final class Replanner {
   private double deferralEndSeconds = Double.POSITIVE_INFINITY;
   private double plannedDeadlineSeconds;
   private boolean isOverdue;
+  private double confirmationEndSeconds = Double.POSITIVE_INFINITY;
   private int switchCount;
 
   /**
@@ -145,7 +150,10 @@ public final class Replanner {
             && (isSearchDue(elapsedSeconds) || ranges.isLate(elapsedSeconds)));
   }
 
-  /** Returns whether the last review predicted an end beyond the range of the planned one. */
+  /**
+   * Returns whether the last review predicted an end beyond the range of the planned one, and found
+   * no switch.
+   */
   public boolean isOverdue() {
     return isOverdue;
   }
@@ -164,6 +172,7 @@ public final class Replanner {
       double finishSeconds = elapsedSeconds + remainder.seconds();
       if (remainder.seconds() < 2 * MIN_GAIN_SECONDS) {
         deferralEndSeconds = Double.POSITIVE_INFINITY;
+        confirmationEndSeconds = Double.POSITIVE_INFINITY;
         lastSearchSeconds = elapsedSeconds;
         return Optional.empty();
       }
@@ -182,8 +191,10 @@ public final class Replanner {
     if (isTimeViolation
         && planSwitch.isPresent()
         && deferSwitch(planSwitch.get(), elapsedSeconds)) {
+      isOverdue = false;
       return Optional.empty();
     }
+    confirmationEndSeconds = Double.POSITIVE_INFINITY;
     planSwitch
         .map(PlanSwitch::prediction)
         .ifPresent(prediction -> {
@@ -197,15 +208,26 @@ public final class Replanner {
   }
 
   /**
-   * Reports and link states lag, so a plan that seems stuck just before its planned end has often
-   * finished. Waiting for that end costs little next to the candidate's time.
+   * Returns whether the switch has to wait, which costs little next to the candidate's time. A
+   * model can be wrong for a moment. Reports lag too, so a plan that seems stuck just before its
+   * planned end has often finished.
    */
   private boolean deferSwitch(PlanSwitch planSwitch, double elapsedSeconds) {
     double candidateSeconds = planSwitch.prediction().seconds();
-    double endSeconds = plannedFinishSeconds + REPORT_DELAY_SECONDS;
-    if (elapsedSeconds >= endSeconds
-        || endSeconds - elapsedSeconds
-            > Math.min(MAX_DEFERRAL_SECONDS, MAX_DEFERRAL_FRACTION * candidateSeconds)) {
+    double confirmationSeconds =
+        Math.min(MAX_CONFIRMATION_SECONDS, CONFIRMATION_FRACTION * candidateSeconds);
+    confirmationEndSeconds =
+        Math.min(
+            confirmationEndSeconds,
+            elapsedSeconds
+                + (confirmationSeconds < PREDICTION_INTERVAL_SECONDS ? 0 : confirmationSeconds));
+    double endSeconds = confirmationEndSeconds;
+    double reportedEndSeconds = plannedFinishSeconds + REPORT_DELAY_SECONDS;
+    if (reportedEndSeconds - elapsedSeconds
+        <= Math.min(MAX_DEFERRAL_SECONDS, MAX_DEFERRAL_FRACTION * candidateSeconds)) {
+      endSeconds = Math.max(endSeconds, reportedEndSeconds);
+    }
+    if (elapsedSeconds >= endSeconds) {
       return false;
     }
     deferralEndSeconds = endSeconds;
@@ -231,7 +253,7 @@ public final class Replanner {
                 .map(ServerMove::plan)
                 .orElse(plan);
     if (candidate.result().equals(plan.result())
-        || (!forceSwitches && repeatsFinishedStage(candidate, progress))) {
+        || (!forceSwitches && progress.repeatsFinishedWork(candidate))) {
       return Optional.empty();
     }
     Prediction prediction = costModel.predictPlan(candidate, progress);
@@ -259,26 +281,6 @@ public final class Replanner {
 
   private static double getSpread(Prediction prediction) {
     return prediction.p90Seconds() - prediction.seconds();
-  }
-
-  /** A new stage at a server whose snapshot is closed makes the finished ones there run again. */
-  private static boolean repeatsFinishedStage(Plan candidate, ExecutionProgress progress) {
-    Set<List<Object>> finished = new HashSet<>();
-    for (DispatchedStage dispatched : progress.stages().values()) {
-      if (dispatched.progress().state() == StageProgress.State.FINISHED
-          && dispatched.stage().site() instanceof Site.Server
-          && dispatched.stage().inputs().isEmpty()) {
-        finished.add(identifyStatement(dispatched.stage()));
-      }
-    }
-    return candidate.stages().stream()
-        .anyMatch(stage ->
-            !progress.stages().containsKey(stage.id())
-                && finished.contains(identifyStatement(stage)));
-  }
-
-  private static List<Object> identifyStatement(Stage stage) {
-    return List.of(stage.site().getName(), stage.operation());
   }
 
   /**

@@ -43,15 +43,22 @@ final class ObservedWork {
       double prior,
       double learned,
       Map<Site, List<DispatchedStage>> stagesBySite) {
+    var costliest = family == null ? null : history.costliestSteps.get(family);
+    double inherited =
+        costliest == null || costliest.getKey() == key
+            ? learned
+            : inheritExcess(costliest.getValue(), prior, learned);
     if (stagesBySite.isEmpty()) {
-      Double observed = history.idleSecondsByKey.get(key);
-      if (observed != null) {
-        return Math.max(observed, learned);
-      }
-      var costliest = family == null ? null : history.costliestSteps.get(family);
-      return costliest == null ? learned : inheritExcess(costliest.getValue(), prior, learned);
+      return Math.max(inherited, history.idleSecondsByKey.getOrDefault(key, 0.0));
     }
-    double observed = observeStages(key, learned, stagesBySite);
+    boolean hasStarted =
+        stagesBySite.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(stage -> stage.progress().executionSeconds() > 0);
+    double observed = observeStages(key, hasStarted ? learned : inherited, stagesBySite);
+    if (!hasStarted) {
+      return observed;
+    }
     history.idleSecondsByKey.put(key, observed);
     if (family != null) {
       history.costliestSteps.merge(

@@ -34,7 +34,7 @@ final class ScanChunks {
   private static final int MAX_FRAGMENT_STAGE_COUNT = 256;
 
   /** Shorter stages lose more to the exported snapshot than they can gain. */
-  private static final double MIN_SCAN_SECONDS = 0.4;
+  private static final double MIN_SCAN_SECONDS = 0.3;
 
   /** A scan is split only if the work that each chunk repeats adds at most this fraction. */
   private static final double MAX_REPEATED_WORK_FRACTION = 0.3;

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntBiFunction;
 import java.util.random.RandomGenerator;
@@ -54,6 +53,8 @@ final class SearchedPlanSpace implements PlanSpace {
   private final ObservationHistory history = new ObservationHistory();
   private final Map<Set<Long>, Candidate> choicesByStepKeys = new HashMap<>();
   private @Nullable Candidate previousChoice;
+
+  private record Finalist(Candidate candidate, Plan plan) {}
 
   SearchedPlanSpace(QueryContext context, Query query, Shippability shippability) {
     this.context = context;
@@ -196,28 +197,48 @@ final class SearchedPlanSpace implements PlanSpace {
 
   private Plan chooseFinalist(
       List<Candidate> candidates, CostModel costModel, ExecutionProgress progress) {
-    candidates.sort(Comparator.comparingDouble(Candidate::objective));
-    Set<List<Object>> seen = new HashSet<>();
-    List<Candidate> finalists =
-        candidates.stream()
-            .filter(each -> each.objective() <= FINALIST_RATIO * candidates.getFirst().objective())
-            .filter(each -> seen.add(List.of(each.getRoot().key(), each.evaluator().servers)))
-            .limit(sources.size() > MAX_SIMULATED_SOURCE_COUNT ? 1 : MAX_FINALIST_COUNT)
-            .toList();
-    Plan bestPlan = null;
-    double bestObjective = 0;
-    for (Candidate finalist : finalists) {
-      Plan plan = progress.bindPlan(emitPlan(finalist, costModel, true));
+    List<Finalist> finalists = listFinalists(candidates, costModel, progress);
+    Finalist best = finalists.getFirst();
+    double bestObjective = Double.POSITIVE_INFINITY;
+    for (Finalist finalist : finalists) {
       double objective =
-          finalists.size() == 1 ? 0 : costModel.predictPlan(plan, progress).objectiveSeconds();
-      if (bestPlan == null || objective < bestObjective) {
-        bestPlan = plan;
+          finalists.size() == 1
+              ? 0
+              : costModel.predictPlan(finalist.plan(), progress).objectiveSeconds();
+      if (objective < bestObjective) {
+        best = finalist;
         bestObjective = objective;
-        previousChoice = finalist;
-        choicesByStepKeys.put(plan.listSourceStepKeys(), finalist);
       }
     }
-    return Objects.requireNonNull(bestPlan);
+    previousChoice = best.candidate();
+    choicesByStepKeys.put(best.plan().listSourceStepKeys(), best.candidate());
+    return best.plan();
+  }
+
+  /**
+   * Returns the best plans that repeat no finished work, or the best one if all that were tried do.
+   */
+  private List<Finalist> listFinalists(
+      List<Candidate> candidates, CostModel costModel, ExecutionProgress progress) {
+    candidates.sort(Comparator.comparingDouble(Candidate::objective));
+    int maxCount = sources.size() > MAX_SIMULATED_SOURCE_COUNT ? 1 : MAX_FINALIST_COUNT;
+    Set<List<Object>> seen = new HashSet<>();
+    List<Finalist> finalists = new ArrayList<>();
+    List<Finalist> repeating = new ArrayList<>();
+    for (Candidate each : candidates) {
+      if (finalists.size() == maxCount
+          || repeating.size() > MAX_FINALIST_COUNT
+          || (!finalists.isEmpty()
+              && each.objective()
+                  > FINALIST_RATIO * finalists.getFirst().candidate().objective())) {
+        break;
+      }
+      if (seen.add(List.of(each.getRoot().key(), each.evaluator().servers))) {
+        Plan plan = progress.bindPlan(emitPlan(each, costModel, true));
+        (progress.repeatsFinishedWork(plan) ? repeating : finalists).add(new Finalist(each, plan));
+      }
+    }
+    return finalists.isEmpty() ? repeating.subList(0, 1) : finalists;
   }
 
   private Plan emitPlan(Candidate candidate, CostModel costModel, boolean allowsNewSplits) {

@@ -1,9 +1,14 @@
 package io.crosswind.planner.plan;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.crosswind.planner.schema.TableName;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The state of an attempt, as replanning sees it.
@@ -31,6 +36,29 @@ public record ExecutionProgress(
   /** {@code deliveredByteCount} counts uncompressed text that has reached {@code targetNode}. */
   public record Transfer(
       Projection projection, String targetNode, long deliveredByteCount, boolean isComplete) {}
+
+  /**
+   * Returns whether a bound {@code plan} drops a statement that has finished, and reads one of its
+   * tables again at the same server.
+   */
+  public boolean repeatsFinishedWork(Plan plan) {
+    Set<Long> keptIds = plan.stages().stream().map(Stage::id).collect(Collectors.toSet());
+    SetMultimap<String, TableName> droppedTables = HashMultimap.create();
+    for (DispatchedStage dispatched : stages.values()) {
+      Stage stage = dispatched.stage();
+      if (dispatched.progress().state() == StageProgress.State.FINISHED
+          && dispatched.progress().executionSeconds() > 0
+          && !keptIds.contains(stage.id())
+          && stage.operation() instanceof Operation.SourceSql sql) {
+        droppedTables.putAll(stage.site().getName(), sql.tables());
+      }
+    }
+    return plan.stages().stream()
+        .anyMatch(stage ->
+            !stages.containsKey(stage.id())
+                && stage.operation() instanceof Operation.SourceSql sql
+                && !Collections.disjoint(droppedTables.get(stage.site().getName()), sql.tables()));
+  }
 
   /**
    * Assigns generations to the sites of a candidate plan. A candidate that needs a new stage on a

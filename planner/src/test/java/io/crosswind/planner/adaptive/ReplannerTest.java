@@ -94,12 +94,12 @@ class ReplannerTest {
         new Prediction.StagePrediction(0, 0, 0.1, 0),
         new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 0.15, 0));
     assertThat(reviewPlan(0.3, 12.6, 5, 0)).isEmpty();
-    PlanSwitch planSwitch = reviewPlan(0.5, 12.7, 5, 0).orElseThrow();
+    PlanSwitch planSwitch = reviewPlan(0.5, 12.7, 1, 0).orElseThrow();
     assertThat(planSwitch.reason())
         .startsWith("slower than planned")
         .endsWith("stage at us: expected 100 ms, unfinished after 150 ms");
     assertThat(planSwitch.plan()).isEqualTo(otherPlan);
-    assertThat(planSwitch.gainSeconds()).isEqualTo(12.7 - 5);
+    assertThat(planSwitch.gainSeconds()).isEqualTo(12.7 - 1);
   }
 
   @Test
@@ -118,14 +118,22 @@ class ReplannerTest {
 
   @Test
   void defersSwitchUntilPlannedEndIfThatIsNear() {
-    assertThat(reviewPlan(9.85, 20, 5, 0)).isEmpty();
+    assertThat(reviewPlan(9.85, 20, 1, 0)).isEmpty();
     assertThat(replanner.isReviewDue(modelChangeCount, 9.9)).isFalse();
-    assertThat(reviewPlan(10.1, 20, 5, 0)).isPresent();
+    assertThat(reviewPlan(10.1, 20, 1, 0)).isPresent();
+  }
+
+  @Test
+  void switchesToLongPlanOnlyIfItStillWinsLater() {
+    assertThat(reviewPlan(1, 40, 10, 0)).isEmpty();
+    assertThat(reviewPlan(1.61, 9, 10, 0)).isEmpty();
+    assertThat(reviewPlan(3, 40, 10, 0)).isEmpty();
+    assertThat(reviewPlan(3.61, 40, 10, 0)).isPresent();
   }
 
   @Test
   void noticesFasterPlanWithoutViolation() {
-    assertThat(reviewPlan(1.0, 9, 2, 0)).isPresent();
+    assertThat(reviewPlan(1.0, 9, 1, 0)).isPresent();
   }
 
   @Test

@@ -122,6 +122,15 @@ class PlanSwitchTest {
     assertThat(reviewPlan(costModel, 101)).isEmpty();
   }
 
+  @Test
+  void rejectsPlanThatReadsTheTableOfAFinishedStageAgain() {
+    startQuery(LOOKUP_SQL, PlanFixtures.createCostModel(1));
+    report("crm", createProgress(State.FINISHED, 10, 0.01, 0.01));
+    Plan otherSnapshot = plan.mapSites(site -> site.withGeneration(1));
+    assertThat(getProgress().repeatsFinishedWork(plan)).isFalse();
+    assertThat(getProgress().repeatsFinishedWork(otherSnapshot)).isTrue();
+  }
+
   private void startQuery(String sql, CostModel costModel) {
     startQuery(sql, costModel, Set.of());
   }

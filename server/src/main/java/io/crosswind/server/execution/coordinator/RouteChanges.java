@@ -2,6 +2,7 @@ package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.Route;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.execution.stream.RouteChange;
@@ -25,7 +26,9 @@ final class RouteChanges {
   void observeStream(StreamEntry stream) {
     RouteChange change = stream.getStatus().routeChange();
     String fromNode = stream.producer.stage.site().node();
-    if (change == null || !recordedPairs.add(List.of(fromNode, stream.targetNode))) {
+    if (change == null
+        || !(change.isResend() || avoidsDegradedLink(fromNode, stream, change))
+        || !recordedPairs.add(List.of(fromNode, stream.targetNode))) {
       return;
     }
     String reason =
@@ -34,7 +37,7 @@ final class RouteChanges {
             "rows from %s to %s: %s, expected an acknowledgement in %.0f ms, waited %.0f ms; now sent %s",
             fromNode,
             stream.targetNode,
-            change.observedNanos() > change.expectedNanos() ? "late" : "link estimate changed",
+            change.isResend() ? "late" : "link estimate changed",
             change.expectedNanos() / 1e6,
             change.observedNanos() / 1e6,
             change.relay() == null ? "directly" : "through " + change.relay());
@@ -44,6 +47,19 @@ final class RouteChanges {
         List.of(stream.producer.number),
         List.of(),
         predictGainSeconds(fromNode, stream));
+  }
+
+  /**
+   * A stream also overflows to a relay when its own bytes fill a healthy link, which is no switch.
+   */
+  private boolean avoidsDegradedLink(String fromNode, StreamEntry stream, RouteChange change) {
+    if (change.relay() == null || recordedPairs.contains(List.of(fromNode, stream.targetNode))) {
+      return false;
+    }
+    ClusterState state = telemetry.getCostModel().getState();
+    LinkState direct = state.getLink(fromNode, stream.targetNode);
+    return !direct.isUp()
+        || 2 * direct.bytesPerSecond() < state.getLink(fromNode, change.relay()).bytesPerSecond();
   }
 
   private static double estimateByteCount(StreamEntry stream) {

@@ -32,7 +32,10 @@ final class StageEntry {
   private long reportedNanos = System.nanoTime();
   private long readyNanos = reportedNanos;
 
-  /** The idle seconds that the stage attained per second between its last two reports. */
+  /**
+   * The idle seconds that the stage attained per second between its last two reports; before them,
+   * the predicted rate.
+   */
   private double serviceRate;
 
   StageEntry(
@@ -44,6 +47,10 @@ final class StageEntry {
     this.stage = stage;
     this.inputs = inputs;
     this.prediction = prediction;
+    serviceRate =
+        prediction == null || prediction.executionSeconds() == 0
+            ? 0
+            : Math.min(1, stage.work().expected().idleSeconds() / prediction.executionSeconds());
   }
 
   /** {@code clockOffsetNanos} is the worker's clock minus the coordinator's. */

@@ -1,5 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.planner.adaptive.Hedge;
+import io.crosswind.planner.adaptive.Replanner;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.optimizer.PlannerOptions;
@@ -10,6 +12,7 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
@@ -17,6 +20,7 @@ import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryRequest;
 import java.time.Duration;
@@ -78,6 +82,7 @@ final class WarmUp {
             planQuery(formatQuery(TEMPLATES.get(round % TEMPLATES.size()), tables, random));
         if (round % ROUNDS_PER_EXECUTION == 0) {
           executeGeneratedRows(query);
+          reviewPlan(query);
         }
       } catch (QueryException failure) {
         // The columns that were drawn may not be comparable, and sources or nodes may be down.
@@ -110,6 +115,21 @@ final class WarmUp {
             System.nanoTime()),
         Instant.now(),
         services);
+  }
+
+  /** Reviews the plan as if each of its stages had run late and returned too many rows. */
+  private void reviewPlan(PlannedQuery query) {
+    var replanner = new Replanner(query.planSpace(), query.random(), false);
+    var graph = new StageGraph(services.membership().getLocalNode());
+    graph.adoptPlan(query.plan(), query.prediction());
+    var progress = new StageProgress(StageProgress.State.RUNNING, 1 << 20, 1 << 24, 0, 0, 1, 0);
+    for (StageEntry entry : graph.listPlanStages()) {
+      entry.applyStatus(new WorkerReport.StageStatus(entry.number, progress, 0, null, true), 0);
+    }
+    CostModel costModel = services.telemetry().getCostModel();
+    ExecutionProgress executionProgress = graph.getProgress(System.nanoTime());
+    var _ = replanner.reviewPlan(query.plan(), executionProgress, costModel, 1);
+    var _ = Hedge.findHedge(query.plan(), _ -> true, true, executionProgress, costModel);
   }
 
   private void executeGeneratedRows(PlannedQuery template) {

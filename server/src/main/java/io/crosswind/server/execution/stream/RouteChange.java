@@ -3,10 +3,12 @@ package io.crosswind.server.execution.stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first change of a stream's route.
+ * The first change of a stream's route that resent a chunk, or else the first of any kind.
  *
  * @param relay the node that the stream passes through from now on; null for the direct link
  * @param expectedNanos the shortest time in which the target has acknowledged a chunk, or 0
  * @param observedNanos the time that the oldest unacknowledged chunk had waited
+ * @param isResend whether a chunk was sent again because its route was silent or too slow
  */
-public record RouteChange(@Nullable String relay, long expectedNanos, long observedNanos) {}
+public record RouteChange(
+    @Nullable String relay, long expectedNanos, long observedNanos, boolean isResend) {}

@@ -4,6 +4,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -72,7 +73,7 @@ final class SendWindow {
   private long lastProgressNanos;
   private long newestAcknowledgedSendNanos;
 
-  private record Acknowledgement(long nanos, int byteCount) {}
+  private record Acknowledgement(long nanos, int byteCount, @Nullable String relay) {}
 
   private static final class PendingChunk {
     final StreamChunk chunk;
@@ -118,7 +119,8 @@ final class SendWindow {
         newestAcknowledgedSendNanos = pending.sentNanos;
       }
     }
-    recentAcknowledgements.add(new Acknowledgement(lastProgressNanos, pending.byteCount));
+    recentAcknowledgements.add(
+        new Acknowledgement(lastProgressNanos, pending.byteCount, pending.relay));
     recentByteCount += pending.byteCount;
     admitChunks();
   }
@@ -131,13 +133,19 @@ final class SendWindow {
 
   /** Also forgets the chunks of executions that have been released. */
   synchronized void resendOverdueChunks() {
+    forgetOldAcknowledgements();
+    Map<@Nullable String, Long> spareByteCounts = new HashMap<>();
+    recentAcknowledgements.forEach(
+        each -> spareByteCounts.merge(each.relay(), 2L * each.byteCount(), Long::sum));
     for (Iterator<PendingChunk> iterator = unacknowledged.values().iterator();
         iterator.hasNext(); ) {
       PendingChunk pending = iterator.next();
       if (pending.flow.cancellation.isCancelled()) {
         iterator.remove();
         unacknowledgedByteCount -= pending.byteCount;
-      } else if (isOverdue(pending)) {
+      } else if (isOverdue(
+          pending,
+          spareByteCounts.merge(pending.relay, (long) -pending.byteCount, Long::sum) >= 0)) {
         transmitChunk(pending);
       }
     }
@@ -148,8 +156,11 @@ final class SendWindow {
    * TCP loses a chunk only with its connection, and a second copy would slow a link that is merely
    * congested. So a chunk is overdue only if its route has changed, if the target is silent, or if
    * it should have overtaken a chunk that has been acknowledged.
+   *
+   * @param isDraining whether the chunk's route, at its recent rate, delivers it within four round
+   *     trips
    */
-  private boolean isOverdue(PendingChunk pending) {
+  private boolean isOverdue(PendingChunk pending, boolean isDraining) {
     long nowNanos = nanoClock.getAsLong();
     long ageNanos = nowNanos - pending.sentNanos;
     int backoffExponent = Math.min(pending.sendCount - 1, MAX_BACKOFF_EXPONENT);
@@ -157,7 +168,7 @@ final class SendWindow {
     if (nowNanos - pending.firstSentNanos > ROUTE_TIMEOUT_NANOS) {
       link.handleFailure();
     }
-    if ((ageNanos > (REROUTE_DELAY_NANOS + minRoundTripNanos) << backoffExponent
+    if (((!isDraining && ageNanos > (REROUTE_DELAY_NANOS + minRoundTripNanos) << backoffExponent)
             || (pending.sendCount <= MAX_BACKOFF_EXPONENT && link.isSilent(pending.relay)))
         && !Objects.equals(pending.relay, link.findRelay(pending.byteCount))) {
       return true;
@@ -176,12 +187,16 @@ final class SendWindow {
             || ageNanos > STALL_TIMEOUT_NANOS);
   }
 
-  private void admitChunks() {
+  private void forgetOldAcknowledgements() {
     long nowNanos = nanoClock.getAsLong();
     while (!recentAcknowledgements.isEmpty()
         && nowNanos - recentAcknowledgements.element().nanos() > 2 * minRoundTripNanos) {
       recentByteCount -= recentAcknowledgements.remove().byteCount();
     }
+  }
+
+  private void admitChunks() {
+    forgetOldAcknowledgements();
     admitChunks(waitingShortChunks, SHORT_STREAM_FLOOR_BYTES + recentByteCount);
     admitChunks(waitingLongChunks, LONG_STREAM_FLOOR_BYTES + recentByteCount);
   }
@@ -218,14 +233,15 @@ final class SendWindow {
     if (!flow.hasSent) {
       flow.hasSent = true;
       flow.firstRelay = pending.relay;
-    } else if (flow.routeChange == null
+    } else if ((flow.routeChange == null || (pending.sendCount > 1 && !flow.routeChange.isResend()))
         && !Objects.equals(pending.relay, flow.firstRelay)
         && (pending.sendCount > 1 || !pending.chunk.isLast())) {
       flow.routeChange =
           new RouteChange(
               pending.relay,
               minRoundTripNanos == RESEND_DELAY_NANOS ? 0 : minRoundTripNanos,
-              pending.sentNanos - unacknowledged.values().iterator().next().firstSentNanos);
+              pending.sentNanos - unacknowledged.values().iterator().next().firstSentNanos,
+              pending.sendCount > 1);
     }
   }
 }

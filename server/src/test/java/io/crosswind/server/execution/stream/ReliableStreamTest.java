@@ -170,7 +170,7 @@ class ReliableStreamTest {
     advanceClock(1);
     assertThat(link.sentChunks)
         .extracting(StreamChunk::routeChange)
-        .containsExactly(null, new RouteChange("relay", 0, TICK_NANOS));
+        .containsExactly(null, new RouteChange("relay", 0, TICK_NANOS, true));
   }
 
   @Test
