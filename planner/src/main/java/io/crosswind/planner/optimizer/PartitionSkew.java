@@ -53,6 +53,11 @@ record PartitionSkew(SourceTable busiest, Map<String, Double> sharesBySource) {
     return new PartitionSkew(busiest, shares);
   }
 
+  /** Returns a shape under which the work model learns apart from {@code shape}. */
+  static long deriveShape(long shape) {
+    return FragmentGraph.mixHashes(shape, PartitionSkew.class.getSimpleName().hashCode());
+  }
+
   double getShare(String source) {
     return sharesBySource.getOrDefault(source, 1.0);
   }

@@ -374,9 +374,15 @@ final class PlanEmitter {
 
   private long addStage(
       Site site, Operation operation, List<Input> inputs, Step step, double size) {
+    // The partitions in which a value is rare must not correct the estimate for the busiest one.
+    PartitionSkew skew = step.vertex().findSkew();
+    boolean isMinorPartition =
+        skew != null
+            && site instanceof Site.Server server
+            && !server.source().equals(skew.busiest().source());
     WorkEstimate work =
         new WorkEstimate(
-            step.shape(),
+            isMinorPartition ? PartitionSkew.deriveShape(step.shape()) : step.shape(),
             step.key(),
             scaleWork(step.prior(), size),
             scaleWork(step.expected(), size));

@@ -246,7 +246,8 @@ final class StepEvaluator {
       FragmentGraph graph, FragmentGraph.Vertex vertex, long key, long reducers, Step[] known) {
     Fragment fragment = vertex.fragment();
     // The errors of the statistics differ between frequent and rare values.
-    long shape = vertex.findSkew() == null ? vertex.shape() : ~vertex.shape();
+    long shape =
+        vertex.findSkew() == null ? vertex.shape() : PartitionSkew.deriveShape(vertex.shape());
     Map<Integer, Step> inputs = new LinkedHashMap<>();
     double inputSeconds = 0;
     for (int inputId : fragment.inputIds()) {

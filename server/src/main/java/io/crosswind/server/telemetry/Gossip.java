@@ -4,6 +4,7 @@ import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.ReportScheduler;
+import io.crosswind.planner.estimation.ShapeSharingPolicy;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.exchange.Exchange;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ final class Gossip {
   private final Exchange exchange;
   private final Membership membership;
   private final WorkModel workModel;
+  private final ShapeSharingPolicy sharingPolicy = new ShapeSharingPolicy();
   private final Map<String, Peer> peers = new HashMap<>();
 
   Gossip(Exchange exchange, Membership membership, WorkModel workModel) {
@@ -29,7 +31,9 @@ final class Gossip {
   }
 
   synchronized void shareEstimate(WorkModel.ShapeEstimate estimate) {
-    peers.values().forEach(peer -> peer.scheduler.addShape(estimate));
+    if (sharingPolicy.acceptEstimate(estimate)) {
+      peers.values().forEach(peer -> peer.scheduler.addShape(estimate));
+    }
   }
 
   /** Sends {@code node} what is due. A node that has restarted gets the whole work model. */
