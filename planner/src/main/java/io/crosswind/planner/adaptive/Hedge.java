@@ -14,22 +14,26 @@ import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A second plan to run beside the current one, where only a race tells which server ends first.
  *
  * <p>Either a statement is late for no known cause: its work, which a replica has too, or its
- * server, such as a lock. Or its server has slowed down, and a move would win if that lasts but is
- * not predicted to win by the margin of a switch.
+ * server, such as a lock. Or its server or its path has slowed down, and a move would win if that
+ * lasts but is not predicted to win by the margin of a switch.
  *
  * @param reason the expected and the observed time of the late statement
  * @param idleSeconds the expected work at the second server
- * @param lateSeconds the work that the late statement had received; infinite if load explains it
+ * @param lateSeconds the work that the late statement had received; infinite if load or the path
+ *     explains it
  */
 public record Hedge(ServerMove move, String reason, double idleSeconds, double lateSeconds) {
   private static final double MIN_LATENESS_FACTOR = 1.5;
   private static final double LATENESS_DEVIATION_COUNT = 2.5;
   private static final double MIN_LATENESS_SECONDS = 0.1;
+
+  private static final double MIN_BLOCKED_SECONDS = 0.5;
 
   /** How many times slower than the other copy a loaded server must be. */
   private static final double MIN_SLOWDOWN_RATIO = 2.5;
@@ -57,11 +61,12 @@ public record Hedge(ServerMove move, String reason, double idleSeconds, double l
         continue;
       }
       boolean isLate = isLate(dispatched, costModel);
-      if (isLate || (isOverdue && isSlowed(origin, costModel))) {
+      boolean isBlocked = isOverdue && isBlockedOnPath(dispatched, progress, costModel);
+      if (isLate || isBlocked || (isOverdue && isSlowed(origin, costModel))) {
         Prediction remainder = costModel.predictPlan(plan, progress);
         // A copy that needs longer than a late statement has already taken is unlikely to win.
         double maxSeconds =
-            isLate
+            isLate || isBlocked
                 ? remainder.seconds() + 2 * dispatched.progress().executionSeconds()
                 : remainder.p90Seconds();
         return ServerMove.streamMoves(plan, origin, progress, costModel)
@@ -70,36 +75,49 @@ public record Hedge(ServerMove move, String reason, double idleSeconds, double l
                     && !progress.repeatsFinishedWork(move.plan())
                     && move.prediction().seconds() < maxSeconds)
             .min(Comparator.comparingDouble(move -> move.prediction().objectiveSeconds()))
-            .map(move -> createHedge(plan, move, dispatched, isLate, costModel));
+            .map(move -> createHedge(plan, move, dispatched, isLate));
       }
     }
     return Optional.empty();
   }
 
   private static Hedge createHedge(
-      Plan plan, ServerMove move, DispatchedStage running, boolean isLate, CostModel costModel) {
+      Plan plan, ServerMove move, DispatchedStage running, boolean isLate) {
     double attainedSeconds = running.progress().attainedSeconds();
-    String observation =
-        isLate
-            ? String.format(Locale.ROOT, "observed %.0f ms", attainedSeconds * 1e3)
-            : String.format(
-                Locale.ROOT,
-                "observed a slowdown of %.1f",
-                costModel.getLoad(move.origin()).computeSlowdown(1));
     return new Hedge(
         move,
         String.format(
             Locale.ROOT,
-            "stage at %s: expected %.0f ms of work, %s; also run on %s",
+            "stage at %s: expected %.0f ms of work, observed %.0f ms, with %.0f ms of load and %.0f ms on the path; also run on %s",
             move.origin().server(),
             running.stage().work().expected().idleSeconds() * 1e3,
-            observation,
+            running.progress().executionSeconds() * 1e3,
+            Math.max(0, running.progress().executionSeconds() - attainedSeconds) * 1e3,
+            running.progress().networkSeconds() * 1e3,
             move.target().server()),
         plan.stages().stream()
             .filter(stage -> stage.site().equals(move.origin()))
             .mapToDouble(stage -> stage.work().expected().idleSeconds())
             .sum(),
         isLate ? attainedSeconds : Double.POSITIVE_INFINITY);
+  }
+
+  /** The link model sees no stall while a statement's parameters are being sent. */
+  private static boolean isBlockedOnPath(
+      DispatchedStage running, ExecutionProgress progress, CostModel costModel) {
+    double inputByteCount =
+        running.stage().inputs().stream()
+            .flatMap(input -> input.producerIds().stream())
+            .flatMap(id -> Stream.ofNullable(progress.stages().get(id)))
+            .mapToDouble(producer -> (double) producer.progress().byteCount())
+            .sum();
+    double expectedSeconds =
+        costModel.predictStageSeconds(
+            running.stage().site(),
+            new WorkEstimate.Work(0, (double) running.progress().byteCount(), 0),
+            inputByteCount);
+    return running.progress().networkSeconds()
+        > MIN_LATENESS_FACTOR * expectedSeconds + MIN_BLOCKED_SECONDS;
   }
 
   private static boolean isSlowed(Site.Server origin, CostModel costModel) {

@@ -23,14 +23,16 @@ public final class RemainingWork {
 
   /**
    * Returns the idle seconds of work that a stage has received, without the time that its rows have
-   * spent between server and gateway. That time is measured only when a statement ends.
+   * spent between server and gateway. Until a statement ends, that time is known only from samples.
    */
   public static double getAttainedSeconds(CostModel model, Stage stage, StageProgress progress) {
     Site site = stage.site();
     double pathSeconds =
         progress.state() == StageProgress.State.RUNNING && site instanceof Site.Server
-            ? model.predictStageSeconds(
-                site, new WorkEstimate.Work(0, (double) progress.byteCount(), 0), 0)
+            ? Math.max(
+                progress.networkSeconds(),
+                model.predictStageSeconds(
+                    site, new WorkEstimate.Work(0, (double) progress.byteCount(), 0), 0))
             : progress.networkSeconds();
     double serverSeconds = progress.executionSeconds() - pathSeconds;
     return serverSeconds <= 0

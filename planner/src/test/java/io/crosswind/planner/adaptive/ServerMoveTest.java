@@ -76,7 +76,24 @@ class ServerMoveTest {
     ExecutionProgress progress = createProgress(plan, 0.8, 0);
     assertThat(Hedge.findHedge(plan, _ -> true, false, progress, createCostModel())).isEmpty();
     Hedge hedge = Hedge.findHedge(plan, _ -> true, true, progress, createCostModel()).orElseThrow();
-    assertThat(hedge.reason()).contains("observed a slowdown of 12.0; also run on second_r1");
+    assertThat(hedge.reason()).contains("observed 800 ms").endsWith("also run on second_r1");
+  }
+
+  @Test
+  void hedgesStatementThatWaitsForItsPathLongerThanTheLinkModelExplains() {
+    Plan plan = createPlan(first);
+    var blocked = new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 2, 1.9);
+    var progress =
+        new ExecutionProgress(
+            Map.of(first.id(), new DispatchedStage(first, blocked, List.of())),
+            Map.of(),
+            Set.of(),
+            Set.of());
+    assertThat(
+            Hedge.findHedge(plan, _ -> true, true, progress, createCostModel())
+                .orElseThrow()
+                .reason())
+        .contains("1900 ms on the path");
   }
 
   @Test

@@ -207,7 +207,8 @@ final class ScanMerger {
       onStart.run();
       var rows = new MergedRows(members.size());
       SourceTiming timing =
-          snapshot.executeStatement(mergeStatements(members), rows::addBatch, cancellation);
+          snapshot.executeStatement(
+              mergeStatements(members), () -> {}, rows::addBatch, cancellation);
       if (members.size() >= MIN_JUDGED_MEMBER_COUNT) {
         synchronized (this) {
           shape.mergedSeconds = averageSeconds(shape.mergedSeconds, timing, members.size());

@@ -21,7 +21,10 @@ public interface ServerSession extends AutoCloseable {
      * or can no longer be read as of this snapshot. May be called concurrently.
      */
     SourceTiming executeStatement(
-        SourceStatement statement, Consumer<Batch> output, CancellationToken cancellation);
+        SourceStatement statement,
+        StatementListener listener,
+        Consumer<Batch> output,
+        CancellationToken cancellation);
 
     /** Returns the report, which is present once a statement has produced a row or finished. */
     Optional<SnapshotReport> findReport();

@@ -137,9 +137,17 @@ public final class SnapshotLease implements AutoCloseable {
     var partsToken = new CancellationToken();
     var hasStarted = new AtomicBoolean();
     StatementListener firstPartListener =
-        () -> {
-          if (!hasStarted.getAndSet(true)) {
-            listener.markRunning();
+        new StatementListener() {
+          @Override
+          public void markRunning() {
+            if (!hasStarted.getAndSet(true)) {
+              listener.markRunning();
+            }
+          }
+
+          @Override
+          public void recordSample(boolean isWaitingForPath) {
+            listener.recordSample(isWaitingForPath);
           }
         };
     Consumer<Batch> serialOutput =
@@ -252,7 +260,7 @@ public final class SnapshotLease implements AutoCloseable {
       CancellationToken cancellation) {
     ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
     listener.markRunning();
-    SourceTiming timing = current.executeStatement(statement, output, cancellation);
+    SourceTiming timing = current.executeStatement(statement, listener, output, cancellation);
     slot.markFinished(1);
     return timing;
   }

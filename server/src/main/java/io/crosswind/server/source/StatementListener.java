@@ -11,4 +11,12 @@ public interface StatementListener {
    * statement. Its time then says nothing about its work or about the server's load.
    */
   default void markMerged() {}
+
+  /**
+   * Called several times a second while a long statement runs.
+   *
+   * @param isWaitingForPath whether the server was waiting for the statement's parameters, or had
+   *     rows that the gateway has not received
+   */
+  default void recordSample(boolean isWaitingForPath) {}
 }

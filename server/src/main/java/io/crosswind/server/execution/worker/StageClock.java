@@ -18,6 +18,8 @@ final class StageClock implements StatementListener {
   private State state = State.WAITING;
   private long stateSinceNanos = assignedNanos;
   private double networkSeconds;
+  private int sampleCount;
+  private int pathSampleCount;
   private double attainedSeconds;
   private double storageSeconds;
 
@@ -56,6 +58,12 @@ final class StageClock implements StatementListener {
   synchronized void markFailed() {
     enterState(State.FAILED);
     state = State.FAILED;
+  }
+
+  @Override
+  public synchronized void recordSample(boolean isWaitingForPath) {
+    sampleCount++;
+    pathSampleCount += isWaitingForPath ? 1 : 0;
   }
 
   /** The gateway knows which part of the running time was a wait for a connection or a snapshot. */
@@ -97,7 +105,9 @@ final class StageClock implements StatementListener {
         getNanos(State.WAITING) / 1e9,
         getNanos(State.QUEUED) / 1e9,
         getNanos(State.RUNNING) / 1e9,
-        networkSeconds,
+        state == State.RUNNING && pathSampleCount > 0
+            ? getNanos(State.RUNNING) / 1e9 * pathSampleCount / sampleCount
+            : networkSeconds,
         storageSeconds,
         attainedSeconds);
   }

@@ -10,6 +10,7 @@ import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceStatement;
 import io.crosswind.server.source.SourceTiming;
+import io.crosswind.server.source.StatementListener;
 import io.crosswind.server.source.postgresql.SnapshotExporter.Export;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -61,7 +62,10 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
    */
   @Override
   public SourceTiming executeStatement(
-      SourceStatement statement, Consumer<Batch> output, CancellationToken cancellation) {
+      SourceStatement statement,
+      StatementListener listener,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
     long startNanos = System.nanoTime();
     List<byte[]> parameters =
         statement.inputs().stream()
@@ -73,6 +77,7 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
               session.leaseWorker(attempt == 1 && session.canShareWorker(statement), cancellation);
           var _ = cancellation.onCancel(() -> abortAfterGrace(worker, cancellation))) {
         cancellation.throwIfCancelled();
+        worker.setListener(listener);
         var pipeline =
             new StatementPipeline(
                 session.getServer(),

@@ -1,7 +1,6 @@
 package io.crosswind.server.source.postgresql;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Maps;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
@@ -11,6 +10,7 @@ import io.crosswind.server.source.SourceErrors;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -69,18 +69,26 @@ final class StatementMonitor {
               .submitCommand(
                   Command.of(SAMPLE_SQL, ArrayLiterals.encodeStrings(leasesByProcessId.keySet()))
                       .withCaching())
-              .thenAccept(result -> {
-                result
-                    .getRows()
-                    .forEach(row ->
-                        applySample(requireNonNull(leasesByProcessId.get(row.getString(0))), row));
-                recordInterval(
-                    result.getRows().stream()
-                        .filter(row -> row.getBoolean(1))
-                        .map(row -> requireNonNull(leasesByProcessId.get(row.getString(0))))
-                        .toList());
-              });
+              .thenAccept(result -> applySamples(leasesByProcessId, result.getRows()));
     }
+  }
+
+  /** A backend without a row is idle: its statement or the rest of its result is on the path. */
+  private void applySamples(Map<String, WorkerLease> sampledLeases, List<CommandResult.Row> rows) {
+    Map<String, CommandResult.Row> rowsByProcessId =
+        Maps.uniqueIndex(rows, row -> row.getString(0));
+    List<WorkerLease> blocked = new ArrayList<>();
+    sampledLeases.forEach((processId, lease) -> {
+      CommandResult.Row row = rowsByProcessId.get(processId);
+      if (row != null) {
+        applySample(lease, row);
+      }
+      lease.getListener().recordSample(row == null || row.getBoolean(1));
+      if (row == null ? lease.isReceivingRows() : row.getBoolean(1)) {
+        blocked.add(lease);
+      }
+    });
+    recordInterval(blocked);
   }
 
   synchronized SaturatedTransfer getSaturatedTransfer() {

@@ -4,6 +4,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.source.StatementListener;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * and miss it, or arrive late and hit the next one.
  */
 final class WorkerLease implements AutoCloseable {
+  private static final long MIN_RESULT_BYTE_COUNT = 64 << 10;
+
   private final Worker worker;
   private final Consumer<WorkerLease> onClose;
   private final long startNanos = System.nanoTime();
@@ -27,6 +30,8 @@ final class WorkerLease implements AutoCloseable {
   private @Nullable QueryError abortReason;
   private boolean isClosed;
   private long receivedByteCount;
+  private final long startByteCount;
+  private volatile StatementListener listener = () -> {};
   private int sampleCount;
   private int blockedSampleCount;
   private int storageSampleCount;
@@ -34,7 +39,22 @@ final class WorkerLease implements AutoCloseable {
   WorkerLease(Worker worker, Consumer<WorkerLease> onClose) {
     this.worker = worker;
     this.onClose = onClose;
-    receivedByteCount = worker.connection.getReceivedByteCount();
+    startByteCount = worker.connection.getReceivedByteCount();
+    receivedByteCount = startByteCount;
+  }
+
+  void setListener(StatementListener newListener) {
+    listener = newListener;
+  }
+
+  StatementListener getListener() {
+    return listener;
+  }
+
+  /** Returns whether the lease is open and has received more than one TCP window. */
+  synchronized boolean isReceivingRows() {
+    return !isClosed
+        && worker.connection.getReceivedByteCount() - startByteCount > MIN_RESULT_BYTE_COUNT;
   }
 
   void executePipeline(List<Command> commands) {
