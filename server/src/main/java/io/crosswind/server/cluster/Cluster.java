@@ -66,7 +66,7 @@ public final class Cluster implements AutoCloseable {
     duties = new LeaderDuties(voter, state, membership, log, placement);
     diskMonitor = new DiskMonitor(dataDirectory, System::nanoTime, membership::setDiskProblem);
     Metrics.gauge(
-        "crosswind.query_log.leader", voter, each -> each.getState().leaderTerm() > 0 ? 1 : 0);
+        "crosswind.query_log.leader", membership, each -> each.getLeaderTerm(nodeId) > 0 ? 1 : 0);
   }
 
   public Membership getMembership() {

@@ -47,6 +47,14 @@ final class ClusterState implements ReplicatedState {
     return queries.findQuery(id);
   }
 
+  /**
+   * For virtual threads, which would delay commits on a busy node if they queued for the lock. It
+   * may miss a query while a snapshot is being loaded.
+   */
+  Optional<LoggedQuery> findQueryWithoutLock(String id) {
+    return queries.findQuery(id);
+  }
+
   synchronized List<LoggedQuery> listUnfinishedQueries() {
     return queries.listUnfinishedQueries();
   }

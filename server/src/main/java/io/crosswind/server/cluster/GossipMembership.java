@@ -1,6 +1,7 @@
 package io.crosswind.server.cluster;
 
 import io.crosswind.server.cluster.raft.RaftVoter;
+import io.crosswind.server.concurrent.SerialExecutors;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,6 +44,8 @@ final class GossipMembership implements Membership {
   private final AtomicReference<GatewayTable> gateways = new AtomicReference<>(GatewayTable.EMPTY);
   private final AtomicBoolean isFetchingGateways = new AtomicBoolean();
   private final AtomicBoolean isStatusDue = new AtomicBoolean(true);
+  private final Executor listenerExecutor =
+      SerialExecutors.createExecutor("membership-listeners", 1);
   private volatile ClusterConfig config;
   private volatile boolean isStopping;
   private volatile Optional<String> diskProblem = Optional.empty();
@@ -265,12 +269,12 @@ final class GossipMembership implements Membership {
       peers.put(node, new Peer(status, System.nanoTime()));
       LOG.info("node {} is up", node);
       isStatusDue.set(true);
-      notifyListeners();
+      scheduleNotification();
     } else {
       peers.put(node, new Peer(status, previous.aliveSinceNanos()));
 
       if (previous.status().role().isDraining() != status.role().isDraining()) {
-        notifyListeners();
+        scheduleNotification();
       }
     }
     if (status.role().gatewayVersion() > getGateways().version()
@@ -291,15 +295,20 @@ final class GossipMembership implements Membership {
       }
     });
     isStatusDue.set(true);
-    notifyListeners();
+    scheduleNotification();
   }
 
-  private long getLeaderTerm(String node) {
+  long getLeaderTerm(String node) {
     return findStatus(node).map(status -> status.role().leaderTerm()).orElse(0L);
   }
 
   private Optional<GatewayTable.Assignment> findAssignment(String server) {
     return Optional.ofNullable(getGateways().assignments().get(server));
+  }
+
+  /** Listeners take locks, for which the event loop and its heartbeats must not wait. */
+  private void scheduleNotification() {
+    listenerExecutor.execute(this::notifyListeners);
   }
 
   private void notifyListeners() {

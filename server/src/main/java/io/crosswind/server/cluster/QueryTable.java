@@ -1,18 +1,22 @@
 package io.crosswind.server.cluster;
 
 import io.crosswind.server.exchange.RecordCodec;
-import java.util.ArrayList;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The logged queries by ID, in the order of their saves. Of a finished query only what finds and
- * expires it stays on the heap. Not thread-safe.
+ * expires it stays on the heap. Only {@link #findQuery} is thread-safe.
  */
 final class QueryTable {
   /** A user's {@code Idempotency-Key}. */
@@ -38,7 +42,8 @@ final class QueryTable {
       implements Row {}
 
   private final ReportArchive archive;
-  private final LinkedHashMap<String, Row> rows = new LinkedHashMap<>();
+  private final Map<String, Row> rows = new ConcurrentHashMap<>();
+  private final Deque<String> orderedIds = new ArrayDeque<>();
   private final Map<String, LoggedQuery> unfinishedQueries = new LinkedHashMap<>();
   private final Map<IdempotencyKey, String> idsByKey = new HashMap<>();
 
@@ -55,7 +60,16 @@ final class QueryTable {
   }
 
   Optional<LoggedQuery> findQuery(String id) {
-    return Optional.ofNullable(rows.get(id)).map(this::readQuery);
+    Row row = rows.get(id);
+    try {
+      return Optional.ofNullable(row).map(this::readQuery);
+    } catch (UncheckedIOException failure) {
+      if (Objects.equals(rows.get(id), row)) {
+        throw failure;
+      }
+      // The row was replaced or has expired meanwhile, and its file was deleted.
+      return findQuery(id);
+    }
   }
 
   /** Returns the query that has the idempotency key of {@code query}. */
@@ -68,7 +82,11 @@ final class QueryTable {
   }
 
   List<LoggedQuery> listRecentQueries(int maxCount) {
-    return rows.sequencedValues().reversed().stream().limit(maxCount).map(this::readQuery).toList();
+    return orderedIds.reversed().stream()
+        .limit(maxCount)
+        .map(this::getRow)
+        .map(this::readQuery)
+        .toList();
   }
 
   void putQuery(LoggedQuery query) {
@@ -85,8 +103,11 @@ final class QueryTable {
       unfinishedQueries.put(id, query);
       row = new Unfinished(query);
     }
-    if (rows.put(id, row) instanceof Finished replaced) {
-      archive.removeRecord(replaced.location());
+    Row replaced = rows.put(id, row);
+    if (replaced == null) {
+      orderedIds.add(id);
+    } else if (replaced instanceof Finished finished) {
+      archive.removeRecord(finished.location());
     }
   }
 
@@ -96,26 +117,28 @@ final class QueryTable {
   }
 
   void removeFinishedBefore(long clockMillis) {
-    for (Iterator<Row> iterator = rows.values().iterator(); iterator.hasNext(); ) {
-      if (iterator.next() instanceof Finished finished
+    for (String id : orderedIds) {
+      if (rows.get(id) instanceof Finished finished
           && finished.finishedClockMillis() < clockMillis) {
-        iterator.remove();
+        rows.remove(id);
         idsByKey.remove(finished.key());
         archive.removeRecord(finished.location());
       }
     }
+    orderedIds.removeIf(id -> !rows.containsKey(id));
   }
 
   void clear() {
     removeFinishedBefore(Long.MAX_VALUE);
     rows.clear();
+    orderedIds.clear();
     unfinishedQueries.clear();
     idsByKey.clear();
   }
 
   /** Copies one reference for each query. */
   Capture captureQueries() {
-    List<Row> capturedRows = new ArrayList<>(rows.values());
+    List<Row> capturedRows = orderedIds.stream().map(this::getRow).toList();
     archive.pinRecords();
     return new Capture() {
       @Override
@@ -128,6 +151,10 @@ final class QueryTable {
         archive.unpinRecords();
       }
     };
+  }
+
+  private Row getRow(String id) {
+    return Objects.requireNonNull(rows.get(id));
   }
 
   private LoggedQuery readQuery(Row row) {

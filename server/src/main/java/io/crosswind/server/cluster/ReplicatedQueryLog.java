@@ -137,7 +137,7 @@ final class ReplicatedQueryLog implements QueryLog {
     if (cached != null) {
       return Optional.of(cached);
     }
-    Optional<LoggedQuery> local = localState.findQuery(id);
+    Optional<LoggedQuery> local = localState.findQueryWithoutLock(id);
     if (local.isPresent() && (local.get().isFinished() || !hasQuorum())) {
       return local.map(LoggedQuery::expandQuery);
     }

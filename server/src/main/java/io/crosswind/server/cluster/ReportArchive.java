@@ -32,7 +32,7 @@ final class ReportArchive {
   /** Consecutive records, which are deleted together. */
   static final class Segment {
     private final Path file;
-    private byte @Nullable [] buffer;
+    private volatile byte @Nullable [] buffer;
     private int byteCount;
     private int liveRecordCount;
 
@@ -81,12 +81,10 @@ final class ReportArchive {
   }
 
   byte[] readRecord(Location location) {
-    synchronized (this) {
-      byte[] buffer = location.segment().buffer;
-      if (buffer != null) {
-        return Arrays.copyOfRange(
-            buffer, location.offset(), location.offset() + location.byteCount());
-      }
+    byte[] buffer = location.segment().buffer;
+    if (buffer != null) {
+      return Arrays.copyOfRange(
+          buffer, location.offset(), location.offset() + location.byteCount());
     }
     try (var file = new RandomAccessFile(location.segment().file.toFile(), "r")) {
       byte[] bytes = new byte[location.byteCount()];

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.lifecycle.AfterProperty;
@@ -136,6 +137,26 @@ class ClusterStateTest {
     assertThat(queries)
         .allMatch(
             query -> copy.findQuery(query.report().id()).orElseThrow().expandQuery().equals(query));
+  }
+
+  @Test
+  void findsReportsInMemoryAndOnDiskWhileACommandHoldsTheLock() {
+    ClusterState state = createState();
+    for (int index = 0; index < 200; index++) {
+      QueryReport report = createReport("q" + index, "n0", 1, QueryState.SUCCEEDED);
+      state.executeCommand(
+          new Command.Save(createQuery(report.id(), "n0", null).withReport(report, List.of()), 7));
+    }
+
+    synchronized (state) {
+      for (String id : List.of("q0", "q199")) {
+        assertThat(
+                CompletableFuture.supplyAsync(
+                    () -> state.findQueryWithoutLock(id).orElseThrow().getReport().id()))
+            .succeedsWithin(TestCluster.TIMEOUT)
+            .isEqualTo(id);
+      }
+    }
   }
 
   /** The memory holds only a few reports. */

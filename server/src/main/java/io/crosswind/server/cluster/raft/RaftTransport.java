@@ -3,6 +3,7 @@ package io.crosswind.server.cluster.raft;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.SerialExecutors;
 import io.crosswind.server.exchange.Exchange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,10 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -69,16 +67,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private final ElectionPolicy electionPolicy;
   private final Map<String, PipelinedLogAppender> appenders = new ConcurrentHashMap<>();
 
-  /** One thread, which keeps appends in the order of their arrival and ends when idle. */
-  private final ExecutorService appendExecutor =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          10,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(MAX_QUEUED_APPEND_COUNT),
-          Thread.ofPlatform().daemon().name("raft-append").factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final Executor appendExecutor =
+      SerialExecutors.createExecutor("raft-append", MAX_QUEUED_APPEND_COUNT);
 
   private volatile CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(null);
   private volatile @Nullable RaftServer server;

@@ -183,6 +183,10 @@ public final class RaftVoter {
             || transport.hasAppendFailed());
   }
 
+  /**
+   * Must be called on a platform thread. It takes the log's fair lock, so a virtual thread that
+   * waits for a carrier would hold up every append.
+   */
   public State getState() {
     Instance current = instance;
     if (current == null || hasFailed()) {

@@ -1,15 +1,19 @@
 package io.crosswind.server.execution.stream;
 
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.SerialExecutors;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Creates outbound streams, and keeps one send window for each target node. */
 public final class StreamSender {
+  /** A chunk whose acknowledgement is discarded is sent again. */
+  private static final int MAX_QUEUED_ACKNOWLEDGEMENT_COUNT = 100_000;
 
   private final Exchange exchange;
   private final Telemetry telemetry;
@@ -20,8 +24,11 @@ public final class StreamSender {
     this.config = config;
     this.exchange = exchange;
     this.telemetry = telemetry;
+    Executor executor =
+        SerialExecutors.createExecutor("stream-acks", MAX_QUEUED_ACKNOWLEDGEMENT_COUNT);
     exchange.registerHandler(
-        StreamChunk.Id.class, (node, id) -> getWindow(node).acknowledgeChunk(id));
+        StreamChunk.Id.class,
+        (node, id) -> executor.execute(() -> getWindow(node).acknowledgeChunk(id)));
   }
 
   /** Must be called several times a second. */
