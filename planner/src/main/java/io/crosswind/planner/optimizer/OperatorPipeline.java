@@ -75,8 +75,8 @@ record OperatorPipeline(
     boolean isWorthTrying =
         context.isRandom()
             ? (step.key() ^ context.request.options().randomPlanSeed()) % 3 != 0
-            : probe.isPresent()
-                && getInput(step, probe.get()).rows().rowCount() >= MIN_INPUT_ROW_COUNT;
+            : step.inputs().values().stream()
+                .anyMatch(input -> input.rows().rowCount() >= MIN_INPUT_ROW_COUNT);
     if (probe.isEmpty() || !isWorthTrying || context.functions.isVolatile(block)) {
       return Optional.empty();
     }
