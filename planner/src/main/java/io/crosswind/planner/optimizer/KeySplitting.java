@@ -52,6 +52,7 @@ final class KeySplitting {
             step.keys().containsKey(filter.keySourceId())
                 && filter.operand() instanceof Column column
                 && comparesBytes(context, filter)
+                && !readsKeyRange(context, step, filter)
                 && (select.grouping() == null
                     || (!select.grouping().hasSets() && select.grouping().keys().contains(column)))
                 && isIndexLookup(
@@ -61,7 +62,7 @@ final class KeySplitting {
         .max(Comparator.comparingDouble(filter -> getKeys(step, filter).getByteCount()));
   }
 
-  private static boolean comparesBytes(QueryContext context, KeyFilter filter) {
+  static boolean comparesBytes(QueryContext context, KeyFilter filter) {
     KeySource keys = context.listKeySources().get(filter.keySourceId());
     ValueType type = context.types.getType(filter.operand());
     return keys.symbol().equals("=")
@@ -69,6 +70,13 @@ final class KeySplitting {
         && keys.type().equals(Types.getBaseName(type))
         && Types.hasCanonicalText(keys.type())
         && context.types.isDeterministic(type);
+  }
+
+  /** Each part would read the whole range again. */
+  private static boolean readsKeyRange(QueryContext context, Step step, KeyFilter filter) {
+    return ClusteredLookup.findLookup(context, step, filter)
+        .filter(lookup -> getKeys(step, filter).getValues().distinctCount() >= lookup.minKeyCount())
+        .isPresent();
   }
 
   private static boolean isIndexLookup(SourceTable table, Column column, Step.Keys keys) {

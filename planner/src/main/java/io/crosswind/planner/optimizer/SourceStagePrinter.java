@@ -116,7 +116,10 @@ final class SourceStagePrinter extends StagePrinter {
             findFirstParameter(addKeyInput(filter, keys, keySource.type())), keySource.type());
     Expression operand = filter.operand();
     Expression comparison =
-        new ArrayComparison(keySource.symbol(), true, operand, Template.ofText(array));
+        ClusteredLookup.findLookup(context, step, filter)
+            .map(lookup -> lookup.createCondition(operand, array))
+            .orElseGet(() ->
+                new ArrayComparison(keySource.symbol(), true, operand, Template.ofText(array)));
     appendExpression(
         keySource.keepsNulls()
             ? new Or(

@@ -106,6 +106,17 @@ class PlanChoiceTest {
   }
 
   @Test
+  void letsSourceReadManyKeysAsARangeOnlyIfTheyAreClustered() {
+    String sqlPattern =
+        "SELECT v.page FROM users u JOIN visits v ON v.%s = u.id WHERE u.tier = 'a'";
+    assertThat(formatSourceSql(createPlan(sqlPattern.formatted("entry_id"), Set.of(), 1)))
+        .contains("cardinality($1::bigint[]) < 25000", "v.entry_id BETWEEN");
+    assertThat(formatSourceSql(createPlan(sqlPattern.formatted("hash_id"), Set.of(), 1)))
+        .contains("v.hash_id = ANY")
+        .doesNotContain("BETWEEN");
+  }
+
+  @Test
   void skipsPartitionsThatConstantsExclude() {
     assertThat(
             listSites(

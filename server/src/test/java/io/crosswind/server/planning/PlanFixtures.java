@@ -93,7 +93,7 @@ final class PlanFixtures {
                 "visits",
                 shops,
                 50_000_000,
-                "key bigint 50000000, shop text 1, visitor integer 1000000, page integer 9, day_id integer 3, zone_id integer 3"),
+                "key bigint 50000000, shop text 1, visitor integer 1000000, page integer 9, day_id integer 3, zone_id integer 3, entry_id bigint 50000000, hash_id bigint 50000000"),
             createTable(
                 "bills",
                 List.of("billing"),
@@ -113,7 +113,8 @@ final class PlanFixtures {
 
   /**
    * Each column is "name type distinct_count". Columns whose name ends in "id" are indexed, "key"
-   * is the primary key of a heap table, "day_id" is in the order of the pages, and "body" is wide.
+   * is the primary key of a heap table, "day_id" and "entry_id" are in the order of the pages, and
+   * "body" is wide.
    */
   private static LogicalTable createTable(
       String name, List<String> sources, int rowCount, String definitions) {
@@ -132,7 +133,7 @@ final class PlanFixtures {
               List.of(),
               List.of(),
               List.of(),
-              parts.get(0).equals("day_id") ? 1 : 0));
+              Set.of("day_id", "entry_id").contains(parts.get(0)) ? 1 : 0));
       if (parts.get(0).endsWith("id")) {
         indexes.add(new SourceTable.Index(List.of(parts.get(0)), false));
       }

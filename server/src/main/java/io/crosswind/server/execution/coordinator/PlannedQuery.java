@@ -37,6 +37,7 @@ record PlannedQuery(
 
   /** Plans a query against the conditions now. {@code now} is the value of {@code now()}. */
   static PlannedQuery planQuery(QueryRequest request, Instant now, CoordinatorServices services) {
+    long startNanos = System.nanoTime();
     AnalyzedQuery query = request.query();
     List<PlanningRequest.Parameter> parameters = new ArrayList<>();
     for (int index = 0; index < query.parameterTypes().size(); index++) {
@@ -72,12 +73,9 @@ record PlannedQuery(
             throw new QueryException(
                 services.catalogService().addSourceCause(failure.getError()), failure);
           }
-          return new PlannedQuery(
-              request,
-              planSpace,
-              random,
-              plan,
-              costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
+          Prediction prediction = costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED);
+          QueryMetrics.recordPlanning(System.nanoTime() - startNanos);
+          return new PlannedQuery(request, planSpace, random, plan, prediction);
         });
   }
 

@@ -28,7 +28,17 @@ final class QueryMetrics {
           .serviceLevelObjectives(0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.9, 2)
           .register(Metrics.globalRegistry);
 
+  private static final Timer PLANNING_TIME =
+      Timer.builder("crosswind.query.planning")
+          .description("Time from a query's canonical text to its plan")
+          .publishPercentileHistogram()
+          .register(Metrics.globalRegistry);
+
   private QueryMetrics() {}
+
+  static void recordPlanning(long elapsedNanos) {
+    PLANNING_TIME.record(elapsedNanos, TimeUnit.NANOSECONDS);
+  }
 
   static void recordOutcome(QueryReport report) {
     String state = report.state().name().toLowerCase(Locale.ROOT);
