@@ -41,8 +41,11 @@ public final class WorkFormulas {
   private static final double SPILLED_ROW_SECONDS = 600e-9;
   private static final double SPILLED_BYTE_SECONDS = 3e-9;
 
-  /** The build side that a node with the usual heap joins without partitioning. */
-  private static final double IN_MEMORY_BUILD_BYTES = 250e6;
+  /** High, because temporary files compete with a source's own traffic and may fill its disk. */
+  private static final double TEMPORARY_BYTE_SECONDS = 20e-9;
+
+  /** The keys or rows that a hash table is assumed to hold without spilling. */
+  private static final double MAX_IN_MEMORY_BYTES = 250e6;
 
   private WorkFormulas() {}
 
@@ -88,6 +91,14 @@ public final class WorkFormulas {
         + groupCount * GROUP_SECONDS;
   }
 
+  /** What an aggregate in PostgreSQL adds if its groups go to temporary files. */
+  public static double estimateGroupSpillSeconds(
+      double inputRowCount, double groupCount, double keyWidthBytes) {
+    return groupCount * keyWidthBytes > MAX_IN_MEMORY_BYTES
+        ? inputRowCount * (SPILLED_ROW_SECONDS + keyWidthBytes * TEMPORARY_BYTE_SECONDS)
+        : 0;
+  }
+
   /** A sort, also for a window, that keeps the first {@code keptRowCount} rows. */
   public static double estimateSortSeconds(double rowCount, double keptRowCount) {
     double comparisonCount = Math.log(2 + Math.min(rowCount, keptRowCount)) / Math.log(2);
@@ -121,7 +132,7 @@ public final class WorkFormulas {
       double inputRowCount, double buildByteCount, double probeByteCount) {
     double byteCount = buildByteCount + probeByteCount;
     return byteCount * OPERATOR_BYTE_SECONDS
-        + (buildByteCount > IN_MEMORY_BUILD_BYTES
+        + (buildByteCount > MAX_IN_MEMORY_BYTES
             ? inputRowCount * SPILLED_ROW_SECONDS + byteCount * SPILLED_BYTE_SECONDS
             : 0);
   }

@@ -286,8 +286,11 @@ final class BlockEstimator {
   private void groupRows(List<Expression> keys, int aggregateCount) {
     double[] countsByEntry = new double[states.length + 1];
     Arrays.fill(countsByEntry, 1);
+    double keyWidthBytes = 0;
     for (Expression key : keys) {
-      countsByEntry[model.findEntryIndex(key) + 1] *= estimateJoinedValues(key).distinctCount();
+      ValueEstimate values = estimateJoinedValues(key);
+      countsByEntry[model.findEntryIndex(key) + 1] *= values.distinctCount();
+      keyWidthBytes += values.widthBytes();
     }
     double combinationCount = countsByEntry[0];
     for (int i = 0; i < states.length; i++) {
@@ -300,7 +303,9 @@ final class BlockEstimator {
     if (keys.size() == 1 || combinationCount >= 0.9 * rowCount) {
       groupCount = Math.max(groupCount, Math.min(combinationCount, rowCount));
     }
-    seconds += WorkFormulas.estimateAggregateSeconds(rowCount, groupCount, aggregateCount);
+    seconds +=
+        WorkFormulas.estimateAggregateSeconds(rowCount, groupCount, aggregateCount)
+            + WorkFormulas.estimateGroupSpillSeconds(rowCount, groupCount, keyWidthBytes);
     rowCount = groupCount;
   }
 

@@ -92,6 +92,7 @@ record ClusteredLookup(long minKeyCount) {
     return KeySplitting.comparesBytes(context, filter)
         && KEY_TYPES.contains(context.listKeySources().get(filter.keySourceId()).type())
         && step.getFragment().sources().stream()
-            .map(context.request.catalog().sources()::get).allMatch(profile -> profile != null && profile.majorVersion() >= MIN_MAJOR_VERSION);
+            .map(context.request.catalog().sources()::get)
+            .allMatch(profile -> profile != null && profile.majorVersion() >= MIN_MAJOR_VERSION);
   }
 }

@@ -29,6 +29,9 @@ final class ObservationHistory {
 
   final Map<RowFamily, RowSurplus> surpluses = new HashMap<>();
 
+  /** The most that the work model has added to the idle seconds of a step of each family. */
+  final Map<RowFamily, Double> learnedExcessSeconds = new HashMap<>();
+
   final Map<Long, Double> idleSecondsByKey = new HashMap<>();
 
   /** The dispatched step of each family whose work most exceeds statistics. */

@@ -23,9 +23,11 @@ import java.util.stream.Collectors;
 /** The progress of an attempt, by the logical key of its stages. */
 final class Observations {
   private static final double MIN_SURPLUS_FACTOR = 3;
+  private static final double MIN_SHARED_EXCESS_SECONDS = 1;
 
   private final ExecutionProgress progress;
   private final Map<RowFamily, RowSurplus> surpluses;
+  private final Map<RowFamily, Double> learnedExcessSeconds;
   private final ObservedWork work;
   private final CostModel costModel;
 
@@ -36,6 +38,7 @@ final class Observations {
     this.progress = progress;
     this.costModel = costModel;
     surpluses = history.surpluses;
+    learnedExcessSeconds = history.learnedExcessSeconds;
     work = new ObservedWork(history, costModel);
     progress.stages().values().stream()
         .collect(
@@ -69,8 +72,28 @@ final class Observations {
         step.key(),
         family,
         priorSeconds,
-        learnedSeconds,
+        family == null ? learnedSeconds : shareLearnedExcess(step, priorSeconds, learnedSeconds),
         stagesByKey.getOrDefault(step.key(), Map.of()));
+  }
+
+  /**
+   * Statistics assume cached pages. A shape that has never run would therefore beat every shape
+   * that has read the same rows from disk, so it takes their excess.
+   */
+  private double shareLearnedExcess(Step step, double priorSeconds, double learnedSeconds) {
+    RowFamily family = getRowFamily(step);
+    if (learnedSeconds == priorSeconds) {
+      return priorSeconds + learnedExcessSeconds.getOrDefault(family, 0.0);
+    }
+    if (learnedSeconds - priorSeconds > MIN_SHARED_EXCESS_SECONDS) {
+      learnedExcessSeconds.merge(family, learnedSeconds - priorSeconds, Math::max);
+    }
+    return learnedSeconds;
+  }
+
+  private static RowFamily getRowFamily(Step step) {
+    long tablesHash = step.vertex().tablesHash();
+    return new RowFamily(tablesHash == 0 ? step.key() : tablesHash, step.keys().keySet());
   }
 
   /**
@@ -99,9 +122,7 @@ final class Observations {
    * the same tables without key filters.
    */
   double findRowRatio(Step step, double priorRowCount, double expectedRatio) {
-    long tablesHash = step.vertex().tablesHash();
-    RowFamily family =
-        new RowFamily(tablesHash == 0 ? step.key() : tablesHash, step.keys().keySet());
+    RowFamily family = getRowFamily(step);
     List<DispatchedStage> stages = listStagesOnce(step.key());
     double totalWeight =
         stages.stream().mapToDouble(each -> each.stage().work().prior().rowCount()).sum();

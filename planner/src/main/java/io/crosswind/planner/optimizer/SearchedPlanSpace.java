@@ -83,6 +83,15 @@ final class SearchedPlanSpace implements PlanSpace {
   @Override
   public synchronized Plan choosePlan(
       CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
+    int knownCount = history.learnedExcessSeconds.size();
+    Plan plan = searchPlan(costModel, progress, random);
+    // The steps that were evaluated before an excess was found did not take it.
+    return history.learnedExcessSeconds.size() == knownCount
+        ? plan
+        : searchPlan(costModel, progress, random);
+  }
+
+  private Plan searchPlan(CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
     ServerSelector selector = new ServerSelector(sources, costModel, progress, random);
     Observations observations = new Observations(progress, history, costModel);
     if (context.isRandom()) {

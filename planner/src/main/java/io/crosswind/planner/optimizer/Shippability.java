@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer;
 
+import com.google.common.collect.MapMaker;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.LogicalTable.Partition;
 import io.crosswind.planner.schema.SemanticResolver.Volatility;
@@ -34,6 +35,10 @@ import java.util.regex.Pattern;
 
 /** Decides whether SQL means the same at a set of sources as in the private PostgreSQL. */
 final class Shippability {
+  /** By identity. Comparing the columns of 300 partitions took 7% of a short query's planning. */
+  private static final Map<LogicalTable, List<String>> SOURCES_WITH_OTHER_TYPES =
+      new MapMaker().weakKeys().makeMap();
+
   /** STABLE functions that depend only on the settings that every stage shares. */
   private static final Set<String> PORTABLE_STABLE_FUNCTIONS =
       Set.of(
@@ -128,15 +133,23 @@ final class Shippability {
     this.context = context;
     for (TableName name : tables) {
       LogicalTable table = context.getTable(name);
+      sourcesWithOtherLocale.addAll(
+          SOURCES_WITH_OTHER_TYPES.computeIfAbsent(table, Shippability::listSourcesWithOtherTypes));
       for (Partition partition : table.partitions()) {
         SourceProfile profile = context.request.catalog().sources().get(partition.table().source());
-        if (profile == null
-            || !profile.hasLogicalLocale()
-            || !hasSameTypes(table, partition.table())) {
+        if (profile == null || !profile.hasLogicalLocale()) {
           sourcesWithOtherLocale.add(partition.table().source());
         }
       }
     }
+  }
+
+  private static List<String> listSourcesWithOtherTypes(LogicalTable table) {
+    return table.partitions().stream()
+        .map(Partition::table)
+        .filter(partition -> !hasSameTypes(table, partition))
+        .map(SourceTable::source)
+        .toList();
   }
 
   private static boolean hasSameTypes(LogicalTable table, SourceTable partition) {

@@ -2,9 +2,11 @@ package io.crosswind.server.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.local.LocalDatabase;
@@ -114,6 +116,35 @@ class PlanChoiceTest {
     assertThat(formatSourceSql(createPlan(sqlPattern.formatted("hash_id"), Set.of(), 1)))
         .contains("v.hash_id = ANY")
         .doesNotContain("BETWEEN");
+  }
+
+  @Test
+  void expectsEveryFormOfAScanToReadAsSlowlyAsTheOneThatRan() {
+    String sql =
+        "SELECT count(*) FROM visits v JOIN users u ON u.team = v.visitor WHERE v.page = 1";
+    Set<String> disabledRewrites = Set.of("semi_join_reduction", "chunking");
+    var workModel = new WorkModel();
+    for (int run = 0; run < 3; run++) {
+      Plan plan =
+          PlanFixtures.createPlanSpace(database, CATALOG, SETTINGS, sql, disabledRewrites)
+              .choosePlan(
+                  PlanFixtures.createCostModel(1, workModel),
+                  ExecutionProgress.NOT_STARTED,
+                  new SplittableRandom(1));
+      WorkEstimate work =
+          plan.stages().stream()
+              .filter(stage -> stage.site().getName().equals("far1"))
+              .findFirst()
+              .orElseThrow()
+              .work();
+      assertThat(work.expected().idleSeconds() > 50)
+          .as("run %d is expected to be slow", run)
+          .isEqualTo(run > 0);
+      var actual = new WorkEstimate.Work(work.prior().rowCount(), work.prior().byteCount(), 100);
+      for (int sample = 0; sample < 5; sample++) {
+        workModel.recordWork(work.shape(), work.prior(), actual, 1);
+      }
+    }
   }
 
   @Test

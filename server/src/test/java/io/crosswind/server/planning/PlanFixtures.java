@@ -165,6 +165,10 @@ final class PlanFixtures {
    * The source {@code billing} also has a replica in the home region, with {@code replicaSlowdown}.
    */
   static CostModel createCostModel(double replicaSlowdown) {
+    return createCostModel(replicaSlowdown, new WorkModel());
+  }
+
+  static CostModel createCostModel(double replicaSlowdown, WorkModel workModel) {
     LinkState localPath = LinkState.of(0.002, 1e8);
     ClusterState.Builder builder =
         ClusterState.builder()
@@ -179,6 +183,6 @@ final class PlanFixtures {
     NODES_BY_SOURCE.forEach((source, node) ->
         builder.addServer(
             new Site.Server(source, source, node, 0), node, LoadState.of(1, 4, 1), localPath));
-    return new ClusterCostModel("home", builder.build(), new WorkModel());
+    return new ClusterCostModel("home", builder.build(), workModel);
   }
 }

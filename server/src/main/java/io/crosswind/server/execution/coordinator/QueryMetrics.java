@@ -8,6 +8,7 @@ import io.crosswind.server.query.SwitchReport;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ final class QueryMetrics {
   private static final Timer PLANNING_TIME =
       Timer.builder("crosswind.query.planning")
           .description("Time from a query's canonical text to its plan")
+          .serviceLevelObjectives(Duration.ofMillis(20), Duration.ofMillis(100))
           .publishPercentileHistogram()
           .register(Metrics.globalRegistry);
 
