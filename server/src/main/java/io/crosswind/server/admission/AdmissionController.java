@@ -14,6 +14,7 @@ import io.crosswind.server.telemetry.Telemetry;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
 public final class AdmissionController {
   private static final double MIN_RETRY_SECONDS = 0.5;
   private static final double MAX_RETRY_SECONDS = 60;
+  private static final long MIN_TURN_TIMEOUT_MILLIS = 1_000;
 
   /** The fractions of {@code max_queue_ms} for which a refusal is reused. */
   private static final double MIN_CACHED_FRACTION = 0.05;
@@ -54,7 +56,7 @@ public final class AdmissionController {
     this.limits = limits;
     staleModel = new StaleCostModel(telemetry);
     refusals = new RefusalCache(nanoClock, isPartitionValue);
-    coordinatorLoad = new CoordinatorLoad(nanoClock, telemetry::isCpuSaturated);
+    coordinatorLoad = new CoordinatorLoad(ledger, nanoClock, telemetry::isCpuSaturated);
   }
 
   /** Returns the model by which plans are chosen and reviewed. */
@@ -64,18 +66,47 @@ public final class AdmissionController {
         : staleModel.getModel();
   }
 
+  /** Analyzes {@code sql}, unless it can be refused without that work. */
+  public <T> T runAnalysis(String user, String sql, Supplier<T> analysis) {
+    if (coordinatorLoad.isQueueFull(user, getMaxQueueSeconds())) {
+      throw refuseForCoordinator(user);
+    }
+    return prepareQuery(user, sql, analysis);
+  }
+
   /**
-   * Analyzes or plans {@code sql}, unless it can be refused without that work. Both steps are
-   * checked, because a prepared statement is planned long after its analysis.
+   * Plans {@code sql} in the turn of {@code user}. It may be refused again, because a prepared
+   * statement is planned long after its analysis.
    */
-  public <T> T prepareQuery(String user, String sql, Supplier<T> preparation) {
-    int queryCount = ledger.getQueryCount();
-    int userQueryCount = ledger.getQueryCount(user);
-    if (coordinatorLoad.isOverloaded(queryCount, userQueryCount, getMaxQueueSeconds())) {
-      throw createRefusal(
-          "this node is overloaded: it has %d unfinished queries, %d of them of user \"%s\""
-              .formatted(queryCount, userQueryCount, user),
-          getMaxQueueSeconds() / 2);
+  public <T> T runPlanning(String user, String sql, Supplier<T> planning) {
+    return prepareQuery(
+        user,
+        sql,
+        () -> {
+          try (var turn = coordinatorLoad.getQueue().requestTurn(user)) {
+            // The queue was short enough at entry, and a late refusal is worse than a late answer.
+            long timeoutMillis = Math.max(MIN_TURN_TIMEOUT_MILLIS, 2 * limits.get().maxQueueMs());
+            if (!turn.granted
+                .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
+                .join()) {
+              throw refuseForCoordinator(user);
+            }
+            return planning.get();
+          }
+        });
+  }
+
+  private QueryException refuseForCoordinator(String user) {
+    coordinatorLoad.recordRefusal();
+    return createRefusal(
+        "this node is overloaded: it has %d unfinished queries, %d of them of user \"%s\""
+            .formatted(coordinatorLoad.countQueries(), coordinatorLoad.countQueries(user), user),
+        getMaxQueueSeconds() / 2);
+  }
+
+  private <T> T prepareQuery(String user, String sql, Supplier<T> preparation) {
+    if (coordinatorLoad.isOverloaded(user, getMaxQueueSeconds())) {
+      throw refuseForCoordinator(user);
     }
     RefusalCache.Refusal refusal = refusals.findRefusal(user, sql).orElse(null);
     if (refusal == null) {

@@ -1,11 +1,17 @@
 package io.crosswind.server.admission;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** The load of this node as a coordinator, which no stage's work accounts for. */
+/**
+ * The load of this node as a coordinator, which no stage's work accounts for. A burst runs
+ * unthrottled. From the first refusal until the refusals end, the node is throttled: a {@link
+ * ConcurrencyLimit} holds queries in the {@link PlanningQueue}, and that queue stays short.
+ */
 final class CoordinatorLoad {
   /** Bounds memory and threads, whatever the predictions say. */
   static final int MAX_QUERY_COUNT = 4000;
@@ -13,22 +19,37 @@ final class CoordinatorLoad {
   /** A burst of this many queries is never refused for the coordinator's sake. */
   static final int MIN_REFUSED_QUERY_COUNT = 256;
 
-  private static final int PREPARING_QUERIES_PER_CORE = 32;
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int MAX_PREPARING_COUNT = MIN_REFUSED_QUERY_COUNT + 32 * CORE_COUNT;
   private static final double RATE_WINDOW_SECONDS = 3;
 
-  private final int maxPreparingCount =
-      MIN_REFUSED_QUERY_COUNT
-          + PREPARING_QUERIES_PER_CORE * Runtime.getRuntime().availableProcessors();
+  /** A throttled node prepares the queries of this fraction of {@code max_queue_ms}. */
+  private static final double THROTTLED_QUEUE_FRACTION = 0.15;
+
+  private static final int MIN_THROTTLED_PREPARING_COUNT = 16;
+  private static final Duration THROTTLE_DURATION = Duration.ofSeconds(2);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(10);
+
+  private final UserLedger ledger;
+  private final PlanningQueue queue;
   private final AtomicInteger preparingCount = new AtomicInteger();
   private final LongSupplier nanoClock;
   private final BooleanSupplier isCpuSaturated;
   private double completionsPerSecond;
   private long updateNanos;
+  private long throttleEndNanos;
+  private volatile boolean isThrottled;
 
-  CoordinatorLoad(LongSupplier nanoClock, BooleanSupplier isCpuSaturated) {
+  CoordinatorLoad(UserLedger ledger, LongSupplier nanoClock, BooleanSupplier isCpuSaturated) {
+    this.ledger = ledger;
     this.nanoClock = nanoClock;
     this.isCpuSaturated = isCpuSaturated;
+    queue = new PlanningQueue(4 + 2 * CORE_COUNT, ledger::getQueryCount);
     updateNanos = nanoClock.getAsLong();
+  }
+
+  PlanningQueue getQueue() {
+    return queue;
   }
 
   <T> T runPreparation(Supplier<T> preparation) {
@@ -40,28 +61,84 @@ final class CoordinatorLoad {
     }
   }
 
-  synchronized void recordCompletion() {
-    completionsPerSecond = getCompletionsPerSecond() + 1 / RATE_WINDOW_SECONDS;
+  void recordCompletion() {
+    synchronized (this) {
+      completionsPerSecond = getCompletionsPerSecond() + 1 / RATE_WINDOW_SECONDS;
+    }
+    queue.grantTurns();
+  }
+
+  synchronized void recordRefusal() {
+    throttleEndNanos = System.nanoTime() + THROTTLE_DURATION.toNanos();
+    if (!isThrottled) {
+      isThrottled = true;
+      Thread.ofVirtual().name("coordinator-throttle").start(this::adaptConcurrency);
+    }
+  }
+
+  int countQueries() {
+    return ledger.getQueryCount() + preparingCount.get();
+  }
+
+  int countQueries(String user) {
+    return ledger.getQueryCount(user) + queue.getWaitingCount(user);
   }
 
   /**
-   * Returns whether the node should take no further query of a user. While the CPU is the
-   * bottleneck, Little's law turns half of {@code maxQueueSeconds} into a number of queries. A user
-   * with few unfinished queries is admitted beyond that number.
+   * Returns whether the node should take no further query of {@code user}. While the CPU is the
+   * bottleneck, Little's law turns half of {@code maxQueueSeconds} into a number of queries.
    */
-  boolean isOverloaded(int queryCount, int userQueryCount, double maxQueueSeconds) {
-    int totalCount = queryCount + preparingCount.get();
+  boolean isOverloaded(String user, double maxQueueSeconds) {
+    int totalCount = countQueries();
     if (totalCount < MIN_REFUSED_QUERY_COUNT) {
       return false;
     }
-    double allowance = userQueryCount < totalCount / 20 ? 1.25 : 1;
+    double allowance = computeAllowance(user);
     return totalCount * 1.25 >= MAX_QUERY_COUNT * allowance
-        || preparingCount.get() >= maxPreparingCount * allowance
+        || preparingCount.get() >= MAX_PREPARING_COUNT * allowance
         || (totalCount
                 >= allowance
                     * Math.max(
                         MIN_REFUSED_QUERY_COUNT, getCompletionsPerSecond() * maxQueueSeconds / 2)
             && isCpuSaturated.getAsBoolean());
+  }
+
+  /** Returns whether the node is throttled and has enough queries that wait for their turn. */
+  boolean isQueueFull(String user, double maxQueueSeconds) {
+    return isThrottled
+        && preparingCount.get()
+            >= computeAllowance(user)
+                * Math.max(
+                    MIN_THROTTLED_PREPARING_COUNT,
+                    getCompletionsPerSecond() * THROTTLED_QUEUE_FRACTION * maxQueueSeconds);
+  }
+
+  /** A user with few of the unfinished queries is admitted beyond the limits. */
+  private double computeAllowance(String user) {
+    return countQueries(user) < Math.max(3, countQueries() / 20) ? 1.25 : 1;
+  }
+
+  private void adaptConcurrency() {
+    var limit = new ConcurrencyLimit(queue.getStartedCount());
+    do {
+      long startNanos = System.nanoTime();
+      Uninterruptibles.sleepUninterruptibly(SAMPLE_INTERVAL);
+      long elapsedNanos = System.nanoTime() - startNanos;
+      queue.setMaxStartedCount(
+          limit.updateLimit(
+              elapsedNanos / 1e9,
+              (elapsedNanos - SAMPLE_INTERVAL.toNanos()) / 1e9,
+              queue.getStartedCount()));
+    } while (!tryEndThrottle());
+  }
+
+  private synchronized boolean tryEndThrottle() {
+    if (throttleEndNanos - System.nanoTime() > 0) {
+      return false;
+    }
+    isThrottled = false;
+    queue.setMaxStartedCount(Integer.MAX_VALUE);
+    return true;
   }
 
   private synchronized double getCompletionsPerSecond() {

@@ -92,7 +92,7 @@ class AdmissionControllerTest {
       QueryError error =
           catchThrowableOfType(
                   QueryException.class,
-                  () -> admission.prepareQuery("ann", "SELECT 99", () -> "prepared"))
+                  () -> admission.runAnalysis("ann", "SELECT 99", () -> "prepared"))
               .getError();
       assertThat(error.sqlState()).isEqualTo("53000");
       assertThat(error.retryAfterMillis()).isBetween(5000L, 16_000L);
@@ -100,7 +100,7 @@ class AdmissionControllerTest {
     }
     assertThat(hints).hasSizeGreaterThan(10);
     nowNanos.addAndGet(Duration.ofSeconds(4).toNanos());
-    assertThat(admission.prepareQuery("ann", "SELECT 99", () -> "prepared")).isEqualTo("prepared");
+    assertThat(admission.runAnalysis("ann", "SELECT 99", () -> "prepared")).isEqualTo("prepared");
   }
 
   @Test
@@ -142,12 +142,12 @@ class AdmissionControllerTest {
     nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
 
     assertThat(
-            admission.prepareQuery(
+            admission.runAnalysis(
                 "ann",
                 "SELECT 2",
                 () -> findRefusal("ann", "SELECT 3", createPlan(CRM, 0.25, 100))))
         .isNotNull();
-    assertThat(admission.prepareQuery("ann", "SELECT 4", () -> "prepared")).isEqualTo("prepared");
+    assertThat(admission.runAnalysis("ann", "SELECT 4", () -> "prepared")).isEqualTo("prepared");
   }
 
   @Test
@@ -191,7 +191,7 @@ class AdmissionControllerTest {
   private QueryError findRefusal(String user, String sql, Plan plan) {
     try {
       reservations.add(
-          admission.admitQuery(user, sql, admission.prepareQuery(user, sql, () -> plan)));
+          admission.admitQuery(user, sql, admission.runPlanning(user, sql, () -> plan)));
       return null;
     } catch (QueryException refusal) {
       return refusal.getError();

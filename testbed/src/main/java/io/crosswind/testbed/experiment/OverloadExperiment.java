@@ -2,18 +2,23 @@ package io.crosswind.testbed.experiment;
 
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Maps;
 import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.benchmark.Trace;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.fleet.CrosswindNode;
+import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.process.Parallel;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Measures the cluster's capacity, then offers multiples of it from all nodes. */
 record OverloadExperiment(Session session) {
@@ -21,6 +26,7 @@ record OverloadExperiment(Session session) {
   private static final int RETRYING_CLIENT_COUNT = 20;
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final Pattern RETRY_HINT = Pattern.compile("retry_after_ms=(\\d+)");
+  private static final Pattern ERROR_DETAILS = Pattern.compile("(?s)^ERROR: | \"[^\"]*\"|[:\n].*");
   private static final double MAX_QUEUE_MILLIS = 10_000;
   private static final double RECOVERY_DELAY_SECONDS = 10;
   private static final double RECOVERY_SECONDS = 5;
@@ -43,14 +49,33 @@ record OverloadExperiment(Session session) {
       CompletableFuture<List<Integer>> attemptCounts = startRetryingClients(startSeconds + seconds);
       CompletableFuture<List<Session.Execution>> recovery =
           startRecoveryProbes(startSeconds + seconds);
+      CompletableFuture<Double> busyCoreCount = startSourceCpuMeter(startSeconds, seconds);
       List<Session.Execution> executions = session.runTrace(nodes, trace);
       printOverload(
           multiple, executions, computeGoodput(executions, startSeconds, seconds) / capacity);
+      System.out.printf("  the busiest source server used %.2f cores%n", busyCoreCount.join());
       System.out.println(
           "  attempts of clients that honor the hint (0: not answered): " + attemptCounts.join());
       System.out.println(
           "  from 10 s after the last arrival: " + Session.formatSummary(recovery.join()));
     }
+  }
+
+  /** Measures over the interval of {@link #computeGoodput}. */
+  private CompletableFuture<Double> startSourceCpuMeter(double startSeconds, double seconds) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          session.sleepUntil(startSeconds + seconds / 3);
+          Map<PostgresServer, Double> startCpuSeconds =
+              Maps.toMap(session.getFleet().getServers(), PostgresServer::readCpuSeconds);
+          session.sleepUntil(startSeconds + seconds);
+          return computePercentile(
+                  100,
+                  startCpuSeconds.entrySet(),
+                  start -> start.getKey().readCpuSeconds() - start.getValue())
+              / (seconds * 2 / 3);
+        },
+        Thread::startVirtualThread);
   }
 
   private CompletableFuture<List<Session.Execution>> startRecoveryProbes(double endSeconds) {
@@ -122,10 +147,16 @@ record OverloadExperiment(Session session) {
         refused.size(),
         1000 * computePercentile(50, refusedAtHome, Session.Execution::seconds),
         1000 * computePercentile(99, refusedAtHome, Session.Execution::seconds));
-    executions.stream()
-        .filter(execution -> execution.findTiming() == null && !execution.isRefused())
-        .findFirst()
-        .ifPresent(execution -> System.out.println("  first failure: " + execution.outcome()));
+    System.out.println(
+        "  causes: "
+            + executions.stream()
+                .map(Session.Execution::outcome)
+                .flatMap(outcome ->
+                    outcome instanceof QueryOutcome.Failed failed
+                        ? Stream.of(failed.message())
+                        : Stream.empty())
+                .map(message -> ERROR_DETAILS.matcher(message).replaceAll(""))
+                .collect(ImmutableMultiset.toImmutableMultiset()));
   }
 
   /**

@@ -57,8 +57,10 @@ record SourceImpactExperiment(Session session, int seconds, double queriesPerHou
     for (int round = 0; round < ROUND_COUNT; round++) {
       session.runClosedLoop(nodes, 1, REJOIN_SECONDS, session::drawQuery);
       latencies.clear();
+      double endSeconds = session.readSeconds() + seconds;
       List<Session.Execution> executions =
           session.runTrace(nodes, session.generateTrace(Scenario.STEADY, seconds, queriesPerHour));
+      session.sleepUntil(endSeconds);
       printLatencies("with Crosswind (%s)".formatted(Session.formatSummary(executions)), latencies);
       nodes.forEach(CrosswindNode::pause);
       latencies.clear();

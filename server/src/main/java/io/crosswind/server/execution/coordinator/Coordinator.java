@@ -157,7 +157,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   @Override
   public AnalyzedQuery admitAnalysis(String user, String sql, Supplier<AnalyzedQuery> analysis) {
     try {
-      return services.admission().prepareQuery(user, sql, analysis);
+      return services.admission().runAnalysis(user, sql, analysis);
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
@@ -211,7 +211,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
           PlannedQuery.planWhenReachable(() ->
               services
                   .admission()
-                  .prepareQuery(
+                  .runPlanning(
                       request.user(), sql, () -> PlannedQuery.planQuery(request, now, services)));
       reservation = services.admission().admitQuery(request.user(), sql, query.plan());
     } catch (QueryException failure) {
