@@ -112,3 +112,13 @@ writer and returns none; a later one returns the finished snapshot's.
 Dropping old reports was not an option, since an acknowledged ID must be known. All but the newest 32 MiB move to files that
 are never synced, because the snapshot and the log can rebuild them. About 330 bytes a query stay on the heap, and a voter
 whose index would pass a quarter of its heap makes the cluster refuse new queries.
+
+## Upgrading from 0.1.0
+
+Messages between nodes are encoded positionally, and an old node cannot skip a component or a command that it does not know. Stages,
+heartbeats and log commands have all gained some. A rolling upgrade would need both forms of each and a switch once every node is new.
+The protocol version was raised instead, so that mixed nodes refuse each other; at most one of the two groups has a quorum.
+
+Stored data stays readable. `UpgradeTest` opens a data directory that `f5ad780` wrote. On five running nodes of that build with 60 finished
+queries and 40,096 result rows, one upgraded node reported no quorum while the old ones went on. After all were stopped and upgraded,
+every node returned every report and page unchanged, all 60 idempotency keys held, and a query that was running succeeded in attempt 2.

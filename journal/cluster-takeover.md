@@ -28,9 +28,29 @@ Of what remains, 2.5 s is the failure detector, which a congested link must not 
 | Ratis's timeouts of 1.5 to 2.5 s | Not run alone. A follower sleeps a whole timeout before it checks, so it may need two. |
 | The first live voter, once (`f5ad780`) | Loses whenever its log is behind, and then nobody can be asked again |
 | The voter with the newest log, by gossiped positions (`4b29fcf`, removed in `3bdf250`) | A wrong guess: it spoiled 3 of the 4 elections that were examined. A deaf leader keeps appending, so the positions were stale, and after a kill both voters believed that they were the newest. |
-| **Each voter in turn, a round trip and a half apart, up to three times** | Chosen. It needs no knowledge of logs, and a lost election costs one turn. The request goes through a private method of Ratis, which a test covers. |
+| Each voter in turn, a round trip and a half apart, up to three times (`3bdf250`) | It needs no knowledge of logs, and on idle cores a lost election costs one turn. On busy ones a vote outlasted a turn, and two voters interrupted each other: three campaigns and 3.3 s from detection to the first claim in one run, ten campaigns in another. A node that was being cut off also raised its term when it lost the leader a moment before the other voter. |
+| **In turn, but only once a majority has announced that it knows no leader, longest log first** | Chosen. It is a pre-vote over gossip. A position is announced after the leader was lost, so it is not stale as in `4b29fcf`. A voter that is a candidate, or has voted in this term, leaves the outcome to Ratis's timeouts. It costs half a round trip. |
+
+The request to campaign goes through a private method of Ratis, which a test covers.
 
 Shorter Ratis timeouts were not tried: the same setting makes a leader step down on a congested link.
+
+## Virtual threads in a lock's queue
+
+With the whole checker on four saturated cores, takeovers took up to 25 s. Nodes that no fault had touched were declared dead for
+2 to 5 s, their queries ran again and added load, and four reached their fifth attempt and failed. The first guess was garbage
+collection, but a log of safepoints showed none of a second. A flight recording of platform threads that waited 200 ms for a lock
+showed the cause within 70 s. A released lock wakes the first waiter; if that is a virtual thread, it waits for a carrier, and
+everything behind it waits too.
+
+| Lock | Virtual thread | Blocked | Longest wait | Change |
+|---|---|---|---|---|
+| The Raft log's fair lock | A metrics scrape, for the leader gauge: the only such caller in the code | Appends, heartbeats and commits | 7.2 s | The gauge reads the gossiped status |
+| The replicated state | Each read of a report | The status, takeovers and applying commits | 1.8 s | These reads take no lock |
+| A stream's send window | Each sender | The event loop, and so the failure detector's heartbeats | 1.0 s | Acknowledgements and membership listeners have threads of their own |
+
+Claims went through a pool of 256 threads, one log entry each, and finished 0.4 to 0.6 s after the gateway change that began with them.
+One entry now holds up to 600.
 
 ## Adopting stages
 

@@ -31,6 +31,10 @@ Three mechanisms were disabled in turn, in a scratch build:
 | The log accepts a final state from any attempt, at any time | 8 pauses and isolations | 7 `SINGLE_OUTCOME`, 6 `DURABLE_RESULT` and 6 `REPORTED_SNAPSHOT` in 476 |
 | A resent chunk is appended again | 12 pauses and link faults | 2 `EXACT_ROWS` in 1,012; one export had 64,308 rows for 40,000 |
 
+Repeated on `21d587e`, after hedges, merged scans and adoption had been added, each was caught again: 15 `EXACT_ROWS` and 44
+`REPORTED_SNAPSHOT` in 93 queries; 14 `SINGLE_OUTCOME`, 8 `DURABLE_RESULT`, 7 `REPORTED_SNAPSHOT` and 1 `EXACT_ROWS` in 584 over 6 faults;
+and 1 `EXACT_ROWS` in 1,067 over 12 faults, an export of 93,056 rows for 80,000.
+
 The fencing check relies on a second client that stays with the first coordinator through its pause.
 
 ## What it found in the server
