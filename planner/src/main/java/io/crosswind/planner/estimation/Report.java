@@ -42,6 +42,7 @@ public sealed interface Report {
    *
    * @param path from the server to the sender; down if the server is unreachable
    * @param slowdown the slowdown to display
+   * @param backlogFactor the factor that has fitted the backlog of {@code load} to its drain rate
    */
   record ServerReport(
       String server,
@@ -51,7 +52,8 @@ public sealed interface Report {
       float slowdown,
       int runningCount,
       int queuedCount,
-      float ageSeconds)
+      float ageSeconds,
+      float backlogFactor)
       implements Report {
     @Override
     public String getSubject() {

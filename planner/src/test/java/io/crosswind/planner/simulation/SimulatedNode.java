@@ -222,7 +222,7 @@ final class SimulatedNode {
       reports.add(
           site instanceof Site.Server server
               ? new Report.ServerReport(
-                  server.server(), load, SimulatedCluster.SERVER_PATH, false, 1, 0, 0, 0)
+                  server.server(), load, SimulatedCluster.SERVER_PATH, false, 1, 0, 0, 0, 1)
               : new Report.NodeReport(load));
     });
     return reports;

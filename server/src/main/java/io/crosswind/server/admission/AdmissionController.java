@@ -127,7 +127,7 @@ public final class AdmissionController {
     ClusterCostModel model = telemetry.getCostModel();
     double maxQueueSeconds = getMaxQueueSeconds();
     List<WaitPredictor.Wait> waits =
-        new WaitPredictor(model, ledger, user, maxQueueSeconds).listWaits(plan);
+        new WaitPredictor(model, telemetry, ledger, user, maxQueueSeconds).listWaits(plan);
     refusals.recordPlan(sql, plan);
     for (WaitPredictor.Wait wait : waits) {
       double maxWaitSeconds = overloads.getMaxWaitSeconds(wait.resource(), maxQueueSeconds);

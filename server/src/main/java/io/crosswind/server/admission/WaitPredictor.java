@@ -8,6 +8,7 @@ import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.Route;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.server.telemetry.Telemetry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +17,11 @@ import java.util.Map;
 
 /** Predicts how long one user's new query would wait behind other queries at each resource. */
 record WaitPredictor(
-    ClusterCostModel model, UserLedger ledger, String user, double maxQueueSeconds) {
+    ClusterCostModel model,
+    Telemetry telemetry,
+    UserLedger ledger,
+    String user,
+    double maxQueueSeconds) {
   /**
    * Only the start of a stage, this fraction of {@code max_queue_ms}, counts. That a long stage
    * then shares its site is a slower execution, which the estimate covers, and not a wait.
@@ -55,7 +60,7 @@ record WaitPredictor(
     LoadState load = model.getLoad(site);
     double waitSeconds = computeWait(load, idleSeconds);
     if (waitSeconds <= OverloadTracker.OVERLOAD_WAIT_FRACTION * maxQueueSeconds
-        || site instanceof Site.Node) {
+        || !(site instanceof Site.Server server)) {
       return waitSeconds;
     }
     UserLedger.Usage usage = ledger.getUsage(user, resource, 1);
@@ -65,8 +70,8 @@ record WaitPredictor(
     for (Backlog.Group group : usage.ownBacklog().groups()) {
       competitors.add(new Backlog.Group(group.stageCount() * userCount, group.idleSeconds()));
     }
-    return Math.min(
-        waitSeconds, computeWait(load.withBacklog(new Backlog(competitors)), idleSeconds));
+    Backlog backlog = new Backlog(competitors).scaleStageCounts(telemetry.getBacklogFactor(server));
+    return Math.min(waitSeconds, computeWait(load.withBacklog(backlog), idleSeconds));
   }
 
   /** The sender reports only its send window; the rest of the backlog is this coordinator's own. */

@@ -198,6 +198,15 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   }
 
   @Override
+  public double getBacklogFactor(Site.Server server) {
+    synchronized (view) {
+      return view.findServer(server.node(), server.server())
+          .map(received -> received.report().backlogFactor())
+          .orElse(1f);
+    }
+  }
+
+  @Override
   public boolean isCpuSaturated() {
     return schedulerDelay.isSaturated();
   }

@@ -13,15 +13,18 @@ final class DrainCalibration {
   private DrainCalibration() {}
 
   static ServerReport calibrateReport(ServerReport report, double drainSlowdown) {
+    LoadState load = report.load();
+    double factor = computeBacklogFactor(load, drainSlowdown);
     return new ServerReport(
         report.server(),
-        calibrateLoad(report.load(), drainSlowdown),
+        load.withBacklog(load.backlog().scaleStageCounts(factor)),
         report.path(),
         report.isLagging(),
         report.slowdown(),
         report.runningCount(),
         report.queuedCount(),
-        report.ageSeconds());
+        report.ageSeconds(),
+        (float) factor);
   }
 
   /**
@@ -29,18 +32,17 @@ final class DrainCalibration {
    *
    * @param drainSlowdown the measured seconds per idle second of queued work, or 0 if unknown
    */
-  static LoadState calibrateLoad(LoadState load, double drainSlowdown) {
+  private static double computeBacklogFactor(LoadState load, double drainSlowdown) {
     double stageCount = load.backlog().countStages();
     int slotCount = load.slotCount();
     if (drainSlowdown == 0 || stageCount <= slotCount) {
-      return load;
+      return 1;
     }
     double correction =
         Math.clamp(
             drainSlowdown * load.backlog().sumIdleSeconds() / (load.predictDrainSeconds() + 1e-12),
             1 / MAX_CORRECTION_FACTOR,
             MAX_CORRECTION_FACTOR);
-    double factor = (slotCount + (stageCount - slotCount) * correction) / stageCount;
-    return load.withBacklog(load.backlog().scaleStageCounts(factor));
+    return (slotCount + (stageCount - slotCount) * correction) / stageCount;
   }
 }

@@ -121,7 +121,8 @@ final class ServerMonitor {
         (float) site.getSlowdown(nowSeconds),
         activity.runningCount(),
         activity.queuedCount(),
-        (float) path.getAgeSeconds(server));
+        (float) path.getAgeSeconds(server),
+        1);
   }
 
   synchronized long getChangeCount() {

@@ -4,6 +4,7 @@ import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 
 /** What query execution reports to the models, and what it asks of them. */
@@ -44,6 +45,9 @@ public interface Telemetry {
 
   /** Records the time from arrival to the last row of a query that succeeded. */
   void recordQuery(QueryEstimate estimate, double actualSeconds);
+
+  /** Returns the factor by which the measured drain rate has scaled the backlog of a server. */
+  double getBacklogFactor(Site.Server server);
 
   /** Returns whether threads of this node have been waiting for a core over the last second. */
   boolean isCpuSaturated();

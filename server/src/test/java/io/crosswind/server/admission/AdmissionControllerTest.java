@@ -78,6 +78,17 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void scalesUsersOwnBacklogByTheDrainRate() {
+    Plan plan = createPlan(ORDERS, 0.25, 100);
+    var _ = admitUntilRefusal("ann", plan);
+    for (int index = 0; index < 3; index++) {
+      assertThat(findRefusal("bob", "SELECT 1", plan)).isNull();
+    }
+    telemetry.backlogFactor = 4;
+    assertThat(findRefusal("bob", "SELECT 1", plan)).isNotNull();
+  }
+
+  @Test
   void admitsLongStageBesideAnotherLongStage() {
     Plan plan = createPlan(ORDERS, 1e9, 100);
     assertThat(findRefusal("ann", "SELECT 1", plan)).isNull();

@@ -7,6 +7,7 @@ import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.telemetry.ClusterStatus;
 import io.crosswind.server.telemetry.StageTracker;
@@ -21,6 +22,7 @@ final class FixedTelemetry implements Telemetry {
   final ClusterState.Builder cluster = ClusterState.builder().setCompressionRatio(1);
   final List<Stage> reservedStages = new ArrayList<>();
   boolean isCpuSaturated;
+  double backlogFactor = 1;
 
   @Override
   public ClusterCostModel getCostModel() {
@@ -51,6 +53,11 @@ final class FixedTelemetry implements Telemetry {
   public StageReservation reserveStage(Stage stage) {
     reservedStages.add(stage);
     return () -> reservedStages.remove(stage);
+  }
+
+  @Override
+  public double getBacklogFactor(Site.Server server) {
+    return backlogFactor;
   }
 
   @Override
