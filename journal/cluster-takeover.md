@@ -16,6 +16,7 @@ Seconds from the fault to the first claim in the leader's log. Three nodes 80 ms
 | A leader with a full disk tried to transfer its role, and its election thread died when it could not write the term | 16.3 s | A node that cannot write stops its voter | New leader after 0.7 s |
 | A node whose incoming packets were dropped stayed alive for its peers: it sends on 16 connections until each window is full | Declared dead after 4.3 and 7.1 s | A peer counts only while it echoes heartbeats or acknowledges frames | 2.4 to 2.7 s |
 | The first voter to campaign had the shorter log. Ratis accepts a request to campaign only in the term of the last entry, so the other had to wait for its random timeout. | 5.2 and 5.8 s after a detection at 2.6 s; 3.7 s after a kill | See the next section | 2.8 and 3.8 s; 0.7 s after a kill |
+| A leader that received nothing counted the other nodes as failed before Ratis made it step down. It could still send, so its claims on their queries were committed later. | A query failed after five attempts; the returning node logged takeovers from a healthy one | The leader acts only while a majority has answered within 1.6 s | Not measured by itself |
 | A follower that returned from a partition waited 3 s for a lost probe | A second fault in that time committed nothing for 2 s (inferred from the logs) | A heartbeat's reply shows the loss | Not measured by itself |
 
 The first cause probably also explains the 22 and 24 s of earlier runs that were blamed on a truncated snapshot alone.

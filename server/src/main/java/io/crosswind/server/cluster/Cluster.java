@@ -138,7 +138,9 @@ public final class Cluster implements AutoCloseable {
         () -> {
           RaftVoter.State raft = voter.getState();
           try {
-            if (raft.leaderTerm() > 0) {
+            // A leader that receives nothing counts every other node as failed. It can still send
+            // entries, and the next leader would commit its takeovers.
+            if (raft.leaderTerm() > 0 && voter.hasResponsiveMajority(raft.voters())) {
               task.run(raft);
             }
           } catch (IOException | QueryException failure) {

@@ -9,6 +9,7 @@ import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.RecordCodec;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
@@ -92,10 +93,12 @@ final class LogService {
   }
 
   private Queries findQuery(String id) {
-    if (state.findQuery(id).isEmpty()) {
+    Optional<LoggedQuery> query = state.findQueryWithoutLock(id);
+    if (query.isEmpty()) {
       // A deposed leader does not have the newest queries, and cannot commit.
       commitCommand(new Command.Barrier(ThreadLocalRandom.current().nextLong()));
+      query = state.findQuery(id);
     }
-    return new Queries(state.findQuery(id).map(LoggedQuery::expandQuery).stream().toList());
+    return new Queries(query.map(LoggedQuery::expandQuery).stream().toList());
   }
 }

@@ -61,6 +61,10 @@ final class PipelinedLogAppender extends LogAppenderBase {
     this.transport = transport;
   }
 
+  boolean isFollowerResponsive() {
+    return getFollower().getLastRpcResponseTime().elapsedTimeMs() < 4 * HEARTBEAT_INTERVAL_MILLIS;
+  }
+
   boolean isFollowerCurrent() {
     return getFollower().getLastRpcResponseTime().elapsedTimeMs() < 2 * HEARTBEAT_INTERVAL_MILLIS
         && getFollower().getNextIndex() >= getRaftLog().getLastCommittedIndex()

@@ -91,6 +91,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     server = startedServer;
   }
 
+  boolean isFollowerResponsive(String follower) {
+    PipelinedLogAppender appender = appenders.get(follower);
+    return appender != null && appender.isFollowerResponsive();
+  }
+
   boolean isFollowerCurrent(String follower) {
     PipelinedLogAppender appender = appenders.get(follower);
     return appender != null && appender.isFollowerCurrent();

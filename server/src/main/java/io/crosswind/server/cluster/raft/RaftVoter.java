@@ -210,6 +210,16 @@ public final class RaftVoter {
   }
 
   /**
+   * On the leader, returns whether a majority of {@code voters} has answered a recent heartbeat.
+   */
+  public boolean hasResponsiveMajority(Set<String> voters) {
+    return voters.stream()
+            .filter(node -> node.equals(localId.toString()) || transport.isFollowerResponsive(node))
+            .count()
+        > voters.size() / 2;
+  }
+
+  /**
    * On the leader, returns whether {@code node} answers and could take over without a long wait.
    */
   public boolean isFollowerCurrent(String node) {
