@@ -62,13 +62,13 @@ public record Hedge(ServerMove move, String reason, double idleSeconds, double l
       }
       boolean isLate = isLate(dispatched, costModel);
       boolean isBlocked = isOverdue && isBlockedOnPath(dispatched, progress, costModel);
-      if (isLate || isBlocked || (isOverdue && isSlowed(origin, costModel))) {
+      if (isLate || isBlocked || isSlowed(origin, costModel)) {
         Prediction remainder = costModel.predictPlan(plan, progress);
         // A copy that needs longer than a late statement has already taken is unlikely to win.
         double maxSeconds =
             isLate || isBlocked
                 ? remainder.seconds() + 2 * dispatched.progress().executionSeconds()
-                : remainder.p90Seconds();
+                : (isOverdue ? remainder.p90Seconds() : remainder.seconds()) - MIN_LATENESS_SECONDS;
         return ServerMove.streamMoves(plan, origin, progress, costModel)
             .filter(move ->
                 isAllowed.test(move.plan())

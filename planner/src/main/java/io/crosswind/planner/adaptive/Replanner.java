@@ -150,12 +150,14 @@ public final class Replanner {
             && (isSearchDue(elapsedSeconds) || ranges.isLate(elapsedSeconds)));
   }
 
-  /**
-   * Returns whether the last review predicted an end beyond the range of the planned one, and found
-   * no switch.
-   */
+  /** Returns whether the last review predicted an end beyond the range of the planned one. */
   public boolean isOverdue() {
     return isOverdue;
+  }
+
+  /** Returns whether the last search found a switch, which waits for its confirmation. */
+  public boolean isSwitchPending() {
+    return Double.isFinite(deferralEndSeconds);
   }
 
   /** Returns the switch to make at this safe point, if any. */
@@ -191,7 +193,6 @@ public final class Replanner {
     if (isTimeViolation
         && planSwitch.isPresent()
         && deferSwitch(planSwitch.get(), elapsedSeconds)) {
-      isOverdue = false;
       return Optional.empty();
     }
     confirmationEndSeconds = Double.POSITIVE_INFINITY;

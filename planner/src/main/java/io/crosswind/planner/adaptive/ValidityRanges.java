@@ -6,9 +6,11 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The row counts and times within which a plan needs no review. All times are seconds since the
@@ -28,6 +30,8 @@ public final class ValidityRanges {
 
   /** The row count of each stage at its last violation, which is the centre of its new range. */
   private final Map<Long, Double> reviewedRowCounts = new HashMap<>();
+
+  private final Set<Long> growingStageIds = new HashSet<>();
 
   /** The last report on each stage that its worker has found overdue. */
   private final Map<Long, OverdueStage> overdueStages = new HashMap<>();
@@ -76,7 +80,10 @@ public final class ValidityRanges {
     overdueStages.clear();
   }
 
-  /** Returns the violation if a stage is above its range for rows, or has finished below it. */
+  /**
+   * Returns the violation if a stage is above its range for rows, or has finished below it or after
+   * a violation.
+   */
   Optional<String> checkStage(Stage stage, StageProgress progress) {
     boolean isFinished = progress.state() == StageProgress.State.FINISHED;
     if (progress.state().isFinal()) {
@@ -85,11 +92,17 @@ public final class ValidityRanges {
     double reference =
         reviewedRowCounts.getOrDefault(stage.id(), stage.work().expected().rowCount());
     double rowCount = (double) progress.rowCount();
-    if (rowCount <= computeMaxRowCount(reference)
+    // The last review had to guess how many more rows would come.
+    boolean endsSurplus = isFinished && growingStageIds.remove(stage.id());
+    if (!endsSurplus
+        && rowCount <= computeMaxRowCount(reference)
         && (!isFinished || reference <= computeMaxRowCount(rowCount))) {
       return Optional.empty();
     }
     reviewedRowCounts.put(stage.id(), rowCount);
+    if (!isFinished) {
+      growingStageIds.add(stage.id());
+    }
     return Optional.of(describeRows(stage, progress));
   }
 

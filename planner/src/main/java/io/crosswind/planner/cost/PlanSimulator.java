@@ -124,12 +124,19 @@ final class PlanSimulator {
                 stage.work().expected(),
                 simulated.progress,
                 RemainingWork.getAttainedSeconds(model, stage, simulated.progress));
-    simulated.isEmpty = isKnownEmpty(stage, simulated.progress);
+    StageProgress.State state = simulated.progress.state();
+    List<Input> emptyInputs = listEmptyRequiredInputs(stage);
+    simulated.isEmpty =
+        state == StageProgress.State.FINISHED
+            ? simulated.progress.rowCount() == 0
+            : !emptyInputs.isEmpty();
     if (simulated.isEmpty) {
       simulated.work = new WorkEstimate.Work(0, 0, 0);
     }
-    if (simulated.progress.state() == StageProgress.State.WAITING) {
-      for (Input input : stage.inputs()) {
+    // An operator runs while its inputs arrive, and cannot end before them.
+    if (state == StageProgress.State.WAITING
+        || (state == StageProgress.State.RUNNING && !isSqlStage(stage))) {
+      for (Input input : emptyInputs.isEmpty() ? stage.inputs() : emptyInputs) {
         connectInput(input, simulated, stage.site().node());
       }
       simulated.pendingInputCount -= countSkippedProducers(stage);
@@ -138,17 +145,21 @@ final class PlanSimulator {
     events.scheduleAfter(delaySeconds, () -> completeInput(simulated));
   }
 
-  /** A stage whose required input has ended without rows does not run. */
-  private boolean isKnownEmpty(Stage stage, StageProgress stageProgress) {
-    if (stageProgress.state() == StageProgress.State.FINISHED) {
-      return stageProgress.rowCount() == 0;
-    }
-    return !progress.stages().isEmpty()
-        && IntStream.range(0, stage.inputs().size())
-            .anyMatch(index ->
-                stage.isInputRequired(index)
-                    && stage.inputs().get(index).producerIds().stream()
-                        .allMatch(id -> requireNonNull(stages.get(id)).isEmpty));
+  private static boolean isSqlStage(Stage stage) {
+    return stage.operation() instanceof Operation.SourceSql
+        || stage.operation() instanceof Operation.LocalSql;
+  }
+
+  /** A stage whose required input has ended without rows waits for no other, and does not run. */
+  private List<Input> listEmptyRequiredInputs(Stage stage) {
+    return progress.stages().isEmpty()
+        ? List.of()
+        : IntStream.range(0, stage.inputs().size())
+            .filter(stage::isInputRequired)
+            .mapToObj(stage.inputs()::get)
+            .filter(input ->
+                input.producerIds().stream().allMatch(id -> requireNonNull(stages.get(id)).isEmpty))
+            .toList();
   }
 
   /**

@@ -46,7 +46,7 @@ public final class RemainingWork {
     if (progress.state() == StageProgress.State.FINISHED) {
       return new WorkEstimate.Work((double) progress.rowCount(), (double) progress.byteCount(), 0);
     }
-    if (progress.state() != StageProgress.State.RUNNING) {
+    if (progress.state() != StageProgress.State.RUNNING && progress.executionSeconds() == 0) {
       return expected;
     }
     double remainingSeconds = estimateIdleSeconds(expected.idleSeconds(), attainedSeconds);

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class StepEvaluator {
   private static final double COSTLY_PARAMETER_BYTES = 16e6;
 
   private static final double MESSAGE_BYTES = 500;
+  private static final double MAX_RATIO_AFTER_SURPLUS = 5;
   private static final double MIN_INHERITED_TIME_RATIO = 3;
 
   /** A source step that is shorter than this cannot repay the stages of a gateway filter. */
@@ -317,8 +319,27 @@ final class StepEvaluator {
     return correctWork(step, prior, costModel.correctWork(step.shape(), prior));
   }
 
+  /**
+   * A shape that has met an input's surplus before has learned it as a correction of its own. Once
+   * this query has seen that surplus, {@code prior} includes it, and it must not count twice.
+   */
+  private Work limitCorrection(Step step, Work prior, Work learned) {
+    if (learned.idleSeconds() <= MAX_RATIO_AFTER_SURPLUS * prior.idleSeconds()
+        || Stream.concat(
+                step.inputs().values().stream(), step.keys().values().stream().map(Step.Keys::step))
+            .noneMatch(input ->
+                input.expected().rowCount()
+                    > MAX_RATIO_AFTER_SURPLUS
+                        * costModel.correctWork(input.shape(), input.prior()).rowCount())) {
+      return learned;
+    }
+    return new Work(
+        prior.rowCount(), prior.byteCount(), MAX_RATIO_AFTER_SURPLUS * prior.idleSeconds());
+  }
+
   /** Applies what earlier queries and the finished stages of this one have shown. */
-  private Step correctWork(Step step, Work prior, Work learned) {
+  private Step correctWork(Step step, Work prior, Work modelled) {
+    Work learned = limitCorrection(step, prior, modelled);
     double learnedRowCount = Math.max(0.01, learned.rowCount());
     double rowRatio =
         observations.findRowRatio(

@@ -88,6 +88,15 @@ class ReplannerTest {
   }
 
   @Test
+  void reviewsAgainWhenStageWithSurplusRowsFinishes() {
+    assertThat(reviewPlan(0.01, 10, 9.9, 50_000)).isEmpty();
+    replanner.observeStage(
+        currentPlan.stages().getFirst(),
+        new StageProgress(StageProgress.State.FINISHED, 60_000, 0, 0, 0, 0.02, 0));
+    assertThat(replanner.isReviewDue(modelChangeCount, 0.02)).isTrue();
+  }
+
+  @Test
   void switchesWhenFinishTimeSlips() {
     replanner.observeOverdueStage(
         currentPlan.stages().getFirst(),

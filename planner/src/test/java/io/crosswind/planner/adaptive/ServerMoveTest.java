@@ -71,11 +71,11 @@ class ServerMoveTest {
   }
 
   @Test
-  void hedgesStatementAtSlowServerOnlyIfPlanIsOverdue() {
+  void hedgesStatementAtSlowServer() {
     Plan plan = createPlan(second);
     ExecutionProgress progress = createProgress(plan, 0.8, 0);
-    assertThat(Hedge.findHedge(plan, _ -> true, false, progress, createCostModel())).isEmpty();
-    Hedge hedge = Hedge.findHedge(plan, _ -> true, true, progress, createCostModel()).orElseThrow();
+    Hedge hedge =
+        Hedge.findHedge(plan, _ -> true, false, progress, createCostModel()).orElseThrow();
     assertThat(hedge.reason()).contains("observed 800 ms").endsWith("also run on second_r1");
   }
 

@@ -14,6 +14,7 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.ValueType;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -132,6 +133,46 @@ class PlanSimulatorTest {
         .isCloseTo(0.26, within(0.01));
   }
 
+  @Test
+  void runningJoinWaitsForItsInputsUnlessOneIsEmpty() {
+    assertThat(predictRunningJoinSeconds(10)).isGreaterThan(5);
+    assertThat(predictRunningJoinSeconds(0)).isLessThan(0.2);
+  }
+
+  private double predictRunningJoinSeconds(long buildRowCount) {
+    Stage probe = createScan(0, 100, 5);
+    Stage build = createScan(1, 100, 0.1);
+    var work = new WorkEstimate.Work(10, 100, 0.01);
+    Stage join =
+        Stage.create(
+            new Site.Node("us", 0),
+            new Operation.HashJoin(Operation.JoinType.INNER, List.of(0), List.of(0), List.of(0)),
+            List.of(createInput(probe), createInput(build)),
+            1,
+            new WorkEstimate(2, 2, work, work));
+    var running = new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 0, 0);
+    var finished = new StageProgress(StageProgress.State.FINISHED, buildRowCount, 0, 0, 0, 1, 0);
+    Map<Long, ExecutionProgress.DispatchedStage> stages = new HashMap<>();
+    Map.of(probe, running, build, finished, join, running)
+        .forEach((stage, progress) ->
+            stages.put(
+                stage.id(), new ExecutionProgress.DispatchedStage(stage, progress, List.of())));
+    return new ClusterCostModel("us", cluster.build(), new WorkModel())
+        .predictPlan(
+            new Plan(List.of(probe, build, join), createInput(join)),
+            new ExecutionProgress(stages, Map.of(), Set.of(), Set.of()))
+        .seconds();
+  }
+
+  private static Input createInput(Stage... producers) {
+    return new Input(
+        Stream.of(producers).map(Stage::id).toList(),
+        Projection.ofAllColumns(1),
+        List.of(ValueType.of("text")),
+        false,
+        List.of());
+  }
+
   private static ExecutionProgress createProgress(Stage stage, double executionSeconds) {
     return createProgress(
         stage,
@@ -163,14 +204,7 @@ class PlanSimulatorTest {
   }
 
   private Prediction predictPlan(ExecutionProgress progress, Stage... stages) {
-    var result =
-        new Input(
-            Stream.of(stages).map(Stage::id).toList(),
-            Projection.ofAllColumns(1),
-            List.of(ValueType.of("text")),
-            false,
-            List.of());
     return new ClusterCostModel("us", cluster.build(), new WorkModel())
-        .predictPlan(new Plan(List.of(stages), result), progress);
+        .predictPlan(new Plan(List.of(stages), createInput(stages)), progress);
   }
 }

@@ -24,7 +24,7 @@ enum WrongEstimate {
       """
       SELECT e.id, a.tier FROM events e JOIN (
         SELECT a.id, a.tier FROM accounts a
-        WHERE a.id %% 10000 + length(md5(repeat(a.name, 320))) NOT BETWEEN 0 AND %2$d + 32 %1$s
+        WHERE (a.id %% 10000 + length(md5(repeat(a.name, 320))) - 32) / %2$d <> 0 %1$s
         LIMIT 200000) a ON e.account_id = a.id
       WHERE length(repeat(e.token, 20)) + e.amount < 645\
       """),
@@ -33,7 +33,7 @@ enum WrongEstimate {
   EMPTY_INPUT(
       """
       SELECT e.id, a.tier FROM events e JOIN (
-        SELECT a.id, a.tier FROM accounts a WHERE a.id %% 10000 NOT BETWEEN 0 AND %2$d + 1 %1$s
+        SELECT a.id, a.tier FROM accounts a WHERE a.id %% 10000 / (%2$d + 1) <> 0 %1$s
         LIMIT 200000) a ON e.account_id = a.id
       WHERE length(repeat(e.token, 20)) + e.amount < 645\
       """),
@@ -60,6 +60,6 @@ enum WrongEstimate {
         IntStream.rangeClosed(1, shapeIndex)
             .mapToObj(index -> "AND a.risk > -%d ".formatted(index))
             .collect(Collectors.joining()),
-        shapeIndex == 0 ? 0 : 9998);
+        shapeIndex == 0 ? 1 : 9999);
   }
 }

@@ -107,7 +107,7 @@ final class PlanReviewer {
       replanner.pinStages(runningPlan.getPinnedStageIds());
     }
     Optional<PlanSwitch> planSwitch = searchPlans(progress, costModel);
-    if (planSwitch.isEmpty()) {
+    if (planSwitch.isEmpty() && !replanner.isSwitchPending()) {
       hedgeRace.tryStart(replanner.isOverdue(), progress, costModel);
     }
     REVIEW_TIME.record(System.nanoTime() - nowNanos, TimeUnit.NANOSECONDS);

@@ -59,7 +59,8 @@ final class RouteChanges {
     ClusterState state = telemetry.getCostModel().getState();
     LinkState direct = state.getLink(fromNode, stream.targetNode);
     return !direct.isUp()
-        || 2 * direct.bytesPerSecond() < state.getLink(fromNode, change.relay()).bytesPerSecond();
+        || (2 * direct.bytesPerSecond() < state.getLink(fromNode, change.relay()).bytesPerSecond()
+            && predictGainSeconds(fromNode, stream) > 0);
   }
 
   private static double estimateByteCount(StreamEntry stream) {
