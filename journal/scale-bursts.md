@@ -55,3 +55,26 @@ C1 alone is best when cold, but it was already slower under sustained load, and 
 On 15 machines with 4,000 open connections, six bursts of 1,000 on `7790a79` had no refusal and no failure, not even the first
 after a start. The coordinators used about 22 ms of CPU for a query of 30 stages and were 55 to 80% busy; the one-core sources
 were the limit. The first burst was still slower: a p99 of 9 s against 4.4 s.
+
+## One coordinator for the whole burst
+
+On one machine, with all clients at one of five nodes that share 16 cores, the first burst of 1,000 after a start still had 297
+refusals, although the accepted queries ended within 2.8 s of the allowed 10 s. The next two had none, with medians of 2.0 and 1.1 s.
+Admission applied Little's law to the recent completions, but before a burst those measure the offered load and not the capacity,
+so the limit was its minimum of 256. It now assumes at least 16 queries a second for each core; a cold coordinator used 50 to 57 ms
+of CPU for a query, compilers included. A lasting overload is still cut short by the throttle.
+
+## Start-up
+
+A node with 20 sources uses 18 CPU seconds until it is healthy and 22 until its warm-up ends, on 4 cores of a busy machine. Half
+is the JIT compilers (C1 5.5 s, C2 4.5 s), and class loading and linking are only 2.6 s.
+
+| Option | CPU until healthy, s | 6 s later | First query, ms |
+|---|---|---|---|
+| As shipped | 18.2, 18.6, 18.2 | 22.4, 22.1, 21.6 | 406, 442, 435 |
+| An ahead-of-time cache (`-XX:AOTCache`, 95 MB) from a run with the same queries | 16.5, 16.6 | 23.8, 22.9 | 278, 247 |
+| The JVM's default thresholds for C1 | 17.2 | 21.4 | 476 |
+| Three times the thresholds for C2 | 15.4 | 19.2 | 544 |
+
+None was adopted. The cache saves no CPU overall and 170 ms once, and it would need a training run with PostgreSQL on each
+installation, because it is valid only for one JDK build. Later C2 compilation only postpones the work.

@@ -23,6 +23,9 @@ final class CoordinatorLoad {
   private static final int MAX_PREPARING_COUNT = MIN_REFUSED_QUERY_COUNT + 32 * CORE_COUNT;
   private static final double RATE_WINDOW_SECONDS = 3;
 
+  /** What a node that has just started still completes. See journal/scale-bursts.md. */
+  private static final double COLD_COMPLETIONS_PER_SECOND = 16.0 * Math.min(CORE_COUNT, 24);
+
   /** A throttled node prepares the queries of this fraction of {@code max_queue_ms}. */
   private static final double THROTTLED_QUEUE_FRACTION = 0.15;
 
@@ -94,13 +97,19 @@ final class CoordinatorLoad {
       return false;
     }
     double allowance = computeAllowance(user);
+    // Before a burst, the completions measure the offered load and not the capacity.
+    int burstCount = computeBurstCount(maxQueueSeconds);
     return totalCount * 1.25 >= MAX_QUERY_COUNT * allowance
-        || preparingCount.get() >= MAX_PREPARING_COUNT * allowance
+        || preparingCount.get() >= Math.max(MAX_PREPARING_COUNT, burstCount) * allowance
         || (totalCount
-                >= allowance
-                    * Math.max(
-                        MIN_REFUSED_QUERY_COUNT, getCompletionsPerSecond() * maxQueueSeconds / 2)
+                >= allowance * Math.max(burstCount, getCompletionsPerSecond() * maxQueueSeconds / 2)
             && isCpuSaturated.getAsBoolean());
+  }
+
+  /** Returns the number of unfinished queries that a node accepts whatever it has completed. */
+  static int computeBurstCount(double maxQueueSeconds) {
+    return (int)
+        Math.max(MIN_REFUSED_QUERY_COUNT, COLD_COMPLETIONS_PER_SECOND * maxQueueSeconds / 2);
   }
 
   /** Returns whether the node is throttled and has enough queries that wait for their turn. */

@@ -166,7 +166,7 @@ class AdmissionControllerTest {
     Plan plan = createPlan(ORDERS, 0.001, 100);
     telemetry.isCpuSaturated = true;
     assertThat(admitUntilRefusal("ann", plan).message()).contains("this node");
-    assertThat(reservations).hasSize(CoordinatorLoad.MIN_REFUSED_QUERY_COUNT);
+    assertThat(reservations).hasSize(CoordinatorLoad.computeBurstCount(10));
     assertThat(findRefusal("bob", "SELECT 1", plan)).isNull();
     telemetry.isCpuSaturated = false;
     assertThat(findRefusal("ann", "SELECT 1", plan)).isNull();
@@ -192,7 +192,7 @@ class AdmissionControllerTest {
   }
 
   private QueryError admitUntilRefusal(String user, String sql, Plan plan) {
-    return IntStream.range(0, 1000)
+    return IntStream.range(0, 3_000)
         .mapToObj(_ -> findRefusal(user, sql, plan))
         .filter(Objects::nonNull)
         .findFirst()
