@@ -106,7 +106,7 @@ final class FromGenerator {
         left.keyedColumns().isEmpty() ? right.keyedColumns() : left.keyedColumns());
   }
 
-  private static List<Scope.Variable> listColumns(FromItem left, FromItem right) {
+  static List<Scope.Variable> listColumns(FromItem left, FromItem right) {
     return Stream.concat(left.columns().stream(), right.columns().stream()).toList();
   }
 

@@ -9,6 +9,9 @@ import java.util.List;
 
 /** Generates one random SELECT that has exactly one correct answer. */
 final class QueryGenerator {
+  /** One seed in this many yields a query of the {@link ReportGenerator}. */
+  private static final int REPORT_INTERVAL = 8;
+
   private final Choices choices;
   private final ExpressionGenerator expressions;
   private final AggregateGenerator aggregates;
@@ -29,7 +32,11 @@ final class QueryGenerator {
   }
 
   static Fragment generateQuery(List<TestTable> tables, long seed) {
-    return new QueryGenerator(tables, seed).generateStatement();
+    var generator = new QueryGenerator(tables, seed);
+    return seed % REPORT_INTERVAL == 0
+        ? new ReportGenerator(generator.choices, generator.expressions, generator.fromClauses)
+            .generateReport()
+        : generator.generateStatement();
   }
 
   private Fragment generateStatement() {

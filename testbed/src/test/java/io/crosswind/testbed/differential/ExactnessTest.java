@@ -49,6 +49,7 @@ class ExactnessTest {
     tables.add(createTable("c_locale", Storage.OVERESTIMATED, TestCluster.C_LOCALE_SOURCE));
     tables.add(createTable("latin1", Storage.OVERESTIMATED, TestCluster.LATIN1_SOURCE));
     tables.add(createTable("changing", Storage.ANALYZED, "s0"));
+    tables.add(createDeclaredTable("declared", "s0", "s1", "s2"));
     fleet = TestCluster.startFleet(tables, Layout.CENTRAL, Path.of("target", "exactness"));
   }
 
@@ -76,6 +77,20 @@ class ExactnessTest {
       partitions.add(new Partition(sources[index], List.of(), storage, order, rows));
     }
     return new TestTable(name, columns, true, null, partitions);
+  }
+
+  /** Partition {@code i} declares the value {@code i} of {@code v_int4}, and has one row. */
+  private static TestTable createDeclaredTable(String name, String... sources) {
+    List<Column> columns =
+        List.of(new Column("id", ColumnType.INTEGER), new Column("v_int4", ColumnType.INTEGER));
+    List<Partition> partitions = new ArrayList<>();
+    for (int index = 0; index < sources.length; index++) {
+      String value = Integer.toString(index);
+      List<List<String>> rows = List.of(List.of("0", value));
+      partitions.add(
+          new Partition(sources[index], List.of(value), Storage.OVERESTIMATED, columns, rows));
+    }
+    return new TestTable(name, columns, false, "v_int4", partitions);
   }
 
   @ParameterizedTest
@@ -142,6 +157,30 @@ class ExactnessTest {
     for (String operator : List.of("Arithmetic", "PeriodStart", "RangeFilter", "Inequality")) {
       assertThat(Splitter.on(operator).split(plans)).as(operator).hasSizeGreaterThan(4);
     }
+  }
+
+  /** The MD5 makes the only partition with a matching row finish after the empty ones. */
+  @Test
+  void partitionUnionOutlastsEmptyPartitions() throws SQLException {
+    String sql =
+        "SELECT a.id, d.v_int4 FROM one a JOIN declared d USING (v_int4)"
+            + " WHERE a.v_int4 + 0 = 1 AND (d.v_int4 <> 1 OR md5(repeat(d.v_int4::text, 9000000)) <> '')";
+    int unionCount = 0;
+    try (var checker = new QueryChecker(fleet.getReference(), fleet.getNodes().getFirst());
+        var node =
+            new SettingsSession(
+                fleet.getNodes().getFirst()::openConnection, Duration.ofMinutes(1))) {
+      QueryOutcome expected = checker.executeOnReference(sql, Map.of());
+      assertThat(((QueryOutcome.Succeeded) expected).answer().rows()).isNotEmpty();
+      for (int seed = 0; seed < 60; seed++) {
+        Map<String, String> settings = PlanVariant.RANDOM.createSettings(new Choices(seed));
+        if (node.executeQuery("EXPLAIN " + sql, settings).toString().contains("PartitionUnion")) {
+          unionCount++;
+          assertThat(checker.findDifference(sql, expected, Map.of(), settings)).isEmpty();
+        }
+      }
+    }
+    assertThat(unionCount).isGreaterThan(3);
   }
 
   @Test
