@@ -30,7 +30,7 @@ Of what remains, 2.5 s is the failure detector, which a congested link must not 
 | The first live voter, once (`f5ad780`) | Loses whenever its log is behind, and then nobody can be asked again |
 | The voter with the newest log, by gossiped positions (`4b29fcf`, removed in `3bdf250`) | A wrong guess: it spoiled 3 of the 4 elections that were examined. A deaf leader keeps appending, so the positions were stale, and after a kill both voters believed that they were the newest. |
 | Each voter in turn, a round trip and a half apart, up to three times (`3bdf250`) | It needs no knowledge of logs, and on idle cores a lost election costs one turn. On busy ones a vote outlasted a turn, and two voters interrupted each other: three campaigns and 3.3 s from detection to the first claim in one run, ten campaigns in another. A node that was being cut off also raised its term when it lost the leader a moment before the other voter. |
-| **In turn, but only once a majority has announced that it knows no leader, longest log first** | Chosen. It is a pre-vote over gossip. A position is announced after the leader was lost, so it is not stale as in `4b29fcf`. A voter that is a candidate, or has voted in this term, leaves the outcome to Ratis's timeouts. It costs half a round trip. |
+| **In turn, but only once a majority has announced that it knows no leader, longest log first** | Chosen. It is a pre-vote over gossip. A position is announced after the leader was lost, so it is not stale as in `4b29fcf`. A voter that is a candidate, or has voted in this term, leaves the outcome to Ratis's timeouts. It costs half a round trip. Its first form also counted the vote for the leader that had just died, so nobody campaigned after some kills: 2.2 and 3.8 s from detection to the first claim. |
 
 The request to campaign goes through a private method of Ratis, which a test covers.
 

@@ -51,6 +51,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_QUEUED_APPEND_COUNT = 8_192;
 
+  private static final long NO_TERM = -1;
+
   private record Append(byte[] proto) {}
 
   private record AppendReply(byte[] proto) {}
@@ -72,7 +74,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private volatile CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(null);
   private volatile @Nullable RaftServer server;
-  private final AtomicLong votedTerm = new AtomicLong(-1);
+  private final AtomicLong votedTerm = new AtomicLong(NO_TERM);
   private final AtomicInteger pendingVoteCount = new AtomicInteger();
 
   RaftTransport(Exchange exchange, ElectionPolicy electionPolicy) {
@@ -101,8 +103,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     return appender != null && appender.isFollowerCurrent();
   }
 
-  /** Includes a vote that is being decided, because Ratis raises the term before it syncs it. */
-  boolean hasVotedIn(long term) {
+  /**
+   * Returns whether this node has voted in {@code term} and not yet heard from its leader. Includes
+   * a vote that is being decided, because Ratis raises the term before it syncs it.
+   */
+  boolean isAwaitingLeader(long term) {
     return pendingVoteCount.get() > 0 || votedTerm.get() == term;
   }
 
@@ -186,6 +191,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private void receiveAppend(String leader, Append append) {
     try {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.proto());
+      votedTerm.compareAndSet(request.getLeaderTerm(), NO_TERM);
       CompletableFuture<AppendEntriesReplyProto> reply = getServer().appendEntriesAsync(request);
       if (request.getEntriesCount() > 0) {
         // Ratis confirms a retransmitted entry at once, even while its first copy is not yet

@@ -54,7 +54,7 @@ public final class RaftVoter {
    * @param followedLeader the leader, if this node is a follower that knows one
    * @param voters the old voters until a change of voters is complete
    * @param isElectionPending whether this node is a candidate or a leader, or has voted for another
-   *     node in {@code term}
+   *     node in {@code term} and not yet heard from a leader
    */
   public record State(
       long leaderTerm,
@@ -206,7 +206,7 @@ public final class RaftVoter {
                 ? configuration.getCurrentPeers()
                 : configuration.getPreviousPeers())
             .stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()),
-        !division.getInfo().isFollower() || transport.hasVotedIn(term));
+        !division.getInfo().isFollower() || transport.isAwaitingLeader(term));
   }
 
   /**

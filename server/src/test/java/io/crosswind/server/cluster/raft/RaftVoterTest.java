@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.io.Closer;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -176,6 +179,35 @@ class RaftVoterTest {
             return voter.getState().term() >= 2;
           });
       voter.stop();
+    }
+  }
+
+  @Test
+  void endsThePendingElectionOfAVoterOnceItHearsFromTheWinner() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    List<String> nodes = List.of("n0", "n1");
+    try (Closer closer = Closer.create()) {
+      List<RaftVoter> voters = new ArrayList<>();
+      for (String node : nodes) {
+        var exchange = new TcpExchange(config, node);
+        closer.register(exchange::close);
+        var counter = new CommandCounter();
+        counter.writeAllowed.countDown();
+        var voter =
+            new RaftVoter(node, directory.resolve(node), exchange, counter, new PermissivePolicy());
+        closer.register(voter::stop);
+        exchange.start();
+        voter.start(nodes, voters.size());
+        voters.add(voter);
+      }
+
+      // With two voters, the follower has voted for its leader.
+      await()
+          .atMost(TIMEOUT)
+          .until(() ->
+              voters.stream()
+                  .map(RaftVoter::getState)
+                  .anyMatch(state -> state.followedLeader() != null && !state.isElectionPending()));
     }
   }
 
