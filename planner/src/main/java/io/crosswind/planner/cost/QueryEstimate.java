@@ -8,7 +8,6 @@ package io.crosswind.planner.cost;
  * @param modelSeconds the remainder that the models predicted, before calibration
  * @param logSpread the logarithm of the models' p90 divided by their median
  * @param concurrencyLevel 0 if few other queries had just started, and higher within a burst
- * @param overheadScale how slow the coordinator was, as a factor of that level's overhead
  */
 public record QueryEstimate(
     double seconds,
@@ -17,5 +16,4 @@ public record QueryEstimate(
     double elapsedSeconds,
     double modelSeconds,
     double logSpread,
-    int concurrencyLevel,
-    double overheadScale) {}
+    int concurrencyLevel) {}

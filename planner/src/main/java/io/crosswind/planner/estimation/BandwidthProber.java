@@ -9,23 +9,25 @@ import java.util.Optional;
  * <p>After connecting, probes double until one takes measurable time, which also takes TCP's own
  * rate estimate up to the link's rate before a query needs it. After that a link in use carries
  * only sentinels: the smallest messages whose delay shows a tenfold drop, or a recovery. A probe
- * that measures the rate follows a hint, such as a late sentinel. The budget follows the link's
- * real traffic, so an unused link costs almost nothing, and part of it is saved for hints.
+ * that measures the rate follows a hint, such as a late sentinel. Each kind has its own budget, so
+ * that false hints do not stop the sentinels. An unused link costs almost nothing.
  */
 public final class BandwidthProber {
   private static final int MIN_PROBE_BYTE_COUNT = 14 << 10;
   private static final int MAX_PROBE_BYTE_COUNT = 28 << 10;
   private static final int MAX_SEARCH_BYTE_COUNT = 2 << 20;
+  private static final int MAX_SEARCH_COUNT = 4;
 
   private static final int SLOW_LINK_PROBE_BYTE_COUNT = 4200;
 
   private static final double IDLE_BUDGET_BYTES_PER_SECOND = 200;
   private static final double DEGRADED_BUDGET_BYTES_PER_SECOND = 800;
-  private static final double IN_USE_BUDGET_BYTES_PER_SECOND = 1800;
-  private static final double TRAFFIC_BUDGET_FRACTION = 0.2;
+  private static final double IN_USE_BUDGET_BYTES_PER_SECOND = 1600;
+  private static final double PROBE_BUDGET_BYTES_PER_SECOND = 300;
+  private static final double TRAFFIC_BUDGET_FRACTION = 0.15;
   private static final double MAX_LINK_FRACTION = 0.003;
   private static final double BUDGET_CAPACITY = 3 * MIN_PROBE_BYTE_COUNT;
-  private static final double HINT_RESERVE_BYTE_COUNT = 1.2 * MIN_PROBE_BYTE_COUNT;
+
   private static final double DEGRADED_INTERVAL_SECONDS = 15;
   private static final double MIN_INTERVAL_SECONDS = 1;
   private static final double SENTINEL_INTERVAL_SECONDS = 0.85;
@@ -57,7 +59,8 @@ public final class BandwidthProber {
 
   private final LinkEstimator link;
   private final double repeatDelaySeconds;
-  private final TokenBucket budget = new TokenBucket(BUDGET_CAPACITY);
+  private final TokenBucket probeBudget = new TokenBucket(BUDGET_CAPACITY);
+  private final TokenBucket sentinelBudget = new TokenBucket(MAX_SENTINEL_BYTE_COUNT);
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
 
   private double lastSentinelSeconds = Double.NEGATIVE_INFINITY;
@@ -68,11 +71,13 @@ public final class BandwidthProber {
   private double repeatSeconds = Double.POSITIVE_INFINITY;
   private double creditedByteCount;
   private long handledHintCount;
-  private boolean isCalibrated;
+  private int searchCount;
+  private double searchedBytesPerSecond;
 
   /**
-   * All nodes start together and then compete for links and cores, so the search is repeated once,
-   * {@code repeatDelaySeconds} after it. The delay should differ between links.
+   * All nodes start together and then compete for links and cores, so the search is repeated {@code
+   * repeatDelaySeconds} after it, and again while it finds a low rate that differs from the last.
+   * The delay should differ between links.
    */
   public BandwidthProber(LinkEstimator link, double repeatDelaySeconds) {
     this.link = link;
@@ -87,7 +92,8 @@ public final class BandwidthProber {
   /** Returns the probe to send now, if any. */
   public Optional<Probe> chooseProbe(double nowSeconds) {
     LinkState state = link.getState(nowSeconds);
-    double balance = refillBudget(nowSeconds, state);
+    double balance = refillProbeBudget(nowSeconds, state);
+    double sentinelBalance = refillSentinelBudget(nowSeconds, state);
     if (!state.isUp()) {
       searchByteCount = MIN_PROBE_BYTE_COUNT;
     }
@@ -123,12 +129,13 @@ public final class BandwidthProber {
       handledHintCount = link.getHintCount();
       unackedProbeByteCount = searchByteCount > 0 ? 0 : byteCount;
       creditedByteCount += byteCount;
-    } else if (balance > (isRepeatDue() ? 0 : HINT_RESERVE_BYTE_COUNT)
-        && isSentinelDue(nowSeconds, state)) {
+    } else if (isRepeatDue()
+        ? sentinelBalance > -MAX_SENTINEL_BYTE_COUNT
+        : sentinelBalance > 0 && isSentinelDue(nowSeconds, state)) {
       byteCount = computeSentinelByteCount(state) * (isRepeatDue() ? 2 : 1);
       lastSentinelSeconds = nowSeconds;
       creditedByteCount += byteCount;
-      budget.spendTokens(byteCount);
+      sentinelBudget.spendTokens(byteCount);
     }
     // A restart costs no bytes, and lets the next real transfer discover a recovery too.
     boolean restartsRateSearch =
@@ -147,17 +154,24 @@ public final class BandwidthProber {
 
   /** Returns whether the first search for the link's rate has ended. */
   public boolean isCalibrated() {
-    return isCalibrated;
+    return searchCount > 0;
   }
 
-  private double refillBudget(double nowSeconds, LinkState state) {
+  private double refillProbeBudget(double nowSeconds, LinkState state) {
     double trafficByteCount = Math.max(0, link.getDeliveredByteCount() - creditedByteCount);
     creditedByteCount += trafficByteCount;
 
-    budget.addTokens(TRAFFIC_BUDGET_FRACTION * trafficByteCount);
+    probeBudget.addTokens(TRAFFIC_BUDGET_FRACTION * trafficByteCount);
+    sentinelBudget.addTokens(TRAFFIC_BUDGET_FRACTION * trafficByteCount);
+    return probeBudget.refillTokens(
+        nowSeconds,
+        Math.min(MAX_LINK_FRACTION / 5 * state.bytesPerSecond(), PROBE_BUDGET_BYTES_PER_SECOND));
+  }
+
+  private double refillSentinelBudget(double nowSeconds, LinkState state) {
     double bytesPerSecond =
         link.isDegraded() ? DEGRADED_BUDGET_BYTES_PER_SECOND : IN_USE_BUDGET_BYTES_PER_SECOND;
-    return budget.refillTokens(
+    return sentinelBudget.refillTokens(
         nowSeconds,
         Math.min(
             MAX_LINK_FRACTION * state.bytesPerSecond(),
@@ -174,11 +188,9 @@ public final class BandwidthProber {
   }
 
   private boolean isSentinelDue(double nowSeconds, LinkState state) {
-    if (!isInUse(nowSeconds)) {
+    // Plans avoid a degraded link, so its recovery must show without their traffic.
+    if (!isInUse(nowSeconds) && !link.isDegraded()) {
       return false;
-    }
-    if (isRepeatDue()) {
-      return true;
     }
     double lastSampleSeconds =
         Math.max(
@@ -187,7 +199,8 @@ public final class BandwidthProber {
     double byteCount = computeSentinelByteCount(state);
     return nowSeconds - lastSampleSeconds
         >= Math.max(
-            SENTINEL_INTERVAL_SECONDS, byteCount / (MAX_LINK_FRACTION * state.bytesPerSecond()));
+            SENTINEL_INTERVAL_SECONDS * (link.isDegraded() ? 2 : 1),
+            byteCount / (MAX_LINK_FRACTION * state.bytesPerSecond()));
   }
 
   private int computeSentinelByteCount(LinkState state) {
@@ -217,8 +230,14 @@ public final class BandwidthProber {
             && state.initialBytesPerSecond() > state.bytesPerSecond() / 2;
     if (hasMeasuredRate || byteCount > MAX_SEARCH_BYTE_COUNT) {
       searchByteCount = 0;
-      repeatSeconds = isCalibrated ? repeatSeconds : nowSeconds + repeatDelaySeconds;
-      isCalibrated = true;
+      boolean isDoubtful =
+          link.isSlowerThanAssumed()
+              && Math.abs(Math.log(state.bytesPerSecond() / searchedBytesPerSecond))
+                  > Math.log(1.2);
+      if (++searchCount == 1 || (isDoubtful && searchCount < MAX_SEARCH_COUNT)) {
+        repeatSeconds = nowSeconds + searchCount * repeatDelaySeconds;
+      }
+      searchedBytesPerSecond = state.bytesPerSecond();
       return 0;
     }
     searchByteCount *= 2;
@@ -239,12 +258,18 @@ public final class BandwidthProber {
     boolean isHinted =
         link.getHintCount() > handledHintCount
             && nowSeconds - lastProbeSeconds > byteCount / maxBytesPerSecond;
-    // A sentinel cannot show the recovery from a moderate drop.
+    // A sentinel cannot show a recovery on a link with much jitter.
     boolean isDue =
         link.isDegraded()
+            && balance > byteCount + MIN_PROBE_BYTE_COUNT
             && idleSeconds > Math.max(DEGRADED_INTERVAL_SECONDS, byteCount / maxBytesPerSecond);
-    if ((isDue || isHinted || link.isStepSuspected()) && balance > 0) {
-      budget.spendTokens(byteCount);
+    // Late sentinels are better evidence than a shift of the round trip, so they may overdraw.
+    double minBalance =
+        link.hasLateSentinels()
+            ? -MIN_PROBE_BYTE_COUNT
+            : link.isStepSuspected() ? 0 : MIN_PROBE_BYTE_COUNT;
+    if ((isDue || isHinted || link.isStepSuspected()) && balance > minBalance) {
+      probeBudget.spendTokens(byteCount);
       return (int) byteCount;
     }
     return 0;

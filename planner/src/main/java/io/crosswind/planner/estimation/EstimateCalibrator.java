@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Turns a plan's prediction into the estimate of the whole query, and corrects what the three
@@ -36,28 +37,25 @@ public final class EstimateCalibrator {
   private static final int MIN_SAMPLE_COUNT = 10;
 
   /** Below the median, because the relative error of an overestimate has no bound. */
-  private static final double BURST_OVERHEAD_QUANTILE = 0.35;
+  private static final double BURST_QUANTILE = 0.35;
 
-  private static final double PREPARATION_GAIN = 1 / 16.0;
-
-  /** The history of one level of concurrency. Overheads are divided by their query's scale. */
-  private record Level(
-      SampleWindow commitSeconds, SampleWindow overheadSeconds, SampleWindow scores) {
+  /**
+   * The history of one level of concurrency. A burst delays a long plan more than a short one, but
+   * not in proportion, so {@code burstFactors} are times over the square root of the prediction.
+   */
+  private record Level(SampleWindow commitSeconds, SampleWindow burstFactors, SampleWindow scores) {
     /** A burst's first queries to finish are its fastest, so its window must span a whole one. */
-    static Level create(int index) {
-      return new Level(
-          new SampleWindow(9), new SampleWindow(index == 0 ? 41 : 301), new SampleWindow(200));
+    static Level create() {
+      return new Level(new SampleWindow(9), new SampleWindow(301), new SampleWindow(200));
     }
   }
 
   private final List<Level> levels =
-      IntStream.rangeClosed(0, LEVEL_QUERY_COUNTS.length).mapToObj(Level::create).toList();
+      Stream.generate(Level::create).limit(LEVEL_QUERY_COUNTS.length + 1).toList();
+  private final SampleWindow overheadSeconds = new SampleWindow(41);
   private final SequencedMap<QueryEstimate, Double> startSecondsByQuery = new LinkedHashMap<>();
   private final Cache<Long, SampleWindow> logErrorsByShape =
       Caffeine.newBuilder().maximumSize(MAX_PLAN_SHAPE_COUNT).executor(Runnable::run).build();
-
-  /** The recent time of analysis and planning, which shows how long threads wait for a core. */
-  private double meanPreparationSeconds = DEFAULT_OVERHEAD_SECONDS;
 
   private boolean hasCommitted;
 
@@ -72,8 +70,6 @@ public final class EstimateCalibrator {
   /** Records that the query with {@code estimate} was accepted. */
   public void recordStart(double nowSeconds, QueryEstimate estimate) {
     startSecondsByQuery.put(estimate, nowSeconds);
-    meanPreparationSeconds +=
-        PREPARATION_GAIN * (Math.max(1e-4, estimate.elapsedSeconds()) - meanPreparationSeconds);
   }
 
   /** A stored result is copied to a second node, which takes about as long as a commit. */
@@ -105,17 +101,15 @@ public final class EstimateCalibrator {
       remainingSeconds *= Math.exp(weight * median);
       logSpread += weight / 2 * (logErrors.computeQuantile(0.9, 0) - median - logSpread);
     }
-    double overheadScale = levelIndex == 0 ? 1 : Math.sqrt(meanPreparationSeconds);
     if (levelIndex > 0) {
       // Without a history, the wait for analysis and planning indicates that of the later steps.
-      remainingSeconds +=
-          level.overheadSeconds().getSampleCount() < MIN_SAMPLE_COUNT
-              ? elapsedSeconds
+      remainingSeconds =
+          level.burstFactors().getSampleCount() < MIN_SAMPLE_COUNT
+              ? remainingSeconds + elapsedSeconds
               : Math.max(
-                  0,
-                  overheadScale
-                          * level.overheadSeconds().computeQuantile(BURST_OVERHEAD_QUANTILE, 0)
-                      - getBaseOverheadSeconds());
+                  modelSeconds,
+                  Math.sqrt(modelSeconds)
+                      * level.burstFactors().computeQuantile(BURST_QUANTILE, 0));
     }
     logSpread += MIN_LOG_SPREAD;
     double score =
@@ -129,8 +123,7 @@ public final class EstimateCalibrator {
         elapsedSeconds,
         modelSeconds,
         logSpread,
-        levelIndex,
-        overheadScale);
+        levelIndex);
   }
 
   public void recordQuery(QueryEstimate estimate, double actualSeconds) {
@@ -142,13 +135,10 @@ public final class EstimateCalibrator {
         .addSample(
             Math.log(remainingSeconds / (estimate.seconds() - estimate.elapsedSeconds()))
                 / estimate.logSpread());
-    if (estimate.concurrencyLevel() == 0 && findLevelIndex() > 0) {
-      return; // A burst that began after this query has delayed it.
-    }
-    level
-        .overheadSeconds()
-        .addSample((remainingSeconds - estimate.modelSeconds()) / estimate.overheadScale());
-    if (estimate.concurrencyLevel() == 0) {
+    if (estimate.concurrencyLevel() > 0) {
+      level.burstFactors().addSample(remainingSeconds / Math.sqrt(estimate.modelSeconds()));
+    } else if (findLevelIndex() == 0) { // Otherwise a burst that began after this query delayed it.
+      overheadSeconds.addSample(remainingSeconds - estimate.modelSeconds());
       logErrorsByShape
           .get(estimate.planShape(), _ -> new SampleWindow(15))
           .addSample(
@@ -164,10 +154,7 @@ public final class EstimateCalibrator {
   }
 
   private double getBaseOverheadSeconds() {
-    return Math.clamp(
-        levels.getFirst().overheadSeconds().computeQuantile(0.5, DEFAULT_OVERHEAD_SECONDS),
-        0,
-        0.05);
+    return Math.clamp(overheadSeconds.computeQuantile(0.5, DEFAULT_OVERHEAD_SECONDS), 0, 0.05);
   }
 
   /** Hashes the set of stage shapes, so that the partitions and chunks that run do not matter. */

@@ -58,6 +58,7 @@ public final class LinkEstimator {
   private double lastAckSeconds = Double.NEGATIVE_INFINITY;
   private double lastSmallAckSeconds = Double.NEGATIVE_INFINITY;
   private double unconfirmedAckSeconds = Double.NEGATIVE_INFINITY;
+  private boolean wasLate;
 
   /** The rate that two late small messages have just implied, or NaN. */
   private double hintedBytesPerSecond = Double.NaN;
@@ -142,7 +143,10 @@ public final class LinkEstimator {
     }
   }
 
-  /** A message too small to measure the rate is a hint if two in a row have an unusual delay. */
+  /**
+   * Of messages too small to measure the rate, two late ones are a hint and two early ones a
+   * recovery.
+   */
   private void recordSmallDelivery(double nowSeconds, double byteCount, double excessSeconds) {
     lastSmallAckSeconds = nowSeconds;
     double linkSeconds = byteCount / getBytesPerSecond();
@@ -157,8 +161,17 @@ public final class LinkEstimator {
     boolean isLate = surpriseSeconds > getMinLateSeconds() + linkSeconds;
     boolean isEarly =
         isDegraded() && -surpriseSeconds > Math.max(getMinLateSeconds(), linkSeconds / 2);
-    boolean isConfirmed = (isLate || isEarly) && unconfirmedAckSeconds > Double.NEGATIVE_INFINITY;
-    hintCount += isConfirmed ? 1 : 0;
+    boolean isConfirmed =
+        (isLate || isEarly)
+            && unconfirmedAckSeconds > Double.NEGATIVE_INFINITY
+            && isLate == wasLate;
+    wasLate = isLate;
+    hintCount += isConfirmed && isLate ? 1 : 0;
+    if (isConfirmed && isEarly) {
+      // If the link has recovered only partly, the next sentinels are late.
+      logBandwidth.reset(nowSeconds, Math.log(peakBytesPerSecond), 1);
+      changeCount++;
+    }
     hintedBytesPerSecond =
         isConfirmed && isLate ? byteCount / (linkSeconds + surpriseSeconds) : Double.NaN;
     unconfirmedAckSeconds =
@@ -322,6 +335,10 @@ public final class LinkEstimator {
     return unconfirmedAckSeconds;
   }
 
+  boolean hasLateSentinels() {
+    return !Double.isNaN(hintedBytesPerSecond);
+  }
+
   double getDeliveredByteCount() {
     return deliveredByteCount;
   }
@@ -376,16 +393,21 @@ public final class LinkEstimator {
     if (linkSeconds < 3 * noiseSeconds || linkSeconds < pendingRampUpSeconds) {
       lastSampleKind = SampleKind.LOWER_BOUND;
       recordLowerBound(nowSeconds, pendingByteCount, pendingSeconds);
+      hintedBytesPerSecond = Double.NaN;
     } else {
       lastSampleKind = SampleKind.MEASURED;
       double deviation =
           SAMPLE_LOG_DEVIATION + (noiseSeconds + pendingRampUpSeconds / 2) / linkSeconds;
       double logRate = Math.log(pendingByteCount / linkSeconds);
-      boolean isConclusive =
-          linkSeconds > getLossRepairSeconds()
-              || Math.abs(logRate - Math.log(hintedBytesPerSecond)) < Math.log(2);
+      boolean isStep = Math.abs(logRate - Math.log(hintedBytesPerSecond)) < Math.log(2);
       hintedBytesPerSecond = Double.NaN;
-      boolean isStep = logBandwidth.addSample(nowSeconds, logRate, deviation, isConclusive);
+      if (isStep) {
+        logBandwidth.reset(nowSeconds, logRate, deviation * deviation);
+      } else {
+        isStep =
+            logBandwidth.addSample(
+                nowSeconds, logRate, deviation, linkSeconds > getLossRepairSeconds());
+      }
       changeCount += isStep ? 1 : 0;
       peakBytesPerSecond = Math.max(peakBytesPerSecond, getBytesPerSecond());
     }

@@ -47,6 +47,16 @@ public final class PathProber {
   /** A delay near a round trip is more likely a retransmission or a small window than the link. */
   private static final double MAX_DELAY_FRACTION = 0.8;
 
+  /**
+   * BBR paces a quiet connection at about three initial windows in a round trip, whatever the link
+   * could carry. That delays the padding by this fraction of a round trip, at least and at most.
+   */
+  private static final double MIN_PACING_FRACTION = 0.1;
+
+  private static final double MAX_PACING_FRACTION = 0.45;
+  private static final int MAX_UNPACED_SCORE = 30;
+  private static final double MEASURABLE_RESULT_BYTE_COUNT = 200_000;
+
   private static final double MIN_LATE_SECONDS = 0.004;
 
   private final TokenBucket budget = new TokenBucket(5 * PADDING_BYTE_COUNT);
@@ -58,9 +68,20 @@ public final class PathProber {
   private boolean isConfirmationDue;
   private boolean isWindowSmall;
 
+  /** Rises with each answer that is too fast for pacing, and falls with each other one. */
+  private int unpacedScore;
+
+  /**
+   * A lower bound of the capacity, which budgets use until a large result has measured the path.
+   */
+  private double pacedBytesPerSecond = Double.POSITIVE_INFINITY;
+
+  private boolean hasMeasurableResult;
+
   public void recordResult(double nowSeconds, double byteCount) {
     traffic.addBytes(nowSeconds, byteCount);
     lastResultSeconds = nowSeconds;
+    hasMeasurableResult |= byteCount > MEASURABLE_RESULT_BYTE_COUNT;
   }
 
   /** Returns the least interval between the censuses of each of the region's servers. */
@@ -126,6 +147,17 @@ public final class PathProber {
       isConfirmationDue = !wasWindowSmall;
       return OptionalDouble.empty();
     }
+    double pacingSeconds = path.roundTripSeconds() * byteCount / PADDING_BYTE_COUNT;
+    boolean isUnpaced = delaySeconds < MIN_PACING_FRACTION * pacingSeconds;
+    unpacedScore = Math.clamp(unpacedScore + (isUnpaced ? 1 : -1), 0, MAX_UNPACED_SCORE);
+    pacedBytesPerSecond = Double.POSITIVE_INFINITY;
+    if (unpacedScore == 0 && delaySeconds < MAX_PACING_FRACTION * pacingSeconds) {
+      pacedBytesPerSecond = byteCount / delaySeconds;
+      unconfirmedSecondsPerByte = Double.NaN;
+      return pacedBytesPerSecond > 2 * path.bytesPerSecond()
+          ? OptionalDouble.of(0)
+          : OptionalDouble.empty();
+    }
     double previousSeconds = unconfirmedSecondsPerByte * byteCount;
     unconfirmedSecondsPerByte = Double.NaN;
     if (!Double.isNaN(previousSeconds)) {
@@ -139,7 +171,11 @@ public final class PathProber {
     return OptionalDouble.of(delaySeconds);
   }
 
-  private static double estimateCapacity(LinkState path) {
-    return Math.max(MIN_CAPACITY_BYTES_PER_SECOND, path.bytesPerSecond());
+  private double estimateCapacity(LinkState path) {
+    return Math.max(
+        MIN_CAPACITY_BYTES_PER_SECOND,
+        hasMeasurableResult
+            ? path.bytesPerSecond()
+            : Math.min(path.bytesPerSecond(), pacedBytesPerSecond));
   }
 }

@@ -134,7 +134,7 @@ class LinkEstimatorTest {
   }
 
   @Test
-  void findsDropOfLinkInUseWithinTwoSecondsWithoutATransfer() {
+  void findsDropAndRecoveryOfLinkInUseWithoutATransfer() {
     var prober = new BandwidthProber(link, 1);
     runProbes(prober, 60, 1e7);
     assertThat(runProbes(prober, 10, 1e7)).isZero();
@@ -142,6 +142,19 @@ class LinkEstimatorTest {
     assertThat(runProbes(prober, 5, 1e7) / 5).isBetween(1e3, 2e3);
     runProbes(prober, 1.6, 1e6);
     assertThat(getBytesPerSecond()).isLessThan(2e6);
+    runProbes(prober, 8, 1e6);
+    assertThat(getBytesPerSecond()).isLessThan(2e6);
+    runProbes(prober, 3, 1e7);
+    assertThat(getBytesPerSecond()).isGreaterThan(9e6);
+  }
+
+  @Test
+  void searchesAgainAfterTwoLowRatesThatDisagree() {
+    var prober = new BandwidthProber(link, 20);
+    runProbes(prober, 10, 1e6);
+    runProbes(prober, 20, 3e6);
+    assertThat(runProbes(prober, 45, 1e7)).isGreaterThan(200_000);
+    assertThat(getBytesPerSecond()).isGreaterThan(8e6);
   }
 
   @Test

@@ -31,6 +31,13 @@ class PathProberTest {
   }
 
   @Test
+  void keepsBandwidthOfServerThatAlwaysPacesItsAnswers() {
+    prober.recordResult(nowSeconds, 1e6);
+    assertThat(runProbes(20, 2.89 * 14_480 / ROUND_TRIP_SECONDS)).isPositive();
+    assertThat(getBytesPerSecond()).isGreaterThan(1e7);
+  }
+
+  @Test
   void ignoresSingleLateAnswer() {
     prober.recordResult(nowSeconds, 1e6);
     assertThat(runProbes(0.05, 5e5)).isPositive();

@@ -45,6 +45,11 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
   private static final Duration MAX_COST_MODEL_AGE = Duration.ofMillis(10);
   private static final long TICK_MILLIS = 50;
+
+  /** Without a stage for this long, values are reported less often, except at a change point. */
+  private static final double IDLE_SECONDS = 10;
+
+  private static final double IDLE_REPORT_INTERVAL_SECONDS = 0.25;
   private static final int MAX_QUEUED_UPDATE_COUNT = 4_096;
   private static final double ENCODER_BYTES_PER_SECOND = 250e6;
   private static final long SAVE_INTERVAL_MILLIS = 30_000;
@@ -78,7 +83,11 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private final AtomicLong changeCount = new AtomicLong();
   private volatile double compressionRatio = ClusterState.DEFAULT_COMPRESSION_RATIO;
 
-  /** At most one tick old, and read without a lock by the router. */
+  private volatile double lastUseSeconds = Double.NEGATIVE_INFINITY;
+  private double lastReportSeconds = Double.NEGATIVE_INFINITY;
+  private long reportedChangeCount;
+
+  /** As old as the last report, and read without a lock by the router. */
   private volatile ClusterState recentState = ClusterState.builder().build();
 
   /** In a burst, building a model and its routes for each call took a seventh of the CPU. */
@@ -133,7 +142,14 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   @Override
   public StageTracker trackStage(Stage stage) {
-    StageTracker tracker = sites.trackStage(stage);
+    lastUseSeconds = MonotonicClock.readSeconds();
+    StageTracker startedTracker = sites.trackStage(stage);
+    // A long stage must keep the reports frequent.
+    StageTracker tracker =
+        progress -> {
+          lastUseSeconds = MonotonicClock.readSeconds();
+          return startedTracker.recordProgress(progress);
+        };
     synchronized (view) {
       view.getReservations().removeStage(stage);
     }
@@ -244,6 +260,14 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     sites.pollServers(isCpuSaturated());
     boolean isLive = config.get().planner().liveCosts();
     long localChangeCount = isLive ? links.getChangeCount() + sites.getChangeCount() : 0;
+    double nowSeconds = MonotonicClock.readSeconds();
+    if (nowSeconds - lastUseSeconds > IDLE_SECONDS
+        && nowSeconds - lastReportSeconds < IDLE_REPORT_INTERVAL_SECONDS
+        && localChangeCount == reportedChangeCount) {
+      return;
+    }
+    lastReportSeconds = nowSeconds;
+    reportedChangeCount = localChangeCount;
     List<Report> reports = new ArrayList<>(links.listReports(isLive));
     reports.addAll(sites.listReports());
     recentState = buildState(reports);
