@@ -226,6 +226,11 @@ public final class LinkEstimator {
     if (byteCount < MIN_TRANSFER_BYTE_COUNT) {
       return;
     }
+    // A delay below one round trip may be the sender's pacing.
+    if (excessSeconds - predictRampUpSeconds(rate, byteCount) < getRoundTripSeconds()) {
+      recordLowerBound(nowSeconds, byteCount, excessSeconds);
+      return;
+    }
     pendingByteCount = byteCount;
     pendingSeconds = excessSeconds;
     pendingRampUpSeconds = predictRampUpSeconds(rate, byteCount);

@@ -68,6 +68,16 @@ class LinkEstimatorTest {
   }
 
   @Test
+  void keepsBandwidthOfServerPathAfterPacedResults() {
+    LinkEstimator path = LinkEstimator.createForServerPath();
+    path.recordRoundTrip(nowSeconds, ROUND_TRIP_SECONDS);
+    for (int index = 0; index < 10; index++) {
+      path.recordTransfer(nowSeconds++, 100_000, 1.35 * ROUND_TRIP_SECONDS);
+    }
+    assertThat(path.getState(nowSeconds).bytesPerSecond()).isGreaterThan(1e7);
+  }
+
+  @Test
   void ignoresOneRetransmissionButFollowsTwoSlowTransfers() {
     transfer(15_000, 0.15);
     transfer(15_000, 0.002);
