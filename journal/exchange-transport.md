@@ -89,6 +89,24 @@ Freight at scale 1 without its four heaviest templates, links shifting, 845 quer
 | Before | 204 | 295 | 371 | 20.1 |
 | After, with 4.5 MB of link probes from another change | 198 | 272 | 346 | 21.2 |
 
+**Where the WAN bytes go.** The goal is a fifth of Trino's bytes, which is 11.8 MB in 120 s at 8,400 queries an hour.
+A build that counted bytes by message type showed that rows were a sixth of the total. MB in 120 s, 293 queries, links
+shifting, one run each. Control messages are counted before the connection compresses them:
+
+| | `3a02746` | `fdc5e35` | Change |
+|---|---|---|---|
+| On the wire, with headers and second copies | 13.9 | 11.5 | |
+| Link probes | 5.1 | 3.3 | A sentinel is one packet ([link model](cost-link-model.md)) |
+| Rows | 2.4 | 1.9 | Other plans |
+| Load and work gossip | 1.3 | 0.6 | A work estimate is shared only after it has moved by 10%, or after 32 samples |
+| Raft | 1.4 | 1.4 | |
+| Assignments and reports | 1.1 | 1.1 | |
+
+The second build also sends a periodic status in the heartbeat's packet, and always copies a result of up to two
+packets: a link between two other regions carries so few packets that a query is often the first to meet its loss. In
+four such runs, 0.1% of 4,997 results of that size were over 0.6 round trips late. For 24 to 48 kB on a congested link it
+was 3 of 13. Parity packets for larger results were not built: they would help about one query in a thousand.
+
 ## Failure detection
 
 Heartbeats go four times a second and carry the nodes that the sender does not hear. A node is down only

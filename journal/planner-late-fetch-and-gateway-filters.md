@@ -27,4 +27,27 @@ that has keys, so five nodes pass five times as many. The estimate now counts ea
 shipped hundreds of kilobytes to save a few milliseconds. Each segment now costs 0.2% of a round trip in the
 objective, but not in the estimate, because a loss moves the tail and not the median.
 
-**A lookup is estimated from its busiest partition** when the partitions' selectivities differ by a factor of 4.
+## Skewed lookups
+
+A lookup is estimated from its busiest partition when the value's frequencies differ by a factor of 4. It took three
+more steps until that helped. `customer_monthly_trend` for the largest customer reads 10,166 orders from one partition
+(freight, scale 1, regional, one execution each):
+
+| Version | Estimated rows | ms |
+|---|---|---|
+| Skew only if the value is missing from some partition's most common values. This customer is in all five lists. | 33 to 140 | 386 |
+| Frequencies are compared, and a run-time key on the partition column no longer divides the estimate | 582 | 441 |
+| The other partitions learn under a shape of their own. Their empty results had outvoted the busiest one 4 to 1. | 10,195 | 270 |
+
+The underestimate cost a round trip, because the next stage's worker held its unexpected keys for the coordinator's
+review. It also left a join of 10,000 rows to the private PostgreSQL.
+
+## Two small rewrites
+
+**Java joins when only the build side is large.** Operators were tried only for an inner input of 5,000 rows. In
+`carrier_claim_rate`, 27,100 rows on the nullable side went to the private PostgreSQL, which made a plan with a fourth
+WAN hop look about as good. Six executions took 243 to 434 ms before (two at a time, on five cores) and 279 to 283 ms after.
+
+**Implied equalities.** With `o.branch = 'x'` copied to `s.branch`, the join condition `s.branch = o.branch` still made
+both sources send the column. It is now removed. Between nodes a dictionary had made that column almost free; from a
+distant source it was a quarter of each row of `branch_lane_margin`. Its gain in time was not measured alone.

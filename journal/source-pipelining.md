@@ -32,6 +32,25 @@ chance. The pool now takes the idle connection that has received the most bytes.
 at scale 1, links shifting, 423 queries, one run each: p97 fell from 905 to 727 ms and p99 from 1,320 to
 1,128 ms, while p95 (576, 594) did not change and the maximum rose from 2.1 to 3.2 s.
 
+## A trailing Sync against tail losses
+In the central layout, lookups of 20 rows took 800 ms on a lossy link of 185 ms. A request and its result
+are one or two packets each. When the only packet in flight is lost, Linux waits two round trips and
+200 ms before it probes. If a later packet arrives, it retransmits after about one round trip.
+
+The source's stack cannot be configured, but it can be made to send that later packet. Each pipeline to a
+distant server is followed by a second Sync in a packet of its own, which protects the request, and the
+server's extra ReadyForQuery protects the result. Nobody waits for that answer; the next read skips it.
+Sending the statement twice would also work, at twice the source's CPU, and was not built.
+
+Same set-up, 633 queries, one run each. The first columns count statements of under 100 rows on a congested link:
+
+| | Statements | Over 0.7 round trips late | Over 1.8 | Query p95 ms | p97 | p99 |
+|---|---|---|---|---|---|---|
+| Without | 565 | 24 | 13 | 624 | 828 | 1,019 |
+| With | 562 | 27 | 3 | 521 | 676 | 1,115 |
+
+The p99 did not improve: it consists of results of 100 kB and more.
+
 ## Slots count work, not round trips
 A limit of 2 slots on a loaded server 180 ms away would allow 11 statements a second and leave the
 server idle. So a statement weighs `idle / (idle + round trip)` of a slot. In a region that is nearly

@@ -39,6 +39,10 @@ public final class PostgresConnection implements AutoCloseable {
   private int secretKey;
   private volatile boolean isInTransaction;
   private volatile boolean isOpen = true;
+  private volatile boolean sendsTrailingSync;
+
+  /** Whether the answer to a trailing Sync precedes the next results. */
+  private volatile boolean isTrailingAnswerPending;
 
   /** {@code isParsed} follows CloseComplete and ParseComplete, because an error skips either. */
   private record CachedStatement(String name, boolean isParsed) {}
@@ -102,7 +106,7 @@ public final class PostgresConnection implements AutoCloseable {
   public void executeScript(String script) {
     try {
       writer.startMessage('Q').writeString(script).finishMessage();
-      writer.flush();
+      flushRequest();
     } catch (IOException | RuntimeException failure) {
       throw closeAfterFailure(failure);
     }
@@ -116,7 +120,7 @@ public final class PostgresConnection implements AutoCloseable {
         writeCommand(command);
       }
       writer.startMessage('S').finishMessage();
-      writer.flush();
+      flushRequest();
     } catch (IOException | RuntimeException failure) {
       throw closeAfterFailure(failure);
     }
@@ -139,6 +143,16 @@ public final class PostgresConnection implements AutoCloseable {
       throw new QueryException(error);
     }
     return results;
+  }
+
+  /**
+   * Follows each later request with a Sync in a packet of its own, whose answer nobody waits for.
+   * TCP then detects the loss of a request's or a result's last packet from the packet after it, in
+   * one round trip instead of two and 200 ms. No request may be in flight. See
+   * journal/source-pipelining.md.
+   */
+  public void enableTrailingSync() {
+    sendsTrailingSync = true;
   }
 
   /** Closes a TCP session once the server has been silent for {@code timeout} during a read. */
@@ -212,6 +226,14 @@ public final class PostgresConnection implements AutoCloseable {
     transport.setReadTimeout(0);
   }
 
+  private void flushRequest() throws IOException {
+    writer.flush();
+    if (sendsTrailingSync) {
+      writer.startMessage('S').finishMessage();
+      writer.flush();
+    }
+  }
+
   private void writeCommand(Command command) throws IOException {
     if (command.parameters.size() > MAX_PARAMETER_COUNT) {
       throw new QueryException(
@@ -278,6 +300,10 @@ public final class PostgresConnection implements AutoCloseable {
       throws IOException {
     QueryError error = null;
     char type = readMessage();
+    if (isTrailingAnswerPending && type == 'Z') {
+      type = readMessage();
+    }
+    isTrailingAnswerPending = sendsTrailingSync;
     for (Command command : commands) {
       type = readResult(type, command, results);
       if (type == 'E') {

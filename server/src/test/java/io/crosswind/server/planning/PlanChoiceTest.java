@@ -189,6 +189,29 @@ class PlanChoiceTest {
   }
 
   @Test
+  void keepsAColumnAtItsSourceIfBothSidesOfAJoinEqualOneConstant() {
+    String sql =
+        "SELECT s.price, b.amount FROM bills b JOIN sales s ON s.item = b.item%s WHERE b.item = 7";
+    assertThat(
+            formatSourceSql(createPlan(sql.formatted(" AND s.user_id = b.user_id"), Set.of(), 1)))
+        .doesNotContainPattern("SELECT[^(]*s.item");
+    assertThat(formatSourceSql(createPlan(sql.formatted(""), Set.of(), 1)))
+        .containsPattern("SELECT[^(]*s.item");
+  }
+
+  @Test
+  void joinsInJavaIfOnlyTheNullableSideIsLarge() {
+    String sql =
+        "SELECT u.tier, s.price FROM users u LEFT JOIN sales s ON s.id = u.id WHERE u.id = 9";
+    assertThat(
+            createPlan(sql, Set.of("semi_join_reduction", "filter_propagation", "join_shipping"), 1)
+                .stages())
+        .anyMatch(stage ->
+            stage.operation() instanceof Operation.HashJoin join
+                && join.type() == Operation.JoinType.LEFT);
+  }
+
+  @Test
   void fetchesWideColumnsAfterTheFirstRowsAreKnown() {
     String sql =
         "SELECT n.body FROM notes n JOIN notes s ON s.key = n.score WHERE n.topic = 5 ORDER BY s.score LIMIT 10";

@@ -130,6 +130,25 @@ class PostgresConnectionTest {
   }
 
   @Test
+  void skipsTheAnswersToTrailingSyncs() {
+    try (var connection = server.openConnection("postgres")) {
+      connection.enableTrailingSync();
+      List<Command> first = List.of(Command.of("SELECT 1"));
+      List<Command> failing = List.of(Command.of("SELECT 1 / 0"));
+      connection.sendPipeline(first);
+      connection.sendPipeline(List.of());
+      connection.sendPipeline(failing);
+      assertThat(connection.receivePipeline(first).getFirst().getFirstRow().getLong(0)).isOne();
+      assertThat(connection.receivePipeline(List.of())).isEmpty();
+      assertThatThrownBy(() -> connection.receivePipeline(failing))
+          .hasMessageContaining("division by zero");
+      connection.executeScript("BEGIN");
+      assertThat(connection.isInTransaction()).isTrue();
+      assertThat(connection.execute("SELECT 2").getFirstRow().getLong(0)).isEqualTo(2);
+    }
+  }
+
+  @Test
   void preparesAgainAfterAQueuedParseFails() {
     try (var connection = server.openConnection("postgres")) {
       Command cached = Command.of("SELECT 7").withCaching();

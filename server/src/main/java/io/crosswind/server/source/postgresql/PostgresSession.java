@@ -220,8 +220,11 @@ final class PostgresSession implements ServerSession {
    * restart.
    */
   private PostgresConnection openWorker() {
-    sessionToken.await(monitorControl.sendHeartbeat());
+    double heartbeatSeconds = sessionToken.await(monitorControl.sendHeartbeat());
     PostgresConnection connection = connector.openWorker(fence.getWorkerName());
+    if (heartbeatSeconds > FAR_ROUND_TRIP_SECONDS) {
+      connection.enableTrailingSync();
+    }
     try {
       CompletableFuture<Double> heartbeat = monitorControl.sendHeartbeat();
       connection.executePipeline(StatementPipeline.createWarmUpCommands(), sessionToken);
