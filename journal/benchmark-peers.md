@@ -42,6 +42,11 @@ With the first pool, Crosswind would have appeared 11x better instead of 6x. The
 `query.max-concurrent-queries` from 1,000 to 32: at 1,000, 532 of 552 queries of the herd scenario
 failed; at 32, a burst of 200 ends without a failure, with a p99 of 11.9 s.
 
+**A third bias: other testbeds on the machine.** Three Trino servers that shared 12 cores, each allowed 8, had a p99
+slowdown of 20.0 under BBR, 18.3 under CUBIC and 17.3 on the steady trace. With 8 cores of its own, the same trace under
+BBR had given 15.3. The comparison uses the better runs. Congestion control no longer matters to Trino here, probably
+because each scan gets a new connection, which is in slow start under either algorithm.
+
 ## postgres_fdw 15
 
 It uses list-partitioned foreign tables, remote estimates, asynchronous appends, parallel commit, a

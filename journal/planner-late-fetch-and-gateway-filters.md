@@ -27,6 +27,22 @@ that has keys, so five nodes pass five times as many. The estimate now counts ea
 shipped hundreds of kilobytes to save a few milliseconds. Each segment now costs 0.2% of a round trip in the
 objective, but not in the estimate, because a loss moves the tail and not the median.
 
+## Each rewrite's own gain
+
+No freight template needs these rewrites, so the queries were written for them. Freight at scale 1, regional, undisturbed
+links, sources and nodes on five cores. Four executions each, alternated with `crosswind.disabled_rewrites`:
+
+| Query | On: ms | kB of rows | Off: ms | kB of rows |
+|---|---|---|---|---|
+| `late_fetch`: top 10 of a three-way join by a computed key, with wide columns | 2,485 to 2,995 | 1,862 to 5,505 | 2,210 to 3,497 | 4,974 to 5,798 |
+| `gateway_filter`: 37,000 shipments in sa joined to 28,000 orders in apac by timestamp | 308 to 338 | 387 | 250 to 284 | 504 |
+| `gateway_filter`: 65,000 invoices joined to the same orders by key | 334 to 366 | 166 to 188 | 280 to 332 | 181 |
+
+On fast links neither saves time. Late fetch sends a third of the bytes once its estimates have settled. The gateway
+filter costs 50 ms, which the objective accepts for fewer bytes and less risk of a loss. In the last row that is a
+mistake: the invoices compress to 47 kB, and the planner applies one compression ratio to all columns. An estimate for
+each column was not built.
+
 ## Skewed lookups
 
 A lookup is estimated from its busiest partition when the value's frequencies differ by a factor of 4. It took three
