@@ -9,7 +9,6 @@ import io.crosswind.testbed.deployment.WorkloadOptions;
 import io.crosswind.testbed.engine.Engine;
 import io.crosswind.testbed.engine.EngineSpec;
 import io.crosswind.testbed.engine.ExternalEngine;
-import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.switching.AdaptationMetrics;
 import io.crosswind.testbed.workload.Query;
 import io.crosswind.testbed.workload.Workload;
@@ -154,12 +153,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
     Path logDirectory = outputDirectory.resolve("logs");
     return nodeAddresses.isEmpty()
         ? deploymentOptions.startDeployment(workload, /* simulatesWan= */ true, logDirectory)
-        : Deployment.start(
-            workload,
-            FleetSpec.builder(List.of())
-                .setPostgresSettings(DeploymentOptions.POSTGRES_SETTINGS)
-                .setLogDirectory(logDirectory)
-                .build());
+        : Deployment.startReference(workload, logDirectory);
   }
 
   private void runScenario(EngineBenchmark benchmark, Scenario scenario, TailPrinter tailPrinter)

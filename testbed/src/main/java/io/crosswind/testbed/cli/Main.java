@@ -9,6 +9,7 @@ import io.crosswind.testbed.faults.FaultsCommand;
 import io.crosswind.testbed.multihost.ArchiveCommand;
 import io.crosswind.testbed.multihost.DurabilityCommand;
 import io.crosswind.testbed.multihost.ServeSourcesCommand;
+import io.crosswind.testbed.multihost.ThroughputCommand;
 import io.crosswind.testbed.multihost.WriteConfigCommand;
 import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.soak.SoakCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       WriteConfigCommand.class,
       DurabilityCommand.class,
       ArchiveCommand.class,
+      ThroughputCommand.class,
       ExperimentCommand.class,
       SwitchCommand.class,
       SoakCommand.class,

@@ -10,9 +10,11 @@ import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.workload.DatasetLoader;
 import io.crosswind.testbed.workload.Table;
 import io.crosswind.testbed.workload.Workload;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A running fleet whose sources and reference hold a workload's data. */
 public record Deployment(Workload workload, Fleet fleet) implements AutoCloseable {
@@ -29,6 +31,17 @@ public record Deployment(Workload workload, Fleet fleet) implements AutoCloseabl
   public static Deployment start(Workload workload, FleetSpec fleetSpec)
       throws InterruptedException {
     return startPart(workload, fleetSpec, /* loadsReference= */ true);
+  }
+
+  /** Starts only the reference, to check a cluster on other machines. */
+  public static Deployment startReference(Workload workload, @Nullable Path logDirectory)
+      throws InterruptedException {
+    return start(
+        workload,
+        FleetSpec.builder(List.of())
+            .setPostgresSettings(DeploymentOptions.POSTGRES_SETTINGS)
+            .setLogDirectory(logDirectory)
+            .build());
   }
 
   /** Like {@link #start}. The fleet may have only some of the workload's sources, or none. */

@@ -10,9 +10,7 @@ import io.crosswind.testbed.client.HttpQueryClient;
 import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.deployment.Deployment;
-import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadOptions;
-import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.workload.Workload;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -91,11 +89,7 @@ public final class DurabilityCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException, SQLException {
     Workload workload = workloadOptions.createWorkload();
     clients = nodeUris.stream().map(uri -> new HttpQueryClient(uri, REQUEST_TIMEOUT)).toList();
-    FleetSpec spec =
-        FleetSpec.builder(List.of())
-            .setPostgresSettings(DeploymentOptions.POSTGRES_SETTINGS)
-            .build();
-    try (Deployment deployment = Deployment.start(workload, spec);
+    try (Deployment deployment = Deployment.startReference(workload, /* logDirectory= */ null);
         var reference =
             new JdbcClient(
                 deployment.fleet().getReference()::openAdminConnection,
@@ -105,7 +99,7 @@ public final class DurabilityCommand implements Callable<Integer> {
       var parameters = new TraceGenerator.Parameters(durationSeconds, queriesPerHour, 0, 1, 1, 0);
       Trace trace =
           TraceGenerator.generateTrace(
-              Scenario.STEADY, workload, spec.topology(), parameters, seed);
+              Scenario.STEADY, workload, deployment.fleet().getSpec().topology(), parameters, seed);
       System.out.println("Submitting from " + Instant.now());
       List<Submission> submissions = submitTrace(trace);
       List<Reading> readings =
