@@ -24,6 +24,8 @@ public final class Spool implements AutoCloseable {
 
   private static final long ENCODED_OVERHEAD_BYTE_COUNT = 96;
 
+  private static final long TIME_SLICE_NANOS = 10_000_000;
+
   private final ByteBudget memoryBudget;
   private final SpillFile spillFile;
   private final List<Entry> entries = new ArrayList<>();
@@ -76,10 +78,12 @@ public final class Spool implements AutoCloseable {
   public BatchSource openReader(CancellationToken cancellation) {
     return new BatchSource() {
       private int nextIndex;
+      private long sliceStartNanos = System.nanoTime();
       private @Nullable CompletableFuture<Batch> readAhead;
 
       @Override
       public @Nullable Batch readBatch() {
+        yieldAfterTimeSlice();
         Entry entry = awaitEntry(nextIndex, cancellation);
         if (entry == null) {
           return null;
@@ -87,6 +91,15 @@ public final class Spool implements AutoCloseable {
         CompletableFuture<Batch> current = readAhead;
         readAhead = startReadAhead(++nextIndex);
         return current == null ? entry.reader().get() : cancellation.await(current);
+      }
+
+      // Virtual threads are not preempted, so a long operator would hold up heartbeats.
+      @SuppressWarnings("ThreadPriorityCheck")
+      private void yieldAfterTimeSlice() {
+        if (nextIndex > 1 && System.nanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
+          Thread.yield();
+          sliceStartNanos = System.nanoTime();
+        }
       }
     };
   }

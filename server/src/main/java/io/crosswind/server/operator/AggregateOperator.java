@@ -30,8 +30,7 @@ final class AggregateOperator {
         new HashPartitions(context, aggregate.groupColumns(), inputColumnCount, depth)) {
       aggregateInMemory(input, overflow);
       overflow.finish();
-      for (int partition = 0; partition < HashPartitions.PARTITION_COUNT; partition++) {
-        Spool rows = overflow.getSpool(partition);
+      for (Spool rows : overflow.listSpools()) {
         if (rows.getRowCount() > 0) {
           aggregateRows(rows.openReader(context.cancellation()), depth + 1);
         }

@@ -16,7 +16,7 @@ import java.util.Queue;
  * that frequent keys keep too large is joined in blocks.
  */
 final class HashJoinOperator {
-  /** 16^4 partitions. */
+  /** At least 16^4 partitions. */
   private static final int MAX_DEPTH = 4;
 
   /** A partition with a larger share of the build rows would not be split by another hash. */
@@ -84,9 +84,9 @@ final class HashJoinOperator {
         new HashPartitions(context, join.probeKeys(), probeColumnCount, depth)) {
       probe.forEachBatch(probePartitions::addBatch);
       probePartitions.finish();
-      for (int partition = 0; partition < HashPartitions.PARTITION_COUNT; partition++) {
-        Spool probeRows = probePartitions.getSpool(partition);
-        Spool buildRows = buildPartitions.getSpool(partition);
+      for (int partition = 0; partition < probePartitions.listSpools().size(); partition++) {
+        Spool probeRows = probePartitions.listSpools().get(partition);
+        Spool buildRows = buildPartitions.listSpools().get(partition);
         if (probeRows.getRowCount() == 0) {
           continue;
         }

@@ -7,10 +7,13 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,35 @@ class SpoolTest {
     var wait = CompletableFuture.runAsync(() -> spool.awaitFinished(cancellation));
     cancellation.cancel(QueryError.of(SqlState.QUERY_CANCELED, "cancelled by test"));
     assertThatThrownBy(wait::join).hasMessageContaining("cancelled by test");
+  }
+
+  @Test
+  void letsOtherVirtualThreadsRunWhileBusyReadersOutnumberCarriers() throws InterruptedException {
+    Batch batch = BatchBuilder.createBatches(1, List.of(List.of("value"))).getFirst();
+    int readerCount = 2 * Runtime.getRuntime().availableProcessors();
+    var startedReaders = new CountDownLatch(readerCount);
+    try (Spool spool = new SpoolFactory(directory, 1L << 30, 0).createSpool()) {
+      Collections.nCopies(100_000, batch).forEach(spool::append);
+      spool.finish();
+      List<Thread> readers = new ArrayList<>();
+      for (int index = 0; index < readerCount; index++) {
+        readers.add(
+            Thread.startVirtualThread(() -> {
+              startedReaders.countDown();
+              BatchSource reader = spool.openReader(cancellation);
+              while (startedReaders.getCount() > 0 && reader.readBatch() != null) {
+                long startNanos = System.nanoTime();
+                while (System.nanoTime() - startNanos < 1_000_000) {
+                  Thread.onSpinWait();
+                }
+              }
+            }));
+      }
+      assertThat(startedReaders.await(1, TimeUnit.MINUTES)).isTrue();
+      for (Thread reader : readers) {
+        reader.join();
+      }
+    }
   }
 
   @Test

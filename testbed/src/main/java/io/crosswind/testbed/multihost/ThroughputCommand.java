@@ -63,7 +63,9 @@ public final class ThroughputCommand implements Callable<Integer> {
   @Option(names = "--clients", split = ",", description = "One run for each number of clients.")
   private List<Integer> clientCounts = List.of(300);
 
-  @Option(names = "--node-bound", description = "Run a freight join that is evaluated on the nodes.")
+  @Option(
+      names = "--node-bound",
+      description = "Run a freight join that is evaluated on the nodes.")
   private boolean isNodeBound;
 
   @Option(names = "--queries", description = "Distinct queries, which the reference answers first.")
@@ -90,7 +92,9 @@ public final class ThroughputCommand implements Callable<Integer> {
       refusals.clear();
       long startNanos = System.nanoTime() + Duration.ofSeconds(warmupSeconds).toNanos();
       Parallel.runForEach(
-          new ExternalEngine(nodeAddresses, clientCount, clientCount).listConnectors().subList(0, clientCount),
+          new ExternalEngine(nodeAddresses, clientCount, clientCount)
+              .listConnectors()
+              .subList(0, clientCount),
           connector -> runClient(connector, cases, startNanos));
       List<Double> latencies = List.copyOf(latencySeconds);
       System.out.printf(
@@ -118,10 +122,13 @@ public final class ThroughputCommand implements Callable<Integer> {
           IntStream.range(0, queryCount)
               .mapToObj(index ->
                   isNodeBound
-                      ? NODE_BOUND_SQL.formatted(branches.get(index % branches.size()), random.nextInt(97))
+                      ? NODE_BOUND_SQL.formatted(
+                          branches.get(index % branches.size()), random.nextInt(97))
                       : workload.drawQuery(random).sql())
               .toList();
-      return statements.parallelStream().map(sql -> new Case(sql, reference.executeQuery(sql))).toList();
+      return statements.parallelStream()
+          .map(sql -> new Case(sql, reference.executeQuery(sql)))
+          .toList();
     }
   }
 
@@ -141,7 +148,9 @@ public final class ThroughputCommand implements Callable<Integer> {
         long submitNanos = System.nanoTime();
         QueryOutcome outcome = client.executeQuery(next.sql());
         long finishNanos = System.nanoTime();
-        if (checkOutcome(next, outcome) && finishNanos - startNanos >= 0 && finishNanos - endNanos < 0) {
+        if (checkOutcome(next, outcome)
+            && finishNanos - startNanos >= 0
+            && finishNanos - endNanos < 0) {
           latencySeconds.add((finishNanos - submitNanos) / 1e9);
         }
       }
