@@ -39,15 +39,6 @@ public final class ThroughputCommand implements Callable<Integer> {
   private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration REFUSAL_DELAY = Duration.ofMillis(500);
 
-  /** Compares up to 2.25 million pairs of rows, which neither source can reduce. */
-  private static final String NODE_BOUND_SQL =
-      """
-      SELECT count(*)
-      FROM (SELECT order_id FROM orders WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) o
-      JOIN (SELECT shipment_id FROM shipments WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) s
-        ON (o.order_id + s.shipment_id) %% 97 = %2$d\
-      """;
-
   private record Case(String sql, QueryOutcome expected) {}
 
   @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions(1);
@@ -122,7 +113,7 @@ public final class ThroughputCommand implements Callable<Integer> {
           IntStream.range(0, queryCount)
               .mapToObj(index ->
                   isNodeBound
-                      ? NODE_BOUND_SQL.formatted(
+                      ? formatNodeBoundSql(
                           branches.get(index % branches.size()), random.nextInt(97))
                       : workload.drawQuery(random).sql())
               .toList();
@@ -131,6 +122,16 @@ public final class ThroughputCommand implements Callable<Integer> {
           .toList();
     }
   }
+
+  /** Compares up to 2.25 million pairs of rows, which neither source can reduce. */
+  private static String formatNodeBoundSql(String branch, int remainder) {
+ return """
+      SELECT count(*)
+      FROM (SELECT order_id FROM orders WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) o
+      JOIN (SELECT shipment_id FROM shipments WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) s
+        ON (o.order_id + s.shipment_id) %% 97 = %2$d\
+      """.formatted(branch, remainder);
+}
 
   private static List<String> listBranches(JdbcClient reference) {
     QueryOutcome outcome = reference.executeQuery("SELECT DISTINCT branch FROM orders ORDER BY 1");
