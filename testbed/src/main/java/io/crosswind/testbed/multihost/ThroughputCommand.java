@@ -125,13 +125,14 @@ public final class ThroughputCommand implements Callable<Integer> {
 
   /** Compares up to 2.25 million pairs of rows, which neither source can reduce. */
   private static String formatNodeBoundSql(String branch, int remainder) {
- return """
-      SELECT count(*)
-      FROM (SELECT order_id FROM orders WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) o
-      JOIN (SELECT shipment_id FROM shipments WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) s
-        ON (o.order_id + s.shipment_id) %% 97 = %2$d\
-      """.formatted(branch, remainder);
-}
+    return """
+    SELECT count(*)
+    FROM (SELECT order_id FROM orders WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) o
+    JOIN (SELECT shipment_id FROM shipments WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) s
+      ON (o.order_id + s.shipment_id) %% 97 = %2$d\
+    """
+        .formatted(branch, remainder);
+  }
 
   private static List<String> listBranches(JdbcClient reference) {
     QueryOutcome outcome = reference.executeQuery("SELECT DISTINCT branch FROM orders ORDER BY 1");

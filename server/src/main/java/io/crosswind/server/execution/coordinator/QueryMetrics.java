@@ -23,10 +23,14 @@ final class QueryMetrics {
           .description("Time from submission to the last row of succeeded queries")
           .publishPercentileHistogram()
           .register(Metrics.globalRegistry);
+
+  /** In percent, because Micrometer rounds a value up to an integer to find its bucket. */
   private static final DistributionSummary ESTIMATE_ERROR =
       DistributionSummary.builder("crosswind.query.estimate.error")
+          .baseUnit("percent")
+          .scale(100)
           .description("abs(estimate - actual) / actual of succeeded queries")
-          .serviceLevelObjectives(0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.9, 2)
+          .serviceLevelObjectives(5, 10, 15, 20, 30, 50, 90, 200)
           .register(Metrics.globalRegistry);
 
   private static final Timer PLANNING_TIME =
