@@ -29,6 +29,9 @@ final class ObservationHistory {
 
   final Map<RowFamily, RowSurplus> surpluses = new HashMap<>();
 
+  /** The unexpected ratio of rows that a key filter let pass, by the tables of its two sides. */
+  final Map<Set<Long>, Double> joinSurpluses = new HashMap<>();
+
   /** The most that the work model has added to the idle seconds of a step of each family. */
   final Map<RowFamily, Double> learnedExcessSeconds = new HashMap<>();
 

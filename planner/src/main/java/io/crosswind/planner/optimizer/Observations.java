@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The progress of an attempt, by the logical key of its stages. */
 final class Observations {
@@ -28,6 +29,7 @@ final class Observations {
   private final ExecutionProgress progress;
   private final Map<RowFamily, RowSurplus> surpluses;
   private final Map<RowFamily, Double> learnedExcessSeconds;
+  private final Map<Set<Long>, Double> joinSurpluses;
   private final ObservedWork work;
   private final CostModel costModel;
 
@@ -38,6 +40,7 @@ final class Observations {
     this.progress = progress;
     this.costModel = costModel;
     surpluses = history.surpluses;
+    joinSurpluses = history.joinSurpluses;
     learnedExcessSeconds = history.learnedExcessSeconds;
     work = new ObservedWork(history, costModel);
     progress.stages().values().stream()
@@ -127,6 +130,9 @@ final class Observations {
     double totalWeight =
         stages.stream().mapToDouble(each -> each.stage().work().prior().rowCount()).sum();
     double assumedRatio = inheritSurplus(family, expectedRatio);
+    if (!joinSurpluses.isEmpty()) {
+      assumedRatio = Math.max(assumedRatio, joinSurpluses.getOrDefault(getJoinSides(step), 0.0));
+    }
     if (totalWeight == 0) {
       return assumedRatio;
     }
@@ -147,12 +153,22 @@ final class Observations {
       // The work model may have learned from these very stages, so it cannot show a surprise.
       double plannedRowCount =
           stages.stream().mapToDouble(each -> each.stage().work().expected().rowCount()).sum();
+      if (getJoinSides(step).size() > 1 && totalRowCount > MIN_SURPLUS_FACTOR * plannedRowCount) {
+        joinSurpluses.put(getJoinSides(step), ratio);
+      }
       surpluses.merge(
           family,
           new RowSurplus(ratio, totalRowCount > MIN_SURPLUS_FACTOR * plannedRowCount),
           (old, current) -> new RowSurplus(ratio, old.isSurprise() || current.isSurprise()));
     }
     return ratio;
+  }
+
+  /** Keys that overlap more than expected do so whichever side filters the other. */
+  private static Set<Long> getJoinSides(Step step) {
+    return Stream.concat(Stream.of(step), step.keys().values().stream().map(Step.Keys::step))
+        .map(side -> getRowFamily(side).tablesHash())
+        .collect(Collectors.toSet());
   }
 
   /** A learned shape already knows the surplus that earlier queries had too. */
