@@ -20,6 +20,7 @@ public record LogRegression(
   static final LogRegression EMPTY = new LogRegression(0, 0, 0, 0, 0, 0, 0);
 
   private static final double MAX_WEIGHT = 24;
+  private static final double MIN_SAMPLE_WEIGHT = 1e-6;
 
   /** The weight of the assumption that the prior is right. One sample almost replaces it. */
   private static final double PRIOR_WEIGHT = 0.15;
@@ -56,9 +57,13 @@ public record LogRegression(
   }
 
   /**
-   * Returns this regression with one more sample. Outliers are clipped, as in a Huber estimator.
+   * Returns this regression with one more sample. Outliers are clipped, as in a Huber estimator. A
+   * sample that is not finite is ignored.
    */
   LogRegression addSample(double x, double y, double sampleWeight) {
+    if (!Double.isFinite(x + y + sampleWeight) || sampleWeight < MIN_SAMPLE_WEIGHT) {
+      return this;
+    }
     double clippedY = y;
     double newDrift = drift;
     if (weight >= 2 && Math.abs(x - meanX) <= 2 * Math.sqrt(varianceX) + 0.1) {
@@ -79,6 +84,12 @@ public record LogRegression(
         (float) ((1 - gain) * (covariance + gain * deltaX * deltaY)),
         (float) ((1 - gain) * (varianceY + gain * deltaY * deltaY)),
         (float) ((1 - gain) * newDrift));
+  }
+
+  boolean isValid() {
+    return Float.isFinite(weight + meanX + meanY + varianceX + covariance + varianceY + drift)
+        && weight >= 0
+        && varianceX >= 0;
   }
 
   private double computeSlope() {

@@ -39,6 +39,13 @@ public final class WorkModel {
       LogRegression time,
       float waitFraction,
       float waitWeight) {
+    private boolean isValid() {
+      return rows.isValid()
+          && width.isValid()
+          && time.isValid()
+          && Float.isFinite(waitFraction + waitWeight);
+    }
+
     private static ShapeEstimate createEmpty(long shape) {
       return new ShapeEstimate(
           shape, 0, LogRegression.EMPTY, LogRegression.EMPTY, LogRegression.EMPTY, 0, 0);
@@ -149,8 +156,14 @@ public final class WorkModel {
     return recordWork(shape, prior, actual, timeWeight, WaitSample.NONE);
   }
 
-  /** Adopts an estimate from another node or from disk, unless the local one has more samples. */
+  /**
+   * Adopts an estimate from another node or from disk, unless it is invalid or the local one has
+   * more samples.
+   */
   public void mergeEstimate(ShapeEstimate estimate) {
+    if (!estimate.isValid()) {
+      return;
+    }
     estimates
         .asMap()
         .merge(

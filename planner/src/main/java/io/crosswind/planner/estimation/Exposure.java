@@ -28,7 +28,7 @@ record Exposure(
   }
 
   double computeOtherStageCount() {
-    return seconds > 0 ? otherStageSeconds / seconds : 0;
+    return seconds > 0 ? Math.max(0, otherStageSeconds / seconds) : 0;
   }
 
   /** Returns the mean slowdown of a stage with {@code storageFraction} of its idle time in I/O. */

@@ -123,9 +123,15 @@ public final class SiteMonitor {
   }
 
   public TrackedStage addStage(double nowSeconds, WorkEstimate work) {
+    // The site's running sums would never recover from one value that is not finite.
     var stage =
         new TrackedStage(
-            work, getCurrentLoad(nowSeconds, Integer.MAX_VALUE), prober.getCensusChangeCount());
+            Double.isFinite(work.expected().idleSeconds())
+                ? work
+                : new WorkEstimate(
+                    work.shape(), work.logicalKey(), work.prior(), new WorkEstimate.Work(0, 0, 0)),
+            getCurrentLoad(nowSeconds, Integer.MAX_VALUE),
+            prober.getCensusChangeCount());
     stages.add(stage);
     return stage;
   }

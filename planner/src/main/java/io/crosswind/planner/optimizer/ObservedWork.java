@@ -85,7 +85,9 @@ final class ObservedWork {
   private static double inheritExcess(StepSeconds known, double prior, double learned) {
     double reference = learned == prior ? known.prior() : known.learned();
     double excess = known.observed() - reference;
-    return excess <= 0 ? learned : learned + excess * Math.min(1, learned / reference);
+    return excess <= 0
+        ? learned
+        : learned + excess * (learned < reference ? learned / reference : 1);
   }
 
   private double observeStages(
@@ -110,7 +112,9 @@ final class ObservedWork {
     List<DispatchedStage> finished =
         stages.stream().filter(stage -> stage.progress().state() == State.FINISHED).toList();
     double totalSeconds = finished.stream().mapToDouble(this::getAttainedSeconds).sum();
-    double knownRatio = totalSeconds > 0 ? totalSeconds / sumPriorSeconds(finished) : ratio;
+    double finishedPrior = sumPriorSeconds(finished);
+    double knownRatio =
+        totalSeconds > 0 && finishedPrior > 0 ? totalSeconds / finishedPrior : ratio;
     double remainingSeconds = 0;
     double startedPrior = 0;
     double startedSeconds = 0;

@@ -53,6 +53,20 @@ class WorkModelTest {
   }
 
   @Test
+  void ignoresSamplesAndCopiesThatAreNotFinite() {
+    for (double value : new double[] {Double.NaN, Double.POSITIVE_INFINITY, -1}) {
+      model.recordWork(SHAPE, new WorkEstimate.Work(1e4, 2e5, value), createWork(1e4), 1);
+      model.recordWork(SHAPE, createWork(1e4), new WorkEstimate.Work(1e4, 2e5, value), 1);
+      model.recordWork(SHAPE, createWork(1e4), createWork(1e4), value);
+    }
+    model.recordWork(SHAPE, createWork(1e4), createWork(1e4), 0);
+    var invalid = new LogRegression(1, 0, 0, Float.NaN, 0, 0, 0);
+    model.mergeEstimate(new WorkModel.ShapeEstimate(SHAPE, 1000, invalid, invalid, invalid, 0, 0));
+    assertThat(model.correctWork(SHAPE, createWork(1e4)).idleSeconds())
+        .isCloseTo(0.1, withinPercentage(1));
+  }
+
+  @Test
   void keepsTheCopyWithMoreSamples() {
     WorkModel trained = createTrainedModel(4);
     WorkModel.ShapeEstimate older = model.recordWork(SHAPE, createWork(1e4), createWork(1e4), 1);

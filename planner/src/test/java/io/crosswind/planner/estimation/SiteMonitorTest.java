@@ -187,6 +187,16 @@ class SiteMonitorTest {
   }
 
   @Test
+  void keepsLearningAfterStageWhoseEstimateIsNotFinite() {
+    runStage(
+        new WorkEstimate(SHAPE + 1, 0, PRIOR, new WorkEstimate.Work(1, 1, Double.NaN)), 0.1, 0);
+    for (int index = 0; index < 5; index++) {
+      runStage(new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR)), 0.2, 0);
+    }
+    assertThat(getExpectedSeconds()).isCloseTo(0.2, withinPercentage(15));
+  }
+
+  @Test
   void countsStageAsBacklogUntilFinalState() {
     SiteMonitor.TrackedStage stage =
         site.addStage(nowSeconds, new WorkEstimate(SHAPE, 0, PRIOR, PRIOR));
