@@ -121,7 +121,7 @@ final class PlanSimulator {
         dispatched == null
             ? stage.work().expected()
             : RemainingWork.estimateWork(
-                stage.work().expected(),
+                stage,
                 simulated.progress,
                 RemainingWork.getAttainedSeconds(model, stage, simulated.progress));
     StageProgress.State state = simulated.progress.state();

@@ -1,5 +1,6 @@
 package io.crosswind.planner.cost;
 
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
@@ -42,7 +43,8 @@ public final class RemainingWork {
 
   /** Returns the total output and the remaining idle seconds of a stage. */
   static WorkEstimate.Work estimateWork(
-      WorkEstimate.Work expected, StageProgress progress, double attainedSeconds) {
+      Stage stage, StageProgress progress, double attainedSeconds) {
+    WorkEstimate.Work expected = stage.work().expected();
     if (progress.state() == StageProgress.State.FINISHED) {
       return new WorkEstimate.Work((double) progress.rowCount(), (double) progress.byteCount(), 0);
     }
@@ -55,15 +57,20 @@ public final class RemainingWork {
     }
     double producedRowCount = (double) progress.rowCount();
     double rowCount = expected.rowCount();
-    if (producedRowCount < rowCount) {
+    if (producedRowCount >= rowCount) {
+      rowCount =
+          producedRowCount * Math.min(1000, 1 + remainingSeconds / Math.max(attainedSeconds, 1e-3));
+    } else if (!startsOutputLate(stage.operation())) {
       // Time and rows each measure progress with an independent error: take their geometric mean.
       double secondsAtCurrentRate = attainedSeconds * (rowCount / producedRowCount - 1);
       remainingSeconds = Math.sqrt(remainingSeconds * secondsAtCurrentRate);
-    } else {
-      rowCount =
-          producedRowCount * Math.min(1000, 1 + remainingSeconds / Math.max(attainedSeconds, 1e-3));
     }
     return new WorkEstimate.Work(
         rowCount, rowCount * (double) progress.byteCount() / producedRowCount, remainingSeconds);
+  }
+
+  /** These read an input, or both if they spill, before their first row. */
+  private static boolean startsOutputLate(Operation operation) {
+    return operation instanceof Operation.HashJoin || operation instanceof Operation.Aggregate;
   }
 }

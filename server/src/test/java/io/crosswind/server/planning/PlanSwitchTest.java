@@ -120,6 +120,14 @@ class PlanSwitchTest {
         .isNotEmpty()
         .allMatch(stage -> stage.work().expected().idleSeconds() > 100);
     assertThat(reviewPlan(costModel, 101)).isEmpty();
+
+    // A join's first rows say nothing about its rate, because it has been partitioning until then.
+    double secondsBeforeRows = costModel.predictPlan(plan, getProgress()).seconds();
+    plan.stages().stream()
+        .filter(stage -> stage.operation() instanceof Operation.HashJoin)
+        .forEach(stage -> report(stage, createProgress(State.RUNNING, 1, 100, 100)));
+    assertThat(costModel.predictPlan(plan, getProgress()).seconds())
+        .isLessThan(1.1 * secondsBeforeRows);
   }
 
   @Test
