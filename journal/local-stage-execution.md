@@ -62,5 +62,19 @@ PostgreSQL. `6c9c462` adds only what can be made exact in a few lines:
 
 TPC-H queries 9, 18 and 21 now send only their last few hundred rows to the private PostgreSQL.
 
-`OperatorsTest` compares 20,000 random operand pairs for each operator with PostgreSQL. `ExactnessTest` runs 200 generated queries
+`OperatorsTest` compares 20,000 random operand pairs for each operator with PostgreSQL. `ExactnessTest` runs 250 generated queries
 over mixed scales, NaN, infinities and unusual dates on a cluster, and asserts that their plans use these operators.
+
+## What TPC-DS showed
+At scale 0.3, the slowest node stages loaded hundreds of thousands of rows into the private PostgreSQL, for two reasons. Milliseconds
+on one node without a WAN, in two alternating runs on 4 cores of a busy machine:
+
+| Cause | Change | Query | Before | After |
+|---|---|---|---|---|
+| The groups were estimated as the product of the columns' distinct counts: 841,000 instead of 24,020, so no Java aggregate paid. | Each further column counts with half the exponent of the one before. | 31 | 1,903, 1,899 | 849, 803 |
+| A step had at most one chain of operators, and none below a set operation or beside another derived table. | Each branch and each uncorrelated derived table gets its own chain. | A UNION ALL of two aggregated joins | 1,253, 1,918 | 716, 1,099 |
+
+Both were measured in one build. The other queries moved within the noise: 99 of them took 55.4 s before and 52.3 s after.
+
+Still slow: queries 1 and 6 (14 and 8 s) repeat a correlated aggregate for each outer row although it has few distinct keys, and
+queries 4 and 11 (4 to 5 s) group by eight text columns, where an aggregate in Java would merge too few rows.

@@ -61,7 +61,7 @@ were the limit. The first burst was still slower: a p99 of 9 s against 4.4 s.
 On one machine, with all clients at one of five nodes that share 16 cores, the first burst of 1,000 after a start still had 297
 refusals, although the accepted queries ended within 2.8 s of the allowed 10 s. The next two had none, with medians of 2.0 and 1.1 s.
 Admission applied Little's law to the recent completions, but before a burst those measure the offered load and not the capacity,
-so the limit was its minimum of 256. It now assumes at least 16 queries a second for each core; a cold coordinator used 50 to 57 ms
+so the limit was its minimum of 256. It now assumes at least 16 queries a second for each core; a cold coordinator used 45 to 57 ms
 of CPU for a query, compilers included. A lasting overload is still cut short by the throttle.
 
 ## Start-up

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -26,7 +27,7 @@ final class NodeStagePrinter extends StagePrinter {
   private final int firstInputIndex;
   private Step currentStep;
 
-  /** {@code firstInputIndex} is 1 if input 0 is the output of an {@link OperatorPipeline}. */
+  /** {@code firstInputIndex} is the number of chains of the step's {@link OperatorPipeline}. */
   NodeStagePrinter(Step step, Predicate<Step> isInlined, int firstInputIndex) {
     this.firstInputIndex = firstInputIndex;
     this.currentStep = step;
@@ -40,8 +41,9 @@ final class NodeStagePrinter extends StagePrinter {
 
   @Override
   protected void appendFragment(FromEntry entry, int fragmentId) {
-    if (fragmentId == OperatorPipeline.FRAGMENT_ID) {
-      output.append(Operation.LocalSql.formatInputPlaceholder(0));
+    OptionalInt chainIndex = OperatorPipeline.findChainIndex(fragmentId);
+    if (chainIndex.isPresent()) {
+      output.append(Operation.LocalSql.formatInputPlaceholder(chainIndex.getAsInt()));
       return;
     }
     Step consumer = currentStep;

@@ -23,23 +23,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The Java operators that compute the first part of a node step, and the block that PostgreSQL runs
+ * The Java operators that compute the first part of a node step, and the query that PostgreSQL runs
  * on their output.
  *
- * @param probe the input of the first operator; each later one reads the one before it
- * @param residual reads the last operator as fragment {@link #FRAGMENT_ID}; null if the last
- *     operator's output is the step's
+ * @param chains one for the step's block, or one for each branch or derived table that has one
+ * @param residual reads each chain as a fragment, see {@link #findChainIndex}; null if the output
+ *     of the only chain is the step's
  * @param savedSeconds how much less time the step takes than in PostgreSQL alone
  */
-record OperatorPipeline(
-    Step probe, List<OperatorStage> stages, @Nullable Select residual, double savedSeconds) {
-  static final int FRAGMENT_ID = -1;
+record OperatorPipeline(List<Chain> chains, @Nullable Query residual, double savedSeconds) {
   private static final String ALIAS = "operator output";
 
   /** Below this, the private PostgreSQL takes a few milliseconds and extra stages gain nothing. */
@@ -52,21 +51,79 @@ record OperatorPipeline(
   record OperatorStage(
       Operation operation, @Nullable Step build, List<ValueType> types, Work work) {}
 
+  /** {@code probe} is the input of the first operator; each later one reads the one before it. */
+  record Chain(Step probe, List<OperatorStage> stages) {}
+
   /** Returns the pipeline of a node step, if it has one that is faster than PostgreSQL alone. */
   static Optional<OperatorPipeline> findPipeline(QueryContext context, Step step) {
-    return context.isEnabled(Rewrite.JAVA_OPERATORS)
-        ? findPipeline(context, step, step.getFragment().body())
-        : Optional.empty();
-  }
-
-  private static Optional<OperatorPipeline> findPipeline(
-      QueryContext context, Step step, Query query) {
-    if (!(query instanceof Select block) || block.hasFullJoin()) {
+    if (!context.isEnabled(Rewrite.JAVA_OPERATORS)) {
       return Optional.empty();
     }
-    if (block.from().size() == 1
-        && block.from().getFirst().relation() instanceof FromEntry.Derived(var inner)) {
-      return findPipeline(context, step, inner).map(pipeline -> pipeline.nestResidual(block));
+    Query body = step.getFragment().body();
+    return lowerBlock(context, step, body, 0)
+        .or(() -> {
+          List<OperatorPipeline> parts = new ArrayList<>();
+          Query residual = lowerSubqueries(context, step, body, parts);
+          return parts.isEmpty()
+              ? Optional.empty()
+              : Optional.of(
+                  new OperatorPipeline(
+                      parts.stream().flatMap(part -> part.chains().stream()).toList(),
+                      residual,
+                      parts.stream().mapToDouble(OperatorPipeline::savedSeconds).sum()));
+        });
+  }
+
+  /** Returns the chain that a residual's {@code fragmentId} stands for; empty for a fragment. */
+  static OptionalInt findChainIndex(int fragmentId) {
+    return fragmentId < 0 ? OptionalInt.of(-1 - fragmentId) : OptionalInt.empty();
+  }
+
+  private static FromEntry createChainEntry(int chainIndex, List<String> columnNames) {
+    return FromEntry.of(ALIAS, new FragmentReference(-1 - chainIndex), columnNames);
+  }
+
+  private static List<String> createColumnNames(int columnCount) {
+    return IntStream.range(0, columnCount).mapToObj(index -> "c" + index).toList();
+  }
+
+  /** Replaces the branches and uncorrelated derived tables whose pipelines it adds to parts. */
+  private static Query lowerSubqueries(
+      QueryContext context, Step step, Query query, List<OperatorPipeline> parts) {
+    return switch (query) {
+      case Query.SetOperation(var operator, var branches) ->
+          new Query.SetOperation(
+              operator,
+              Trees.mapList(branches, branch -> lowerSubquery(context, step, branch, parts)));
+      case Select block ->
+          block.withFrom(
+              Trees.mapList(
+                  block.from(),
+                  entry ->
+                      entry.relation() instanceof FromEntry.Derived(var inner)
+                              && Expressions.findFreeColumns(inner).isEmpty()
+                          ? entry.withQuery(lowerSubquery(context, step, inner, parts))
+                          : entry));
+      case Query.Values _, Query.With _ -> query;
+    };
+  }
+
+  private static Query lowerSubquery(
+      QueryContext context, Step step, Query query, List<OperatorPipeline> parts) {
+    OperatorPipeline part = lowerBlock(context, step, query, parts.size()).orElse(null);
+    if (part == null) {
+      return lowerSubqueries(context, step, query, parts);
+    }
+    FromEntry output = createChainEntry(parts.size(), createColumnNames(query.getColumnCount()));
+    parts.add(part);
+    return Objects.requireNonNullElseGet(
+        part.residual(), () -> Select.of(output.listColumns(), List.of(output), List.of()));
+  }
+
+  private static Optional<OperatorPipeline> lowerBlock(
+      QueryContext context, Step step, Query query, int chainIndex) {
+    if (!(query instanceof Select block) || block.hasFullJoin()) {
+      return Optional.empty();
     }
     Optional<FromEntry> probe =
         block.from().stream()
@@ -80,21 +137,14 @@ record OperatorPipeline(
     if (probe.isEmpty() || !isWorthTrying || context.functions.isVolatile(block)) {
       return Optional.empty();
     }
-    return new Builder(context, step, block, probe.get()).buildPipeline();
-  }
-
-  /** Returns this pipeline of the only derived table of {@code outer} as one of {@code outer}. */
-  private OperatorPipeline nestResidual(Select outer) {
-    FromEntry entry = outer.from().getFirst();
-    FromEntry nested =
-        residual == null
-            ? entry.withRelation(new FragmentReference(FRAGMENT_ID), entry.columnNames())
-            : entry.withQuery(residual);
-    return new OperatorPipeline(probe, stages, outer.withFrom(List.of(nested)), savedSeconds);
+    return new Builder(context, step, block, probe.get(), chainIndex).buildPipeline();
   }
 
   double getOperatorSeconds() {
-    return stages.stream().mapToDouble(stage -> stage.work().idleSeconds()).sum();
+    return chains.stream()
+        .flatMap(chain -> chain.stages().stream())
+        .mapToDouble(stage -> stage.work().idleSeconds())
+        .sum();
   }
 
   private static Step getInput(Step step, FromEntry entry) {
@@ -117,7 +167,8 @@ record OperatorPipeline(
     /** The time that PostgreSQL would take for the work of {@code stages}, less their own. */
     private double savedSeconds;
 
-    Builder(QueryContext context, Step step, Select original, FromEntry probeEntry) {
+    Builder(
+        QueryContext context, Step step, Select original, FromEntry probeEntry, int chainIndex) {
       this.context = context;
       probe = getInput(step, probeEntry);
       resultRowCount = Math.max(1, step.rows().rowCount());
@@ -133,7 +184,7 @@ record OperatorPipeline(
               .findFirst()
               .orElseThrow();
       from.removeIf(entry -> lowering.joinedAliases.contains(entry.alias()));
-      from.add(position, FromEntry.of(ALIAS, new FragmentReference(FRAGMENT_ID), List.of()));
+      from.add(position, createChainEntry(chainIndex, List.of()));
       block = original.withFrom(from).withWhere(lowering.remainingConjuncts);
     }
 
@@ -166,7 +217,9 @@ record OperatorPipeline(
       }
       return Optional.of(
           new OperatorPipeline(
-              probe, stages, isPassThrough ? null : createResidual(), savedSeconds));
+              List.of(new Chain(probe, stages)),
+              isPassThrough ? null : createResidual(),
+              savedSeconds));
     }
 
     private void addJoin(Join join, List<Expression> neededColumns) {
@@ -212,15 +265,7 @@ record OperatorPipeline(
       groupColumns.forEach(column ->
           scalars.coarsenColumn(column, residual).ifPresent(start -> computed.put(column, start)));
       List<Operation.Bound> bounds = aggregates.listBounds(residual, groupColumns);
-      double groupCount =
-          Math.min(
-              rowCount,
-              groupColumns.stream()
-                  .mapToDouble(column ->
-                      Math.min(
-                          lowering.getDistinctCount(column),
-                          getMaxValueCount(computed.get(column))))
-                  .reduce(1, (product, count) -> product * count));
+      double groupCount = estimateGroupCount(groupColumns, computed);
       // Without group columns there is a row even for no input, which only a plain aggregate
       // absorbs.
       boolean isPlainAggregate =
@@ -278,6 +323,26 @@ record OperatorPipeline(
             0,
             keptCount);
       }
+    }
+
+    /**
+     * Each further column counts with half the exponent of the one before, because columns are
+     * often correlated. An aggregate that merges nothing costs little beside PostgreSQL's loading.
+     */
+    private double estimateGroupCount(
+        List<Expression> groupColumns, Map<Expression, Scalar> computed) {
+      double[] valueCounts =
+          groupColumns.stream()
+              .mapToDouble(column ->
+                  Math.min(
+                      lowering.getDistinctCount(column), getMaxValueCount(computed.get(column))))
+              .sorted()
+              .toArray();
+      double groupCount = 1;
+      for (double valueCount : valueCounts) {
+        groupCount = Math.sqrt(groupCount) * valueCount;
+      }
+      return Math.min(rowCount, groupCount);
     }
 
     private static double getMaxValueCount(@Nullable Scalar scalar) {
@@ -340,8 +405,7 @@ record OperatorPipeline(
     }
 
     private Select createResidual() {
-      List<String> names =
-          IntStream.range(0, columns.size()).mapToObj(index -> "c" + index).toList();
+      List<String> names = createColumnNames(columns.size());
       Map<Column, Expression> renamed = new HashMap<>();
       for (int index = 0; index < columns.size(); index++) {
         renamed.put((Column) columns.get(index), new Column(ALIAS, names.get(index)));

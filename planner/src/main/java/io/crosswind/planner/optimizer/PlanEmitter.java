@@ -293,7 +293,9 @@ final class PlanEmitter {
     List<Input> inputs = new ArrayList<>();
     OperatorPipeline pipeline = findPipeline(step).orElse(null);
     if (pipeline != null) {
-      inputs.add(emitOperators(step, pipeline));
+      for (OperatorPipeline.Chain chain : pipeline.chains()) {
+        inputs.add(emitOperators(step, chain, inputs.size()));
+      }
       if (pipeline.residual() == null) {
         return inputs.getFirst().producerIds().getFirst();
       }
@@ -313,16 +315,16 @@ final class PlanEmitter {
   }
 
   /** Returns the output of the last operator. */
-  private Input emitOperators(Step step, OperatorPipeline pipeline) {
-    Input output = createInput(InputUse.ofAllColumns(pipeline.probe()), false, List.of());
+  private Input emitOperators(Step step, OperatorPipeline.Chain chain, int chainIndex) {
+    Input output = createInput(InputUse.ofAllColumns(chain.probe()), false, List.of());
     long shape = step.shape();
-    for (OperatorPipeline.OperatorStage operator : pipeline.stages()) {
+    for (OperatorPipeline.OperatorStage operator : chain.stages()) {
       List<Input> inputs =
           operator.build() == null
               ? List.of(output)
               : List.of(
                   output, createInput(InputUse.ofAllColumns(operator.build()), false, List.of()));
-      shape = FragmentGraph.mixHashes(shape, 1);
+      shape = FragmentGraph.mixHashes(shape, 1L + chainIndex);
       WorkEstimate work =
           observations.estimateOperatorWork(
               shape,

@@ -182,6 +182,16 @@ class PlanChoiceTest {
   }
 
   @Test
+  void runsEachBranchOfAUnionInJava() {
+    String branch =
+        "SELECT s.item, sum(s.price %s b.amount) FROM sales s JOIN bills b ON b.user_id = s.id GROUP BY 1";
+    String sql = branch.formatted("*") + " UNION ALL " + branch.formatted("-");
+    assertThat(createPlan(sql, Set.of("join_shipping", "semi_join_reduction"), 1).stages())
+        .filteredOn(stage -> stage.operation() instanceof Operation.Compute)
+        .hasSize(2);
+  }
+
+  @Test
   void mergesPartialAggregatesBeforeTheLink() {
     assertThat(createPlan("SELECT item, sum(price) FROM sales GROUP BY 1", Set.of(), 1).stages())
         .anyMatch(stage ->

@@ -141,7 +141,7 @@ class ExactnessTest {
   @Test
   void javaOperatorsEvaluateArithmeticBoundsAndSubqueries() throws SQLException {
     List<String> queries =
-        Stream.generate(new OperatorQueries(SCHEMA_SEED)::generateQuery).limit(200).toList();
+        Stream.generate(new OperatorQueries(SCHEMA_SEED)::generateQuery).limit(250).toList();
     var settings = new HashMap<>(NEW_YORK);
     settings.put("crosswind.disabled_rewrites", "join_shipping,partial_aggregation");
     assertSameAnswers(queries, settings, PlanVariant.RANDOM);

@@ -21,6 +21,18 @@ final class OperatorQueries {
   }
 
   String generateQuery() {
+    if (choices.drawChance(15)) {
+      return choices
+          .pickText(
+              "(%s) UNION ALL (%s)",
+              "SELECT * FROM ((%s) EXCEPT (%s)) u (id) WHERE id > 3",
+              "SELECT * FROM (%s LIMIT ALL) x (id) LEFT JOIN (%s OFFSET 0) y (id) USING (id)")
+          .formatted(generateSubqueryFilter(), generateSubqueryFilter());
+    }
+    if (choices.drawChance(10)) {
+      return "SELECT n, v FROM (%s) x (k, n, v) UNION ALL SELECT n, v FROM (%s) y (k, n, v)"
+          .formatted(generateAggregate(), generateAggregate());
+    }
     return choices.drawChance(60) ? generateAggregate() : generateSubqueryFilter();
   }
 
