@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +29,6 @@ final class StepEvaluator {
   /** How much a second of a server's time counts, because it delays other queries. */
   private static final double WORK_WEIGHT = 0.25;
 
-  /** How much a second of a link's time counts: it delays others, and links congest suddenly. */
-  private static final double LINK_WEIGHT = 0.6;
-
   /** Prefers steps that finish early, which also leads the search off a plateau. */
   private static final double SLACK_WEIGHT = 0.003;
 
@@ -45,7 +41,6 @@ final class StepEvaluator {
    */
   private static final double COSTLY_PARAMETER_BYTES = 16e6;
 
-  private static final double MESSAGE_BYTES = 500;
   private static final double MAX_RATIO_AFTER_SURPLUS = 5;
   private static final double MIN_INHERITED_TIME_RATIO = 3;
 
@@ -58,6 +53,7 @@ final class StepEvaluator {
   private final QueryEstimator estimator;
   private final CostModel costModel;
   private final ServerGroups serverGroups;
+  private final StepTransfers transfers;
   final Observations observations;
   private final @Nullable RandomGenerator siteRandom;
   private final Map<Long, Step> steps = new HashMap<>();
@@ -76,6 +72,7 @@ final class StepEvaluator {
     this.observations = observations;
     this.servers = servers;
     this.serverGroups = new ServerGroups(costModel, servers);
+    this.transfers = new StepTransfers(costModel);
     this.siteRandom = siteRandom;
   }
 
@@ -95,7 +92,8 @@ final class StepEvaluator {
   /** Returns the time until the result is at the coordinator, plus the cost to other queries. */
   double computeObjective(Step[] planSteps) {
     Step root = planSteps[planSteps.length - 1];
-    double objective = predictArrival(root, root.getByteCount(), costModel.getCoordinatorNode());
+    double objective =
+        transfers.predictArrival(root, root.getByteCount(), costModel.getCoordinatorNode());
     for (Step step : planSteps) {
       objective += step.costSeconds();
     }
@@ -229,7 +227,7 @@ final class StepEvaluator {
       double startSeconds =
           Math.max(
               scanned.finishSeconds(),
-              buildSeconds + predictArrival(keyStep, keyByteCount, scanned.node()));
+              buildSeconds + transfers.predictArrival(keyStep, keyByteCount, scanned.node()));
       locations.add(
           new Step.Location(
               scanned.node(),
@@ -239,7 +237,8 @@ final class StepEvaluator {
               Observations.listDeliveredNodes(dispatched)));
       costSeconds +=
           remaining
-              * (computeLinkCost(keyStep, keyByteCount, scanned.node()) + WORK_WEIGHT * runSeconds);
+              * (transfers.computeLinkCost(keyStep, keyByteCount, scanned.node())
+                  + WORK_WEIGHT * runSeconds);
     }
     return finishStep(step, locations, costSeconds);
   }
@@ -444,18 +443,21 @@ final class StepEvaluator {
     List<DispatchedStage> dispatched = observations.listStages(step.key(), site);
     double startSeconds =
         dispatched.isEmpty()
-            ? costModel.predictTransferSeconds(costModel.getCoordinatorNode(), node, MESSAGE_BYTES)
+            ? costModel.predictTransferSeconds(
+                costModel.getCoordinatorNode(), node, StepTransfers.MESSAGE_BYTES)
             : 0;
     double inputByteCount = 0;
     double linkCost = 0;
     for (Step input : step.inputs().values()) {
-      startSeconds = Math.max(startSeconds, predictArrival(input, input.getByteCount(), node));
-      linkCost += computeLinkCost(input, input.getByteCount(), node);
+      startSeconds =
+          Math.max(startSeconds, transfers.predictArrival(input, input.getByteCount(), node));
+      linkCost += transfers.computeLinkCost(input, input.getByteCount(), node);
       inputByteCount += input.getByteCount();
     }
     for (Step.Keys keys : step.listSentKeys()) {
-      startSeconds = Math.max(startSeconds, predictArrival(keys.step(), keys.getByteCount(), node));
-      linkCost += computeLinkCost(keys.step(), keys.getByteCount(), node);
+      startSeconds =
+          Math.max(startSeconds, transfers.predictArrival(keys.step(), keys.getByteCount(), node));
+      linkCost += transfers.computeLinkCost(keys.step(), keys.getByteCount(), node);
       inputByteCount += keys.getByteCount();
     }
     double runSeconds =
@@ -464,11 +466,11 @@ final class StepEvaluator {
             : operatorSeconds
                 + costModel.predictStageSeconds(site, step.expected(), inputByteCount);
     if (site instanceof Site.Server
-        && inputByteCount + step.expected().byteCount() > MESSAGE_BYTES) {
+        && inputByteCount + step.expected().byteCount() > StepTransfers.MESSAGE_BYTES) {
       // The path from a gateway to its servers may be a WAN link too.
       Work withoutRows = new Work(0, 0, step.expected().idleSeconds());
       linkCost +=
-          LINK_WEIGHT
+          StepTransfers.LINK_WEIGHT
               * serverCount
               * Math.max(0, runSeconds - costModel.predictStageSeconds(site, withoutRows, 0));
     }
@@ -479,66 +481,5 @@ final class StepEvaluator {
             node, share, nodeShare, finishSeconds, Observations.listDeliveredNodes(dispatched)),
         remaining * linkCost,
         WORK_WEIGHT * remaining * step.expected().idleSeconds());
-  }
-
-  /**
-   * Returns when {@code byteCount} bytes of the output of {@code producer} are all at {@code node}.
-   */
-  private double predictArrival(Step producer, double byteCount, String node) {
-    PartitionSelector.PartitionFilter filter = PartitionSelector.findSelectiveFilter(producer);
-    if (filter != null) {
-      return predictSelectedArrival(
-          producer, producer.getKeys(filter.keySourceId()), byteCount, node);
-    }
-    double arrivalSeconds = 0;
-    for (Step.Location location : producer.locations()) {
-      arrivalSeconds = Math.max(arrivalSeconds, predictArrival(location, byteCount, node));
-    }
-    return arrivalSeconds;
-  }
-
-  private double predictArrival(Step.Location location, double byteCount, String node) {
-    return location.deliveredNodes().contains(node)
-        ? 0
-        : location.finishSeconds()
-            + costModel.predictTransferSeconds(
-                location.node(), node, byteCount * location.nodeShare());
-  }
-
-  /** Returns the mean arrival of the last partition that random {@code keys} select. */
-  private double predictSelectedArrival(
-      Step producer, Step.Keys keys, double byteCount, String node) {
-    Map<Double, Double> sharesByArrival = new TreeMap<>();
-    for (Step.Location location : producer.locations()) {
-      sharesByArrival.merge(
-          predictArrival(location, byteCount, node), location.share(), Double::sum);
-    }
-    double keysSeconds = predictArrival(keys.step(), keys.getByteCount(), node);
-    double meanSeconds = 0;
-    double earlierShare = 0;
-    for (Map.Entry<Double, Double> entry : sharesByArrival.entrySet()) {
-      double keyCount = keys.getValues().distinctCount();
-      double probability =
-          Math.pow(earlierShare + entry.getValue(), keyCount) - Math.pow(earlierShare, keyCount);
-      meanSeconds += probability * Math.max(keysSeconds, entry.getKey());
-      earlierShare += entry.getValue();
-    }
-    return meanSeconds;
-  }
-
-  /** Returns what a transfer costs besides its latency: the links' time and the risk of a loss. */
-  private double computeLinkCost(Step producer, double byteCount, String node) {
-    double seconds = 0;
-    for (Step.Location location : producer.locations()) {
-      if (byteCount > MESSAGE_BYTES && !location.deliveredNodes().contains(node)) {
-        double ownByteCount = byteCount * location.share();
-        seconds +=
-            LINK_WEIGHT
-                    * (costModel.predictTransferSeconds(location.node(), node, ownByteCount)
-                        - costModel.predictTransferSeconds(location.node(), node, MESSAGE_BYTES))
-                + costModel.predictLossRiskSeconds(location.node(), node, ownByteCount);
-      }
-    }
-    return Math.max(0, seconds);
   }
 }
