@@ -17,13 +17,17 @@ a machine with 2 cores and 8 GB, and a heap of 3 GB. `wide_key_join` joins two i
 | Each of 32 chunks returned 670,000 of a million groups, or hashed a million shipped rows again | Splitting ignored the work that each chunk repeats | No split if that adds over 30% (`62c762b`) |
 | `wide_key_join` switched plans twice in its first 65 s and discarded finished scans | `id <= N` is clustered: the first chunks returned three times their share, which was extrapolated to the chunks that were going to be empty | A clustered range of up to half a table is not split (`44578fe`) |
 | Its join was started on four nodes in turn. `full_join` discarded 126 s of work to swap its sides. | A Java operator's time came from row counts alone: 4 s for a join that took 154 s. The overrun was charged only to the running stage, so any other placement looked 4 s from done. | The prior counts bytes and spilling, the work model corrects it, and an overrun applies to every candidate (`44578fe`) |
-| Two gateways lost their source sessions to `idle_session_timeout`, 15 s after a join began | Probably starvation: virtual threads are not preempted, and there were two carriers | Operators yield every 10 ms (`44578fe`) |
+| Two gateways lost their source sessions to `idle_session_timeout`, 15 s after a join began | Probably starvation: virtual threads are not preempted, and there were two carriers | A spool's reader yields every 10 ms (`44578fe`, `6d0b52a`). No session was lost in later runs. |
+| `month_balance` took 52 to 67 s, nearly all of it to look up 2.9 million adjacent keys | PostgreSQL 15 prices each key as a random read, and scanned all 20 GB | Many keys on a clustered column are read as one index range, with the array as a hashed filter: 11 to 14 s (`b9305f6`) |
+| `unindexed_filter` was estimated at 27 s, then 9 s, and took 33 and 38 s | The work model knew that the form of the scan that had run was slow. An equivalent form with a useless `GROUP BY` had only its prior, which assumes cached pages, so it won. | A form that has not run takes the learned excess of those that read the same rows (`4b12317`) |
+| `wide_key_join` failed twice: a source's disk was full | The same effect chose to group 15 million keys of 350 bytes at the source | That, and a price for groups that spill (`4b12317`) |
+| `full_join` still swapped its sides after 110 s | Progress was judged by rows, and a spilled join has none until both inputs are partitioned. At 6% of its rows it seemed to need 300 s more. | Joins and aggregates are judged by time alone |
 
 ## Wrong guesses and options not taken
 
 - **Spools starving the hash table.** The slow join looked like recursive partitioning down to the 2 MB minimum. Operators have their
   own budget, and a profile showed compression (19%) and hashing (17%) instead.
-- **A key range beside a large key array.** `month_balance` sends 2.9 million adjacent keys. PostgreSQL 15 prices each as a random read
-  and scans all 20 GB. Adding `BETWEEN min AND max` did not change its plan (30 s), because every index path also includes the array.
+- **A key range beside the key array.** Adding `BETWEEN min AND max` did not change PostgreSQL's plan (30 s), because every index path also
+  includes the array. Comparing `key + 0` with the array does. The worst case, 323,000 keys spread over the whole table, then took 39 s.
 - **Hiding the array's size** in a subquery would force the index. It was not built: PostgreSQL hashes only constant arrays, so a
   lossy bitmap or a dropped index would compare every row with millions of keys.
