@@ -1,6 +1,7 @@
 package io.crosswind.testbed.experiment;
 
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.crosswind.testbed.client.JdbcClient;
@@ -15,7 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Compares each template's chosen plan with the fastest of many forced random plans. */
 record RegretExperiment(Session session) {
@@ -25,14 +26,18 @@ record RegretExperiment(Session session) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   void measureRegret() {
-    var regrets = new ConcurrentLinkedQueue<Double>();
+    var finalistsByQuery = new ConcurrentHashMap<Query, List<Integer>>();
     List<Query> queries =
         session.getWorkload().createOneQueryPerTemplate(1).stream()
             .filter(query -> session.getWorkload().getTemplate(query.templateName()).weight() > 0)
             .toList();
     Parallel.runForEach(
         Lists.partition(queries, Math.ceilDiv(queries.size(), 3)),
-        group -> group.forEach(query -> regrets.add(measureQuery(query))));
+        group -> group.forEach(query -> finalistsByQuery.put(query, findFinalistSeeds(query))));
+    List<Double> regrets =
+        queries.stream()
+            .map(query -> measureRegret(query, requireNonNull(finalistsByQuery.get(query))))
+            .toList();
     System.out.printf(
         "chosen over best forced plan, %d templates: median %.2f, p95 %.2f%n",
         regrets.size(),
@@ -40,18 +45,26 @@ record RegretExperiment(Session session) {
         computePercentile(95, regrets, Double::doubleValue));
   }
 
-  /** The finalists are timed again, because the minimum of single runs is biased by noise. */
-  private double measureQuery(Query query) {
+  private List<Integer> findFinalistSeeds(Query query) {
     Map<Integer, Double> millisBySeed = new HashMap<>();
     for (int seed = 1; seed <= FORCED_PLAN_COUNT; seed++) {
       millisBySeed.put(seed, measureMedianMillis(query, seed, 1));
     }
+    return millisBySeed.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .limit(FINALIST_COUNT)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * The finalists are timed again while no other query runs, because the minimum of single runs is
+   * biased by noise.
+   */
+  private double measureRegret(Query query, List<Integer> finalistSeeds) {
     Map.Entry<Integer, Double> best =
-        millisBySeed.entrySet().stream()
-            .sorted(Map.Entry.comparingByValue())
-            .limit(FINALIST_COUNT)
-            .map(entry ->
-                Map.entry(entry.getKey(), measureMedianMillis(query, entry.getKey(), REPEAT_COUNT)))
+        finalistSeeds.stream()
+            .map(seed -> Map.entry(seed, measureMedianMillis(query, seed, REPEAT_COUNT)))
             .min(Map.Entry.comparingByValue())
             .orElseThrow();
     double chosenMillis = measureMedianMillis(query, 0, REPEAT_COUNT);
