@@ -32,6 +32,9 @@ Of what remains, 2.5 s is the failure detector, which a congested link must not 
 | Each voter in turn, a round trip and a half apart, up to three times (`3bdf250`) | It needs no knowledge of logs, and on idle cores a lost election costs one turn. On busy ones a vote outlasted a turn, and two voters interrupted each other: three campaigns and 3.3 s from detection to the first claim in one run, ten campaigns in another. A node that was being cut off also raised its term when it lost the leader a moment before the other voter. |
 | **In turn, but only once a majority has announced that it knows no leader, longest log first** | Chosen. It is a pre-vote over gossip. A position is announced after the leader was lost, so it is not stale as in `4b29fcf`. A voter that is a candidate, or has voted in this term, leaves the outcome to Ratis's timeouts. It costs half a round trip. Its first form also counted the vote for the leader that had just died, so nobody campaigned after some kills: 2.2 and 3.8 s from detection to the first claim. |
 
+With the order agreed, the second voter is only a fallback. At one turn it still split the vote in 3 elections of a run on busy cores and a
+real disk, which then took 3 to 4.5 s; it now waits three turns.
+
 The request to campaign goes through a private method of Ratis, which a test covers.
 
 Shorter Ratis timeouts were not tried: the same setting makes a leader step down on a congested link.

@@ -5,9 +5,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Makes the voters campaign in turn, a round trip apart, once the leader is known to be gone.
- * Raft's random timeouts would take seconds, and as long again after a split vote or a candidate
- * whose log is behind. They still apply if these attempts fail. Used by one thread.
+ * Makes the voters campaign in turn once the leader is known to be gone. Raft's random timeouts
+ * would take seconds, and as long again after a split vote or a candidate whose log is behind. They
+ * still apply if these attempts fail. Used by one thread.
  */
 final class ElectionTimer {
   /** Covers the threads and syncs of both sides of a vote. */
@@ -18,11 +18,14 @@ final class ElectionTimer {
   /** Each attempt raises the term, which interrupts an election that Ratis has started. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  /** How long a campaign has before the next begins. Two in one term split the vote. */
+  private static final int CAMPAIGN_TURN_COUNT = 3;
+
   private final LongSupplier nanoClock;
   private boolean hasLeader;
   private int remainingAttemptCount;
   private long expectedTerm;
-  private long dueNanos;
+  private long firstDueNanos;
 
   ElectionTimer(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -46,19 +49,20 @@ final class ElectionTimer {
     if (hasLeader) {
       hasLeader = false;
       remainingAttemptCount = MAX_ATTEMPT_COUNT;
-      dueNanos = nowNanos + rank * turnNanos;
+      firstDueNanos = nowNanos;
     }
     if (term > expectedTerm) {
       // Another voter is campaigning, and is this node's leader within a turn if it wins.
       expectedTerm = term;
-      dueNanos = nowNanos + turnNanos + rank * turnNanos / 2;
+      firstDueNanos = nowNanos + turnNanos;
     }
-    if (remainingAttemptCount == 0 || nowNanos - dueNanos < 0) {
+    if (remainingAttemptCount == 0
+        || nowNanos - firstDueNanos < turnNanos * CAMPAIGN_TURN_COUNT * rank) {
       return false;
     }
     remainingAttemptCount--;
     expectedTerm = term + 1;
-    dueNanos = nowNanos + (3 + rank) * turnNanos;
+    firstDueNanos = nowNanos + CAMPAIGN_TURN_COUNT * turnNanos;
     return true;
   }
 }

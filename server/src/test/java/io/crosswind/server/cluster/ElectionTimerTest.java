@@ -26,9 +26,16 @@ class ElectionTimerTest {
   }
 
   @Test
-  void secondVoterWaitsOneTurn() {
+  void secondVoterWaitsForTheFirstVotersCampaign() {
     timer.recordLeader(1);
-    assertThat(listAttemptMillis(1, 1)).startsWith(300L);
+    assertThat(listAttemptMillis(1, 1)).startsWith(900L);
+  }
+
+  @Test
+  void campaignsAtOnceWhenItsRankBecomesFirst() {
+    timer.recordLeader(1);
+    assertThat(timer.tryStartAttempt(1, 1, RTT_MILLIS)).isFalse();
+    assertThat(timer.tryStartAttempt(1, 0, RTT_MILLIS)).isTrue();
   }
 
   @Test
