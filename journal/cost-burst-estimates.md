@@ -23,4 +23,26 @@ The figures are the median errors of the queries in bursts.
 
 The relative error of an overestimate has no bound, so a quantile below the median is better. The scale
 matters when the first burst meets a cold JVM, as in run 2, and costs a little otherwise. The third
-option was chosen. With levels alone, the error outside bursts was 15.5% and that of all queries 41%.
+option was built (`eed5222`). With levels alone, the error outside bursts was 15.5% and that of all queries 41%.
+
+## Additive or multiplicative
+
+An additive overhead treats a lookup and a report alike, and a factor overestimates the long queries. A
+second replay compared `remainder = factor * prediction ^ p`, with the factor at the level's 30th and 40th
+percentile, on run 2 and on a new run with 13 bursts of 100.
+
+| Estimator | Run 2 | Run 3 |
+|---|---|---|
+| As built at the time of the run | 65% | 38% |
+| The simulated plan alone | 57% | 46% |
+| p = 1 | 50 to 52% | 34 to 36% |
+| p = 0.5 | 45 to 50% | 27 to 28% |
+| p = 0.25 | 46 to 55% | 25 to 26% |
+| p = 0.5, scaled by the fourth root of the planning time | 43 to 46% | 30 to 31% |
+| 60 nearest neighbours by concurrency, planning time, prediction and share of the same shape | 43% | 29% |
+
+This replay counts the first burst too, which the first one left out. p = 0.5 replaced the additive overhead and its
+scale. Nearest neighbours gain little for a search at each estimate. Smaller exponents suit these starved
+nodes, but would ignore the plan where the coordinator is not the bottleneck.
+
+The rest of the error is not in the history: the first queries of a burst are acknowledged before the others exist.

@@ -75,6 +75,15 @@ acknowledgement takes. The budget's property test then found a 112 kB/s link who
 217 kB/s: the delay from the wrong estimate had become the usual one. The median is now clamped to the
 timing noise, and on a slow link the sentinel is large enough to be an ordinary sample.
 
+That version cost 42 kB/s under shifting links, twice the queries' rows, because each shift of the round
+trip bought a probe of up to 40 kB. Halving the common budget (`1cd592c`) kept drops at 0.4 to 1.5 s, but
+none of four recoveries was found in 11 s, and once false hints had left nothing for sentinels, so that a
+drop took 7.7 s. Sentinels and probes now have separate budgets, and two early sentinels restore the peak
+rate without a probe. If the link has recovered only partly, the next sentinels are late.
+
+Both searches at start-up can meet starved nodes: 100 Mbit/s links were calibrated at 18, 29 and 40
+Mbit/s, and no small probe can disprove that. A low rate that differs from the previous search is now searched again.
+
 ## Paths from distant servers
 
 In the central layout only the server can send on the path, so a probe is a census with a padded answer.
@@ -86,6 +95,15 @@ In the central layout only the server can send on the path, so a probe is a cens
   it. For at least 3 s after one congestion had ended, stages of 250 ms were still estimated at 500 to
   620 ms, with a correct load model. Budgets now assume at least 2 Mbit/s, part of the padding budget is reserved for a shift of
   the round trip, and one census updates the round trip of all servers on the same route.
+- Ramp-up was modelled as a rate, which is right for BBR. CUBIC sends a window and waits: on idle
+  connections, results took 1 round trip up to 14 kB, 2 up to about 40 kB and 3 up to about 100 kB. The
+  rate model charged 17 kB a fifth of a round trip. Counting whole round trips, and 8 bytes of protocol
+  for each row, took the median error of one node with ten distant sources from 5.1% to 1.1% (steady) and
+  from 9.6% to 3.3% (shifting), over the same 635 queries.
+- With BBR at the server, the padding measured its pacing: idle 100 Mbit/s paths read 8 Mbit/s or less.
+  A read-only role cannot ask for the algorithm. So a delay that pacing could explain counts only on a path whose
+  answers have recently been faster than pacing allows. Results of 100 kB had the same effect (23 Mbit/s),
+  and now lower the estimate only if they are a round trip late.
 
 ## Wrong guesses
 

@@ -109,3 +109,10 @@ last for the median remainder of those that reached its age. That changes only s
 ## Not built
 
 Neither EXPLAIN nor sampling at the source is used: either costs a round trip before the estimate.
+
+## NaN
+
+A differential run failed 20 of 131 queries in planning. Just after a plan switch, one node had begun to
+learn NaN from every stage, and had shared it. A site's exposure is a running sum, so one stage with an
+expected time of NaN spoils all later ones. Two ratios of observed work could be 0/0; the failure appeared in one of
+three runs, and no trace confirmed which. Both are guarded, and so are the entrances of both models.
