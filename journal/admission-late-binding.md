@@ -25,6 +25,10 @@ median, from 3 s after it was slowed four times.
 The speed of a core varied by 20% between runs, so only the greedy policy's loss of throughput is
 certain: in 16 of its 36 seconds one server got no query at all.
 
+A longer run at `d27e8a2` confirmed the order: 7 of 42 stable seconds for the greedy policy, 26 with live backlogs and
+random ties, and 37 with everything but merged scans. At 47 queries a second, independent random choices
+would give about 36.
+
 **Drain rate.** The gateway measures how fast its queue moves, in the units of its backlog, and scales the
 reported backlog to match. Errors of the work model and of the load model then cancel. The first
 version averaged over a few statements and gained nothing (10 of 17 stable seconds against 11 of 17,

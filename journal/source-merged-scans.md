@@ -32,3 +32,15 @@ swung between 4 and 79%.
 | The other members still counted as backlog, at their full work. | They leave the backlog when they are claimed. |
 | A merged statement had a timeout of 1.5 s, so that a cancelled query would leave the source within 2 s. On a slowed server it expired, which turned merging off for a minute and cut the capacity to a third. | The timeout is 8 s. The statement is stopped 1.2 s after a member is cancelled, and the others then run alone. |
 | One merged statement that was slower than the separate runs turned merging off for a minute, although those runs predated the slowdown. | The averages of both are compared each time, so merging resumes when the separate runs are slow too. |
+
+After these corrections no query was refused in ten bursts or in 96 s of herding. Merging raised the
+throughput of 200 closed-loop clients from 47 to 194 queries a second and cut the p99 from 5.6 to 2.3 s. The shares are less
+steady: 28 of 42 seconds were within 10 points, against 37, and they took 10 s to settle after the slowdown. Most
+queries are then inside running statements instead of a queue, so late binding has little to move: 0.07 switches per
+query against 0.27.
+
+## Shared snapshots by themselves
+
+Ten bursts of 200 `freight` queries each way, in alternating groups of five, used 1.9 to 3.1 CPU seconds at the sources with shared
+snapshots and 2.1 to 3.6 without. The difference is below the noise, as the 0.33 ms per export in
+[source-snapshots.md](source-snapshots.md) predicts. Sharing stays because it needs no timer and adds no delay.

@@ -6,8 +6,8 @@ package io.crosswind.server.admission;
  * bounds. Not thread-safe. See journal/admission-node-overload.md.
  */
 final class ConcurrencyLimit {
-  /** A refusal passes through the run queue several times, and should take under 50 ms. */
-  private static final double TARGET_DELAY_SECONDS = 0.008;
+  /** A lower target makes refusals faster, but leaves cores idle. */
+  private static final double TARGET_DELAY_SECONDS = 0.025;
 
   private static final double MIN_LOG_RATE = -3;
   private static final double MAX_LOG_RATE = 1;

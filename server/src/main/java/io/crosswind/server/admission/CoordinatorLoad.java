@@ -96,7 +96,7 @@ final class CoordinatorLoad {
     if (totalCount < MIN_REFUSED_QUERY_COUNT) {
       return false;
     }
-    double allowance = computeAllowance(user);
+    double allowance = isLightUser(user) ? 1.25 : 1;
     // Before a burst, the completions measure the offered load and not the capacity.
     int burstCount = computeBurstCount(maxQueueSeconds);
     return totalCount * 1.25 >= MAX_QUERY_COUNT * allowance
@@ -112,19 +112,24 @@ final class CoordinatorLoad {
         Math.max(MIN_REFUSED_QUERY_COUNT, COLD_COMPLETIONS_PER_SECOND * maxQueueSeconds / 2);
   }
 
-  /** Returns whether the node is throttled and has enough queries that wait for their turn. */
+  /**
+   * Returns whether the node is throttled and too many queries would precede one of {@code user}.
+   */
   boolean isQueueFull(String user, double maxQueueSeconds) {
-    return isThrottled
-        && preparingCount.get()
-            >= computeAllowance(user)
-                * Math.max(
-                    MIN_THROTTLED_PREPARING_COUNT,
-                    getCompletionsPerSecond() * THROTTLED_QUEUE_FRACTION * maxQueueSeconds);
+    if (!isThrottled) {
+      return false;
+    }
+    // A light user also overtakes most of the queries that are still being analyzed.
+    int competingCount = isLightUser(user) ? queue.getWaitingCount() : preparingCount.get();
+    return competingCount - queue.countOvertakenTurns(user)
+        >= Math.max(
+            MIN_THROTTLED_PREPARING_COUNT,
+            getCompletionsPerSecond() * THROTTLED_QUEUE_FRACTION * maxQueueSeconds);
   }
 
   /** A user with few of the unfinished queries is admitted beyond the limits. */
-  private double computeAllowance(String user) {
-    return countQueries(user) < Math.max(3, countQueries() / 20) ? 1.25 : 1;
+  private boolean isLightUser(String user) {
+    return countQueries(user) < Math.max(3, countQueries() / 20);
   }
 
   private void adaptConcurrency() {

@@ -64,6 +64,18 @@ final class PlanningQueue {
     return turns == null ? 0 : turns.size();
   }
 
+  /** Returns the number of waiting queries that a new one of {@code user} would overtake. */
+  synchronized int countOvertakenTurns(String user) {
+    int roundCount = getWaitingCount(user) + 1;
+    return turnsByUser.values().stream()
+        .mapToInt(turns -> Math.max(0, turns.size() - roundCount))
+        .sum();
+  }
+
+  synchronized int getWaitingCount() {
+    return turnsByUser.values().stream().mapToInt(Deque::size).sum();
+  }
+
   /** Call this when an acknowledged query has ended. */
   synchronized void grantTurns() {
     while (!turnsByUser.isEmpty()

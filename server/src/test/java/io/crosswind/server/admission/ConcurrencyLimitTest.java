@@ -21,7 +21,7 @@ class ConcurrencyLimitTest {
       count = limit.updateLimit(SAMPLE_SECONDS, delaySeconds, count);
     }
 
-    assertThat(count).isBetween(saturatingCount * 97 / 100, saturatingCount + 20);
+    assertThat(count).isBetween(saturatingCount, saturatingCount + 35);
   }
 
   @Test

@@ -15,6 +15,8 @@ class PlanningQueueTest {
   void servesAnotherUserBeforeTheRestOfAFlood() {
     List<PlanningQueue.Turn> flood =
         Stream.generate(() -> queue.requestTurn("ann")).limit(500).toList();
+    assertThat(queue.countOvertakenTurns("ann")).isZero();
+    assertThat(queue.countOvertakenTurns("bob")).isEqualTo(498);
     PlanningQueue.Turn other = queue.requestTurn("bob");
 
     flood.get(0).close();

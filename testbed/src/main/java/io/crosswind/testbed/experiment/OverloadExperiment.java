@@ -52,7 +52,10 @@ record OverloadExperiment(Session session) {
       CompletableFuture<Double> busyCoreCount = startSourceCpuMeter(startSeconds, seconds);
       List<Session.Execution> executions = session.runTrace(nodes, trace);
       printOverload(
-          multiple, executions, computeGoodput(executions, startSeconds, seconds) / capacity);
+          multiple,
+          executions,
+          computeGoodput(executions, startSeconds, seconds) / capacity,
+          startSeconds + seconds / 3);
       System.out.printf("  the busiest source server used %.2f cores%n", busyCoreCount.join());
       System.out.println(
           "  attempts of clients that honor the hint (0: not answered): " + attemptCounts.join());
@@ -120,7 +123,10 @@ record OverloadExperiment(Session session) {
   }
 
   private void printOverload(
-      int multiple, List<Session.Execution> executions, double goodputFraction) {
+      int multiple,
+      List<Session.Execution> executions,
+      double goodputFraction,
+      double settledSeconds) {
     List<Session.Execution> refused =
         executions.stream().filter(Session.Execution::isRefused).toList();
     // The clients are in the home region, so other nodes' refusals include a WAN round trip.
@@ -137,7 +143,7 @@ record OverloadExperiment(Session session) {
             .count();
     System.out.printf(
         "%2dx: goodput %.0f%% of capacity; %d answered (p99 %.1f s), %d failed; %.1f%% of accepted within the bound;"
-            + " %d refused, p50 %.0f ms, p99 %.0f ms%n",
+            + " %d refused, p50 %.0f ms, p99 %.0f ms (%.0f ms after the first third)%n",
         multiple,
         100 * goodputFraction,
         timings.size(),
@@ -146,7 +152,14 @@ record OverloadExperiment(Session session) {
         100.0 * (double) timelyCount / (executions.size() - refused.size()),
         refused.size(),
         1000 * computePercentile(50, refusedAtHome, Session.Execution::seconds),
-        1000 * computePercentile(99, refusedAtHome, Session.Execution::seconds));
+        1000 * computePercentile(99, refusedAtHome, Session.Execution::seconds),
+        1000
+            * computePercentile(
+                99,
+                refusedAtHome.stream()
+                    .filter(execution -> execution.startSeconds() > settledSeconds)
+                    .toList(),
+                Session.Execution::seconds));
     System.out.println(
         "  causes: "
             + executions.stream()

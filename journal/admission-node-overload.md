@@ -1,0 +1,54 @@
+# Overload of the coordinators' CPU
+
+## Problem
+
+Admission met its goals when a source was the bottleneck. With cheap queries over many sources, the nodes' CPU is
+the bottleneck instead. A node accepted 256 queries whatever its speed, all of them ran at once, and every
+refusal, save and heartbeat waited in the same run queue. The second check, before planning, also
+refused queries that had just been analyzed.
+
+Three nodes, the clients and the simulated WAN on three cores, `experiment overload --workload freight`, at ten times the
+capacity, one run each:
+
+| | Goodput | Failed | Within the bound | Refusal p50 |
+|---|---|---|---|---|
+| Before | 38% | 343, mostly save timeouts | 66% | 290 ms |
+| With the throttle | 44% | 0 | 100% | 23 ms |
+
+The clients took much of those cores, so the goodput says little.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A lower fixed limit | Not built. It refuses a burst of 200, and the right number depends on how long queries wait for the network. |
+| A concurrency limit that is always on | Not built. Compilation or one collection would slow a burst that the node can absorb. |
+| Pacing the rate of planning | Not built. A query uses most of its CPU a round trip after it starts, so a rate would overshoot; a count corrects itself. |
+| A concurrency limit from the first refusal until the refusals end | Chosen. |
+
+The limit follows the delay with which a sleeping thread wakes. Queries beyond it wait before planning, where
+they cost nothing, and a new one is refused before analysis if 1.5 s of queries would precede it.
+
+## The delay target
+
+| Target | One node on two cores: goodput at 2x | Refusal p99 | Three nodes on five cores: queries/s at 2x, 5x, 10x | Refusal p50, p99 |
+|---|---|---|---|---|
+| 2 ms | 51% | 64 ms | | |
+| 8 ms | 80% and 85% | 56 and 70 ms | 295, 326, 397 | 6 ms, 96 to 130 ms |
+| 25 ms | 76%, and 90% at 5x where 8 ms had 73% | 150 ms | 402, 375, 411 | 16 ms, 198 to 215 ms |
+
+The first guess was 2 ms, so that a refusal's few passes through the run queue would stay under 50 ms. But virtual
+threads are not preempted, and one plan search takes longer than that, so such delays occur on a half-idle
+node. At 8 ms the two cores were still 16% idle. No target met both goals. 25 ms keeps the goodput, which decides how soon a
+client gets an answer; a refused client waits for seconds anyway. Refusing on platform threads, outside the
+run queue of the queries, might meet both and was not tried.
+
+## What failed
+
+- A query that had waited `max_queue_ms` for its turn was refused. On a slow node the first 256 did, so refusals
+  took 10 s at p99. The timeout is now twice the limit.
+- The queue's length was first compared with one limit for all users. While one user's 500 queries waited, 9 of
+  another user's 60 were refused, although they would have been planned next. Only the queries that would precede it count now, and
+  none was refused.
+- A user's wait at a source is bounded by that user's own backlog, which did not include the drain rate's
+  correction. The bound then undercut the measured wait. A test with a limit of 3 s saw waits of 4 to 6 s, and this is the likely cause.
