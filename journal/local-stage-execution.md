@@ -62,7 +62,7 @@ PostgreSQL. `6c9c462` adds only what can be made exact in a few lines:
 
 TPC-H queries 9, 18 and 21 now send only their last few hundred rows to the private PostgreSQL.
 
-`OperatorsTest` compares 20,000 random operand pairs for each operator with PostgreSQL. `ExactnessTest` runs 250 generated queries
+`OperatorsTest` compares 20,000 random operand pairs for each operator with PostgreSQL. `ExactnessTest` runs 320 generated queries
 over mixed scales, NaN, infinities and unusual dates on a cluster, and asserts that their plans use these operators.
 
 ## What TPC-DS showed
@@ -76,5 +76,14 @@ on one node without a WAN, in two alternating runs on 4 cores of a busy machine:
 
 Both were measured in one build. The other queries moved within the noise: 99 of them took 55.4 s before and 52.3 s after.
 
-Still slow: queries 1 and 6 (14 and 8 s) repeat a correlated aggregate for each outer row although it has few distinct keys, and
+The worst was query 1, at 12.3 and 13.4 s: `x > (SELECT avg(y) FROM t WHERE t.store = outer.store)` has a handful of stores, so the
+index on the input saves nothing and each outer row aggregates a large share of it again.
+
+| Option | Verdict |
+|---|---|
+| Decorrelate into a join before the search | It changes the fragments and reductions of every such query. Not built. |
+| A materialized CTE of the groups, scanned for each outer row | Quadratic again if the number of keys was underestimated. Not built. |
+| A `jsonb` map of the groups, built once as an InitPlan | Chosen: a binary search for any number of keys, and only the stage's SQL changes. 0.40 and 0.34 s. |
+
+Still slow: query 6 (8 s) has the same subquery in a stage at a source, where it is not rewritten, and
 queries 4 and 11 (4 to 5 s) group by eight text columns, where an aggregate in Java would merge too few rows.

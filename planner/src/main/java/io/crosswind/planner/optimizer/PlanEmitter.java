@@ -303,7 +303,9 @@ final class PlanEmitter {
     }
     NodeStagePrinter printer =
         new NodeStagePrinter(step, input -> inlinedKeys.contains(input.key()), inputs.size());
-    Operation operation = new Operation.LocalSql(printer.printQuery(body));
+    Operation operation =
+        new Operation.LocalSql(
+            printer.printQuery(new CorrelatedAggregates(context, step).replaceWithLookups(body)));
     for (InputUse use : printer.inputUses) {
       inputs.add(createInput(use, isRequired(step, use), printer.listLookupColumns(inputs.size())));
     }

@@ -141,7 +141,7 @@ class ExactnessTest {
   @Test
   void javaOperatorsEvaluateArithmeticBoundsAndSubqueries() throws SQLException {
     List<String> queries =
-        Stream.generate(new OperatorQueries(SCHEMA_SEED)::generateQuery).limit(250).toList();
+        Stream.generate(new OperatorQueries(SCHEMA_SEED)::generateQuery).limit(320).toList();
     var settings = new HashMap<>(NEW_YORK);
     settings.put("crosswind.disabled_rewrites", "join_shipping,partial_aggregation");
     assertSameAnswers(queries, settings, PlanVariant.RANDOM);
@@ -154,7 +154,8 @@ class ExactnessTest {
         plans.append(node.executeQuery("EXPLAIN " + sql, settings));
       }
     }
-    for (String operator : List.of("Arithmetic", "PeriodStart", "RangeFilter", "Inequality")) {
+    for (String operator :
+        List.of("Arithmetic", "PeriodStart", "RangeFilter", "Inequality", "jsonb_object_agg")) {
       assertThat(Splitter.on(operator).split(plans)).as(operator).hasSizeGreaterThan(4);
     }
   }

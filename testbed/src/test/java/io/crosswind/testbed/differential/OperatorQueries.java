@@ -4,7 +4,8 @@ import java.util.List;
 
 /**
  * Generates joins of the tables {@code parts} and {@code one} whose arithmetic, HAVING bounds, date
- * periods and subqueries the Java operators can evaluate, and similar ones that they must not.
+ * periods and subqueries a node can evaluate in Java or by a lookup, and similar ones that they
+ * must not.
  */
 final class OperatorQueries {
   private static final List<String> NUMBER_COLUMNS =
@@ -28,6 +29,9 @@ final class OperatorQueries {
               "SELECT * FROM ((%s) EXCEPT (%s)) u (id) WHERE id > 3",
               "SELECT * FROM (%s LIMIT ALL) x (id) LEFT JOIN (%s OFFSET 0) y (id) USING (id)")
           .formatted(generateSubqueryFilter(), generateSubqueryFilter());
+    }
+    if (choices.drawChance(25)) {
+      return generateCorrelatedAggregate();
     }
     if (choices.drawChance(10)) {
       return "SELECT n, v FROM (%s) x (k, n, v) UNION ALL SELECT n, v FROM (%s) y (k, n, v)"
@@ -87,6 +91,34 @@ final class OperatorQueries {
     return "(%s %s %s)"
         .formatted(
             generateNumber(depth - 1), choices.pickText("+", "-", "*"), generateNumber(depth - 1));
+  }
+
+  private String generateCorrelatedAggregate() {
+    List<String> keyColumns =
+        choices.pickItem(
+            List.of(
+                List.of("v_int2", "v_int4", "v_int8", "v_domain", "v_numeric"),
+                List.of("v_text", "v_varchar", "v_char3", "v_char5"),
+                List.of("v_uuid"),
+                List.of("v_caseless")));
+    String subquery =
+        "(SELECT %s FROM parts b WHERE b.%s = a.%s)"
+            .formatted(
+                choices
+                    .pickText(
+                        "count(*)",
+                        "count(b.%s) + a.id",
+                        "sum(b.%s)",
+                        "1.2 * avg(b.%s)",
+                        "coalesce(max(b.%1$s)::numeric, -1) > min(b.%1$s)",
+                        "sum(b.%s::numeric * a.id)",
+                        "count(DISTINCT b.%s)")
+                    .formatted(choices.pickItem(NUMBER_COLUMNS)),
+                choices.pickItem(keyColumns),
+                choices.pickItem(keyColumns));
+    return choices
+        .pickText("SELECT a.id, %s FROM one a", "SELECT a.id FROM one a WHERE %s IS NOT NULL")
+        .formatted(subquery);
   }
 
   private String generateSubqueryFilter() {
