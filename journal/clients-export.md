@@ -40,3 +40,8 @@ Both together, for 3.3 million rows with the whole testbed on 4 cores, in the se
 | Coordinator's CPU, s | 6.1, 5.2 | 2.8, 2.6 |
 | HTTP, s | 6.5, 6.8 | 7.6, 4.5 |
 | Coordinator's CPU, s | 6.5, 6.6 | 5.4, 4.1 |
+
+## What is left
+[docs/benchmarks.md](../docs/benchmarks.md) has the figures. Where a link is the limit, the wire protocol reaches it and HTTP does not,
+because its download of 3 to 4 s starts after the query. Serving pages earlier was not built: a takeover may compute the rows in
+another order, and a page has to read the same every time. In the regional layout the limit is 0.75 s, and no interface is near it.

@@ -24,5 +24,5 @@ warm-up does little for code that only real queries reach.
 
 The warm-up plans 60 queries over the first columns of random tables and passes generated rows between the nodes, for at most 5 s.
 Running real queries would also warm the gateway and the wire protocol, which is the 300 ms that remain, but it would load the
-sources and fill the query log with queries that nobody sent. An ahead-of-time cache was not tried: it needs a training run with a
-cluster at build time.
+sources and fill the query log with queries that nobody sent. An ahead-of-time cache was [measured later](scale-bursts.md#start-up)
+and rejected.
