@@ -64,6 +64,9 @@ Admission applied Little's law to the recent completions, but before a burst tho
 so the limit was its minimum of 256. It now assumes at least 16 queries a second for each core; a cold coordinator used 45 to 57 ms
 of CPU for a query, compilers included. A lasting overload is still cut short by the throttle.
 
+Two bursts of 600 lookups at one node that had just started, and that was told it has 8 cores but shared 4 with its sources: 344 and
+11 were refused before the change, and none after it, with a p99 of 6.6 and 3.2 s. The run with 1,000 was not repeated.
+
 ## Start-up
 
 A node with 20 sources uses 18 CPU seconds until it is healthy and 22 until its warm-up ends, on 4 cores of a busy machine. Half
