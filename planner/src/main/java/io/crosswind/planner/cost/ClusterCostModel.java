@@ -22,6 +22,10 @@ public final class ClusterCostModel implements CostModel {
   private static final double MIN_CPU_FRACTION = 0.05;
   private static final LoadState UNKNOWN_LOAD = LoadState.of(1, 1, 30);
 
+  /** Even the last rows of a statement do not arrive from a server that has left the cluster. */
+  private static final LinkState UNREACHABLE_PATH =
+      LinkState.of(60, LinkState.UNMEASURED.bytesPerSecond());
+
   private final String coordinatorNode;
   private final ClusterState state;
   private final WorkModel workModel;
@@ -134,7 +138,7 @@ public final class ClusterCostModel implements CostModel {
     ClusterState.ServerState server = state.servers().get(site.server());
     return server != null
         ? server
-        : new ClusterState.ServerState(site, site.server(), UNKNOWN_LOAD, LinkState.UNMEASURED);
+        : new ClusterState.ServerState(site, site.server(), UNKNOWN_LOAD, UNREACHABLE_PATH);
   }
 
   /**

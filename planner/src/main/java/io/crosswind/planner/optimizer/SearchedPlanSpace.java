@@ -110,7 +110,10 @@ final class SearchedPlanSpace implements PlanSpace {
     List<Candidate> candidates = new ArrayList<>();
     if (previousChoice != null) {
       ReductionSearch search = new ReductionSearch(previousChoice.graph(), evaluator);
-      candidates.add(search.improvePlan(search.evaluatePlan(previousChoice.reducers())));
+      Candidate unchanged = search.evaluatePlan(previousChoice.reducers());
+      candidates.add(search.improvePlan(unchanged));
+      // Every better plan may repeat finished work.
+      candidates.add(unchanged);
     }
     // Another decomposition abandons most of what runs, which a short remainder cannot repay.
     if (candidates.isEmpty()
@@ -236,13 +239,14 @@ final class SearchedPlanSpace implements PlanSpace {
     List<Finalist> repeating = new ArrayList<>();
     for (Candidate each : candidates) {
       if (finalists.size() == maxCount
-          || repeating.size() > MAX_FINALIST_COUNT
           || (!finalists.isEmpty()
               && each.objective()
                   > FINALIST_RATIO * finalists.getFirst().candidate().objective())) {
         break;
       }
-      if (seen.add(List.of(each.getRoot().key(), each.evaluator().servers))) {
+      if ((repeating.size() <= MAX_FINALIST_COUNT
+              || (previousChoice != null && each.graph().equals(previousChoice.graph())))
+          && seen.add(List.of(each.getRoot().key(), each.evaluator().servers))) {
         Plan plan = progress.bindPlan(emitPlan(each, costModel, true));
         (progress.repeatsFinishedWork(plan) ? repeating : finalists).add(new Finalist(each, plan));
       }

@@ -134,6 +134,21 @@ class PlanSimulatorTest {
   }
 
   @Test
+  void almostFinishedStageDoesNotEndWhileItsServerIsUnreachable() {
+    Stage scan = createScan(0, 100, 0.2);
+    Stage unreachable =
+        Stage.create(
+            new Site.Server("other", "other", "eu", 0),
+            scan.operation(),
+            List.of(),
+            1,
+            scan.work());
+    var progress = new StageProgress(StageProgress.State.RUNNING, 9, 90, 0, 0, 5, 5);
+    assertThat(predictPlan(createProgress(unreachable, progress, List.of()), unreachable).seconds())
+        .isGreaterThan(20);
+  }
+
+  @Test
   void runningJoinWaitsForItsInputsUnlessOneIsEmpty() {
     assertThat(predictRunningJoinSeconds(10)).isGreaterThan(5);
     assertThat(predictRunningJoinSeconds(0)).isLessThan(0.2);

@@ -25,6 +25,11 @@ final class PlanningGate {
   /** The share of the cores that reviews may use. In a burst, every query is late. */
   private static final double REVIEW_CPU_FRACTION = 0.02;
 
+  /**
+   * A longer review has waited for a core or loaded classes, and must not block others for long.
+   */
+  private static final double MAX_CHARGE_SECONDS = 0.05;
+
   private static final TokenBucket REVIEW_SECONDS = new TokenBucket(0.2);
 
   private PlanningGate() {}
@@ -76,6 +81,6 @@ final class PlanningGate {
   }
 
   private static synchronized void chargeReview(long nanos) {
-    REVIEW_SECONDS.spendTokens(nanos / 1e9);
+    REVIEW_SECONDS.spendTokens(Math.min(MAX_CHARGE_SECONDS, nanos / 1e9));
   }
 }

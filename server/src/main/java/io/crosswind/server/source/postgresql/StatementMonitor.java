@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class StatementMonitor {
   private static final long MIN_AGE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_ANSWER_DELAY_NANOS = Duration.ofMillis(300).toNanos();
   private static final String SAMPLE_SQL =
       """
       SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientWrite',
@@ -62,6 +63,10 @@ final class StatementMonitor {
       if (lease.getTurnNanos() > MIN_AGE_NANOS + roundTripSeconds / 2 * 1e9) {
         leasesByProcessId.put(Integer.toString(lease.getProcessId()), lease);
       }
+    }
+    if (control.getWaitNanos() > MAX_ANSWER_DELAY_NANOS + roundTripSeconds * 1e9) {
+      // Answers share the path with the rows, so those are stalled too.
+      leasesByProcessId.values().forEach(lease -> lease.getListener().recordSample(true));
     }
     if (!leasesByProcessId.isEmpty()) {
       var _ =
