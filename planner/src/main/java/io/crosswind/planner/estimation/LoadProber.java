@@ -43,6 +43,7 @@ public final class LoadProber {
   private int previousBusyCount;
   private boolean isGapProbeRequested;
   private boolean hasCensusChanged;
+  private boolean hasUnconfirmedChange;
   private long censusChangeCount;
   private boolean hasLongStage;
 
@@ -62,16 +63,22 @@ public final class LoadProber {
     ProbeKind kind = ProbeKind.NONE;
     if (idleSeconds >= minIntervalSeconds) {
       boolean isUrgent = hasCensusChanged || load.isStepSuspected();
+      // The first probe of a step may have begun before it, and one sample can be a third off.
+      boolean isRepeatDue =
+          hasUnconfirmedChange
+              && load.getProbeAgeSeconds(nowSeconds) >= CENSUS_INTERVAL_SECONDS
+              && balance >= 2 * GAP_PROBE_SECONDS;
       boolean isUnused = nowSeconds - lastUseSeconds > UNUSED_SECONDS;
       boolean isDue =
           load.getProbeAgeSeconds(nowSeconds)
               >= (isUnused ? UNUSED_GAP_INTERVAL_SECONDS : GAP_INTERVAL_SECONDS);
       double minBalance =
           isUrgent ? GAP_PROBE_SECONDS : (1 + RESERVED_PROBE_COUNT) * GAP_PROBE_SECONDS;
-      if ((isUrgent || isDue || isGapProbeRequested) && balance >= minBalance) {
+      if (isRepeatDue || ((isUrgent || isDue || isGapProbeRequested) && balance >= minBalance)) {
         kind = ProbeKind.GAP;
         isGapProbeRequested = false;
         hasCensusChanged = false;
+        hasUnconfirmedChange = false;
         budget.spendTokens(GAP_PROBE_SECONDS);
       } else if (idleSeconds
           >= (hasLongStage ? LONG_STAGE_CENSUS_INTERVAL_SECONDS : CENSUS_INTERVAL_SECONDS)) {
@@ -93,6 +100,7 @@ public final class LoadProber {
       firstChangedSeconds = Double.POSITIVE_INFINITY;
     }
     if (kind == ProbeKind.GAP) {
+      hasUnconfirmedChange = Math.abs(computeLogChange(busyCount)) > Math.log(1.9);
       explainedBusyCount = busyCount;
     } else {
       // Short transactions make single counts noisy: a small change must be seen twice.

@@ -197,6 +197,19 @@ class SiteMonitorTest {
   }
 
   @Test
+  void repeatsGapProbeThatFoundNewSessions() {
+    var load = new LoadEstimator(1);
+    var prober = new LoadProber(load);
+    assertThat(prober.chooseProbe(0, 0)).isEqualTo(LoadProber.ProbeKind.GAP);
+    load.recordProbe(0, 1, 0);
+    prober.recordBusyCount(LoadProber.ProbeKind.GAP, 3);
+    assertThat(prober.chooseProbe(0.5, 0)).isEqualTo(LoadProber.ProbeKind.GAP);
+    load.recordProbe(0.5, 1, 0);
+    prober.recordBusyCount(LoadProber.ProbeKind.GAP, 3);
+    assertThat(prober.chooseProbe(1, 0)).isEqualTo(LoadProber.ProbeKind.CENSUS);
+  }
+
+  @Test
   void countsStageAsBacklogUntilFinalState() {
     SiteMonitor.TrackedStage stage =
         site.addStage(nowSeconds, new WorkEstimate(SHAPE, 0, PRIOR, PRIOR));
