@@ -22,6 +22,9 @@ import org.junit.jupiter.api.Test;
  * result of two pages, an empty one, NULLs, plan switches, a failure and a cancellation. The
  * directory was copied while one more query was running. {@code responses.json} has that release's
  * response for each report and page, by path.
+ *
+ * <p>That build's submission times were shifted to the year 2095. A takeover counts the query
+ * timeout from the submission, so the running query would otherwise time out.
  */
 class UpgradeTest {
   @Test
