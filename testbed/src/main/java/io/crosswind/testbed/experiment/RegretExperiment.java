@@ -4,6 +4,7 @@ import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.process.Parallel;
@@ -31,12 +32,19 @@ record RegretExperiment(Session session) {
         session.getWorkload().createOneQueryPerTemplate(1).stream()
             .filter(query -> session.getWorkload().getTemplate(query.templateName()).weight() > 0)
             .toList();
+    // Forced plans have chunks of arbitrary size, which teach the work model wrong row counts.
+    Map<Query, Double> chosenMillisByQuery =
+        Maps.toMap(queries, query -> measureMedianMillis(query, 0, REPEAT_COUNT));
     Parallel.runForEach(
         Lists.partition(queries, Math.ceilDiv(queries.size(), 3)),
         group -> group.forEach(query -> finalistsByQuery.put(query, findFinalistSeeds(query))));
     List<Double> regrets =
         queries.stream()
-            .map(query -> measureRegret(query, requireNonNull(finalistsByQuery.get(query))))
+            .map(query ->
+                measureRegret(
+                    query,
+                    requireNonNull(chosenMillisByQuery.get(query)),
+                    requireNonNull(finalistsByQuery.get(query))))
             .toList();
     System.out.printf(
         "chosen over best forced plan, %d templates: median %.2f, p95 %.2f%n",
@@ -61,13 +69,13 @@ record RegretExperiment(Session session) {
    * The finalists are timed again while no other query runs, because the minimum of single runs is
    * biased by noise.
    */
-  private double measureRegret(Query query, List<Integer> finalistSeeds) {
+  private double measureRegret(Query query, double chosenMillis, List<Integer> finalistSeeds) {
     Map.Entry<Integer, Double> best =
         finalistSeeds.stream()
             .map(seed -> Map.entry(seed, measureMedianMillis(query, seed, REPEAT_COUNT)))
             .min(Map.Entry.comparingByValue())
             .orElseThrow();
-    double chosenMillis = measureMedianMillis(query, 0, REPEAT_COUNT);
+
     System.out.printf(
         "  %-28s chosen %6.0f ms, best forced %6.0f ms (seed %d)%n",
         query.templateName(), chosenMillis, best.getValue(), best.getKey());
