@@ -1,5 +1,15 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.optimizer.context.QueryContext;
+import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.optimizer.context.Shippability;
+import io.crosswind.planner.optimizer.rewrite.BlockSimplifier;
+import io.crosswind.planner.optimizer.rewrite.ColumnPruner;
+import io.crosswind.planner.optimizer.rewrite.CommonTableCopier;
+import io.crosswind.planner.optimizer.rewrite.FilterPropagator;
+import io.crosswind.planner.optimizer.rewrite.LateFetcher;
+import io.crosswind.planner.optimizer.rewrite.QueryBinder;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.TableName;

@@ -1,5 +1,9 @@
 package io.crosswind.planner.optimizer;
 
+import io.crosswind.planner.optimizer.fragment.Decomposition;
+import io.crosswind.planner.optimizer.step.FragmentGraph;
+import io.crosswind.planner.optimizer.step.RowEstimate;
+import io.crosswind.planner.optimizer.step.Step;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,6 +2,16 @@ package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.optimizer.ReductionSearch.Candidate;
+import io.crosswind.planner.optimizer.context.QueryContext;
+import io.crosswind.planner.optimizer.context.Shippability;
+import io.crosswind.planner.optimizer.emission.PlanEmitter;
+import io.crosswind.planner.optimizer.emission.StepParallelism;
+import io.crosswind.planner.optimizer.fragment.Colocation;
+import io.crosswind.planner.optimizer.fragment.Decomposer;
+import io.crosswind.planner.optimizer.step.FragmentGraph;
+import io.crosswind.planner.optimizer.step.ObservationHistory;
+import io.crosswind.planner.optimizer.step.Observations;
+import io.crosswind.planner.optimizer.step.QueryEstimator;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;

@@ -1,6 +1,8 @@
 package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.optimizer.step.FragmentGraph;
+import io.crosswind.planner.optimizer.step.PartitionSkew;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import java.util.ArrayList;

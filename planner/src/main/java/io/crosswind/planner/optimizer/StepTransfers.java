@@ -1,6 +1,8 @@
 package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.optimizer.step.PartitionSelector;
+import io.crosswind.planner.optimizer.step.Step;
 import java.util.Map;
 import java.util.TreeMap;
 

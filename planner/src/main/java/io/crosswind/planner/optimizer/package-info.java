@@ -18,6 +18,9 @@
  *
  * <p>Thread safety: a {@code PlanSpace} serializes its searches.
  *
+ * <p>Each subpackage uses only those before it: {@code context}, {@code rewrite}, {@code fragment},
+ * {@code step}, {@code emission}. This package holds the search.
+ *
  * <p>Dependencies: {@code sql}, {@code schema}, {@code plan} and {@code cost}. No I/O.
  */
 package io.crosswind.planner.optimizer;

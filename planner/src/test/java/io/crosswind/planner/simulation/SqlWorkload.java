@@ -2,9 +2,9 @@ package io.crosswind.planner.simulation;
 
 import com.google.common.base.Splitter;
 import io.crosswind.planner.optimizer.PlanSpace;
-import io.crosswind.planner.optimizer.PlannerOptions;
-import io.crosswind.planner.optimizer.PlanningRequest;
 import io.crosswind.planner.optimizer.QueryPlanner;
+import io.crosswind.planner.optimizer.context.PlannerOptions;
+import io.crosswind.planner.optimizer.context.PlanningRequest;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.ColumnStatistics;

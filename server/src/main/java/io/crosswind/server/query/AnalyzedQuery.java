@@ -10,7 +10,7 @@ import java.util.Set;
  * One read-only SELECT, with names and types resolved by the private PostgreSQL.
  *
  * @param sql the client's text
- * @param canonicalSql see {@link io.crosswind.planner.optimizer.PlanningRequest}
+ * @param canonicalSql see {@link io.crosswind.planner.optimizer.context.PlanningRequest}
  * @param tables the logical tables that it reads; if empty, the query needs no source
  * @param catalog the catalog version that it was analyzed against
  */

@@ -4,7 +4,7 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.optimizer.PlannerOptions;
+import io.crosswind.planner.optimizer.context.PlannerOptions;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;

@@ -1,0 +1,29 @@
+package io.crosswind.planner.optimizer.context;
+
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SemanticResolver;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query to plan.
+ *
+ * @param canonicalSql PostgreSQL's deparsed text under {@code search_path = pg_catalog}, with views
+ *     expanded and with parameters as {@code $n}
+ * @param now the value of {@code now()} at every site
+ */
+public record PlanningRequest(
+    String canonicalSql,
+    List<Parameter> parameters,
+    List<ValueType> resultTypes,
+    SessionSettings settings,
+    Instant now,
+    PlannerOptions options,
+    Catalog catalog,
+    SemanticResolver resolver) {
+  /** A bound parameter; {@code text} is null for NULL. */
+  public record Parameter(ValueType type, @Nullable String text) {}
+}

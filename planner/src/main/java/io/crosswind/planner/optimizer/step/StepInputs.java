@@ -1,0 +1,27 @@
+package io.crosswind.planner.optimizer.step;
+
+import io.crosswind.planner.optimizer.context.QueryContext;
+import io.crosswind.planner.optimizer.step.RowEstimate.ValueEstimate;
+import io.crosswind.planner.sql.Expression.KeyFilter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a plan passes to a fragment: its inputs by fragment ID, and its keys by key source ID. */
+public record StepInputs(
+    QueryContext context, Map<Integer, Step> inputs, Map<Integer, Step.Keys> keys) {
+  RowEstimate getFragment(int fragmentId) {
+    return Objects.requireNonNull(inputs.get(fragmentId)).rows();
+  }
+
+  /** Returns null if the plan omits the filters of this key source. */
+  @Nullable ValueEstimate findKeys(int keySourceId) {
+    Step.Keys found = keys.get(keySourceId);
+    return found == null ? null : found.getValues();
+  }
+
+  List<CompositeKey> listCompositeKeys(List<KeyFilter> filters) {
+    return CompositeKey.listCompositeKeys(context, filters, keys);
+  }
+}
