@@ -38,6 +38,37 @@ A dark link was noticed after a second, and the relay could be a node that had l
 because routes adapted with both planner settings off. They no longer do, as the configuration promises, so comparisons with
 `reoptimization` and `live_costs` off from before that commit have a stronger baseline than later ones.
 
+## Long transfers
+A 10 s join of two 2.4 million row scans switched up to 7 times and took up to 24 s, undisturbed or nearly so, on two starved cores.
+Four causes, fixed in `c8c3fd7`, `5a1ac03` and `56ee040` and not measured apart:
+
+- A link estimate dipped for one review (a predicted end at 65 s against 14 s), and finished scans were dropped. A switch for time now
+  has to win twice, 6% of the candidate's time apart.
+- The rule against repeating finished work compared SQL text, so the same scan with a GROUP BY passed it. It now compares tables, and
+  the search applies it, because rejecting only the winner hid the best plan that keeps the work. It has no exception for large gains:
+  two such dips predicted gains of 2.6x and 5.3x.
+- A Java operator alternates between waiting and running. When it reported as running, the simulation ignored its unfinished inputs.
+- A Bloom filter that passed every row was replaced by the same filter from the other side, with the same estimate.
+
+## The central layout
+Time on the path to a distant server was known only when a statement ended, so until then it counted as work, which every candidate
+inherits. With a link at 2% and a free replica, a query stayed past its 20 s timeout. The gateway's samples of each backend now give
+that time while the statement runs (`ff40cb5`): 5.1 and 5.9 s. That change caused a regression. A statement that had sent 90% of its rows
+when its path went dark had received almost no work, so its remainder was predicted at 0.1 s, and it waited 17 s for the read
+timeout. An unreachable server's path now costs 30 s (`fd7beec`): 4.0 and 7.2 s.
+
+## Not solved: a link that is almost dark
+On 4 Mbit/s links, two links at 2% carry 10 kB/s, and their buffers hold several seconds. They alternate between silent, reconnected and
+seemingly usable. A 38 MB transfer with a free relay moved at a third of the relay's rate, and in two of three runs the query restarted with
+SQLSTATE 08006, after 255 and 168 s. The guess was that acknowledgements on the direct link made the sender resend its relayed window.
+Acknowledging relayed chunks through the relay too did not help (the second of those runs), and was not kept. Untested: keeping all
+messages off a link for some time after it has been reconnected for silence.
+
+## A wrong answer
+`9ad2628` let Java operators end on an empty required input. A partition union's inputs carry their consumer's flag, so one empty
+partition emptied the union, and about 10% of the freight queries returned no rows until `cd39e58`. The generator had found nothing in 1,250
+executions; the benchmark's answer check found it. Run `verify` as well as `differential` after a change to execution.
+
 ## The suite
 A query could start on the replica, so that the event missed it. The suite now disturbs the copy that the first plan reads, and
 counts completed chunks in the servers' own statement logs (`1980036`).
