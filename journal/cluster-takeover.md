@@ -56,6 +56,11 @@ everything behind it waits too.
 Claims went through a pool of 256 threads, one log entry each, and finished 0.4 to 0.6 s after the gateway change that began with them.
 One entry now holds up to 600.
 
+On the same saturated cores at 10 queries a second, p99 was 25 s before the lock changes and 12.4 s after them, one run each with
+different kinds of fault; the slowest remaining case was the leader that receives nothing. On 8 cores p99 was already 3.5 and 4.4 s
+before them, so these changes matter for busy nodes and not for the figure in [the testbed's page](../docs/testbed.md#results).
+Telemetry's locks still block its own threads for up to 2.7 s there, and a send window its acknowledgements for 5 s.
+
 ## Adopting stages
 
 Workers keep a stored query's execution for 10 s after its coordinator has failed. The new coordinator asks every live node
@@ -74,8 +79,8 @@ not, because they read the old streams; their snapshot stays open for them.
 The cost is that an orphaned HTTP query may load a source for 10 s longer, or 20 s if the new coordinator dies as well. A SQL
 client's query and a cancelled one are released at once.
 
-In the checker only about a fifth of the takeovers adopt anything. With three nodes the dead coordinator is also the gateway of a
-third to half of the servers, and most queries take their keys from one of those.
+In the first runs only about a fifth of the takeovers adopted anything. With three nodes the dead coordinator is also the gateway of a
+third to half of the servers, and most queries take their keys from one of those. In the final runs, on 8 cores and a later planner, 206 of 362 did.
 
 ## A disk that cannot be written
 
