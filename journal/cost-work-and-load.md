@@ -116,3 +116,20 @@ A differential run failed 20 of 131 queries in planning. Just after a plan switc
 learn NaN from every stage, and had shared it. A site's exposure is a running sum, so one stage with an
 expected time of NaN spoils all later ones. Two ratios of observed work could be 0/0; the failure appeared in one of
 three runs, and no trace confirmed which. Both are guarded, and so are the entrances of both models.
+
+## Regret, and empty chunks
+
+The chosen plan took 1.59 times as long as the best forced one at p95, on a quiet machine. The first
+guess was interference from forced plans that ran beside it; timed alone, it was 1.86. Two reports
+were slow only after their forced plans had run. Those plans split scans at arbitrary pages, most chunks
+were empty, and the geometric mean taught the shape 9 rows for a scan of 18,700. Timed before the forced
+plans, the chosen ones are at 1.07 (on a busy machine).
+
+The weakness remains for real chunks under a clustered condition. Learning the sum of a scan's chunks as one
+sample would remove it; a gateway does not know today which stages form one scan.
+
+## One probe is not enough for a step
+
+Twice a load step was in the model after 4.6 to 4.8 s, which is the next periodic probe, instead of 0.5 s. The likely
+cause is a gap probe that saw the new sessions but read low, after which no census asked for another. Such
+a probe is now repeated after 0.5 s.
