@@ -64,6 +64,10 @@ SQLSTATE 08006, after 255 and 168 s. The guess was that acknowledgements on the 
 Acknowledging relayed chunks through the relay too did not help (the second of those runs), and was not kept. Untested: keeping all
 messages off a link for some time after it has been reconnected for silence.
 
+Healthy links of that rate are affected too: the undisturbed transfer took 61, 116 and 171 s, with predicted relay gains of up to 580 s, so
+the link estimates are far off. One suspect, also untested, is the send window's floor of 2 MiB, which is 4 s of such a link and 12 times
+the silence after which a link is bypassed.
+
 ## A wrong answer
 `9ad2628` let Java operators end on an empty required input. A partition union's inputs carry their consumer's flag, so one empty
 partition emptied the union, and about 10% of the freight queries returned no rows until `cd39e58`. The generator had found nothing in 1,250
