@@ -19,6 +19,7 @@ while by design: reports are kept for 10 minutes beyond the retention time, and 
 After an hour, each peak of the heaps was about 5 MB above the last. The histograms named Ratis's log entries: at the peaks one
 voter held 10,274, 11,390, 12,427, 13,584 and 14,673 of them. A snapshot is taken every 10,000 entries, but only whole segments are
 purged, and a segment of 8 MB held about 9,000. The remainder therefore grows by 1,000 with each snapshot until two segments go at
-once, every 90 minutes at this rate. The bound is one snapshot interval plus one segment, so nothing was changed.
+once. That happened after 100 minutes, when the heaps fell from 191 to 142 MB. The bound is one snapshot interval plus one
+segment, so nothing was changed.
 
 The audit log does grow throughout a run of two hours, by about 750 bytes for each query. It rotates at 1.1 GiB.
