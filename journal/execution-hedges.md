@@ -28,3 +28,14 @@ the last census that saw the old load, and rescales the service since then. Cens
 ## The limit
 Chunks finished on one server cannot be combined with chunks from another, because a snapshot cannot move. A move at 60% of a query
 therefore takes at least 1.6 times as long as a plan that started on the other copy.
+
+## Trying to observe a split
+
+No case of the suite has a multicore source, so none can show a `parallelism` switch. A manual attempt used `up --sources 5 --scale 0.3
+--cores-per-source 4` and a lookup of 200 keys whose filter hides 5 s of work from the estimate. It did not split in any run.
+
+- An overdue statement is assumed to have half of its work left, so `StepParallelism` needs a speedup above 2.5.
+- The load model had learned a speedup of 1.6 to 2 after short concurrent queries, and 3 after four long ones had run side by side.
+- With 3, that test passed and there was still no switch. The margin in `Replanner`, which adds the candidate's uncertainty, is the likely
+  cause; it was not traced.
+- A scan needs a table of 128 MiB before it has two page ranges, which this data set lacks.
