@@ -101,3 +101,38 @@ nodes on three cores, found two defects. Commit `b510721` fixed both.
 |---|---|---|---|
 | 8 cross joins on nodes | They held every connection of a private PostgreSQL. Its stages now pass through the sources' scheduler. | 12 of 20 other queries timed out | 20 answered, p50 0.50 s |
 | A lookup behind the same user's 10 s of scans | The earliest deadline goes first, and an old scan's deadline precedes any new one. A statement a quarter as long now overtakes, with at most half of the work. | p50 10.5 s | p50 0.30 s, with merged scans shortening the queue too |
+
+## Merged scans hide the backlog
+
+[The independent check](exactness-independent-check.md) saw a burst wait twice `max_queue_ms`. The runs below repeat it: a limit of
+3 s, three nodes on two cores, a one-core source, and about 200 scans in one second from one user. A scan takes about 70 ms, nearly
+all of it for an expression on its own rows. The first ten bursts accepted 77 to 142 queries, with median waits of 4.0 to 6.0 s.
+
+**Cause.** A statement that gets a slot claims up to 15 queued scans of its shape. `SnapshotLease` calls `markMerged` for each at
+once, which removes it from the server's backlog, so 16 scans count as one. Merging saves these scans little: statements of 16 ran
+for up to 5.2 s. Admission sees a short queue and fills it again. In one burst, 68 stages had reached the gateway, and the reported
+backlog had fallen from 34 to 5.
+
+| Variant, six bursts each, alternating | Bursts | Accepted | Median wait | Longest wait |
+|---|---|---|---|---|
+| Unchanged, scans were merged | 5 | 96 to 139 | 4.0 to 5.0 s | 6.6 s |
+| Unchanged, no scan was merged | 1 | 57 | 1.4 s | 3.1 s |
+| Merging disabled | 6 | 35 to 80 | 0.9 to 2.2 s | 4.1 s |
+| Candidate, scans were merged | 4 | 49 to 79 | 0.3, 1.7, 3.7 and 4.7 s | 5.2 s |
+| Candidate, no scan was merged | 2 | 64 and 68 | 1.9 and 2.0 s | 3.5 s |
+
+A merged scan's wait includes the run time of the merged statement.
+
+**Candidate fix, not applied.** Call `markMerged` after `member.result` completes, so that claimed scans stay in the backlog. It
+accepts about as many queries as disabled merging does, but two of its bursts still had a median wait above the limit. Three bursts of
+cheap scans, which merge well, had no refusal with it; without it, one of three had 10. The tests were not run with it.
+
+**Other suspects.**
+
+- The drain rate and the fair-share bound (`d27e8a2`) are not the cause. Near the last admission the median backlog factor was 1.0 in 16
+  of 17 bursts and 1.5 in the other, and the bound admitted no query that the server's backlog would have refused.
+- Three coordinators are not necessary. With one, eight of nine bursts had median waits of 4.2 to 7.4 s.
+- In two of those eight, the coordinator estimated a scan at 6 ms and accepted every query. Why it kept that estimate is not known.
+
+Refusing on the user's own backlog times the node count held the median wait to 0.4 to 1.8 s in three bursts. It was rejected
+because it accepted only 15 to 26 queries when all of them came through one coordinator.
