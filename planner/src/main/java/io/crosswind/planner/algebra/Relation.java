@@ -1,0 +1,172 @@
+package io.crosswind.planner.algebra;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.Scalar.Template;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.schema.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An operator that yields a multiset of rows. */
+public sealed interface Relation {
+  /** Returns the output columns, in order. There may be none. */
+  List<Variable> columns();
+
+  /**
+   * The UNION ALL of some partitions of a logical table.
+   *
+   * @param columnNames the logical name of each of {@code columns}
+   * @param partitionIndexes indexes into the table's partitions
+   * @param sample the TABLESAMPLE clause
+   */
+  record Scan(
+      TableName table,
+      List<String> columnNames,
+      List<Variable> columns,
+      List<Integer> partitionIndexes,
+      boolean isOnly,
+      @Nullable Template sample)
+      implements Relation {}
+
+  /** Literal rows. A SELECT without FROM reads one row of no columns. */
+  record Values(List<Variable> columns, List<List<Scalar>> rows) implements Relation {}
+
+  /**
+   * A FROM item that reads no source: functions, XMLTABLE, or a table of the private PostgreSQL.
+   */
+  record TableFunction(List<Variable> columns, Template item) implements Relation {}
+
+  /** The rows of a stage's input number {@code index}. */
+  record Input(int index, List<Variable> columns) implements Relation {}
+
+  record Filter(Relation input, Scalar condition) implements Relation {
+    @Override
+    public List<Variable> columns() {
+      return input.columns();
+    }
+  }
+
+  /** {@code returnsSets} tells whether an assignment calls a set-returning function. */
+  record Project(Relation input, List<Assignment> assignments, boolean returnsSets)
+      implements Relation {
+    @Override
+    public List<Variable> columns() {
+      return Lists.transform(assignments, Assignment::variable);
+    }
+  }
+
+  /** A join. It is dependent (LATERAL) if {@code right} uses a column of {@code left}. */
+  record Join(JoinKind kind, Relation left, Relation right, Scalar condition) implements Relation {
+    @Override
+    public List<Variable> columns() {
+      return kind == JoinKind.SEMI || kind == JoinKind.ANTI
+          ? left.columns()
+          : concat(left.columns(), right.columns());
+    }
+  }
+
+  /**
+   * GROUP BY, or DISTINCT if there are no calls. Without keys it yields one row.
+   *
+   * @param groupingSets subsets of {@code keys}; empty for the one set of all keys
+   */
+  record Aggregate(
+      Relation input,
+      List<Variable> keys,
+      List<List<Variable>> groupingSets,
+      List<AggregateCall> calls)
+      implements Relation {
+    @Override
+    public List<Variable> columns() {
+      return concat(keys, Lists.transform(calls, AggregateCall::variable));
+    }
+  }
+
+  /** Appends the calls over one window to each row. */
+  record Window(
+      Relation input,
+      List<Variable> partitionKeys,
+      List<SortKey> order,
+      WindowFrame frame,
+      List<WindowCall> calls)
+      implements Relation {
+    @Override
+    public List<Variable> columns() {
+      return concat(input.columns(), Lists.transform(calls, WindowCall::variable));
+    }
+  }
+
+  /** The first row in {@code order} for each value of {@code keys}. */
+  record DistinctOn(Relation input, List<Variable> keys, List<SortKey> order) implements Relation {
+    @Override
+    public List<Variable> columns() {
+      return input.columns();
+    }
+  }
+
+  record Sort(Relation input, List<SortKey> order) implements Relation {
+    @Override
+    public List<Variable> columns() {
+      return input.columns();
+    }
+  }
+
+  /**
+   * ORDER BY with OFFSET and LIMIT. If {@code order} is empty, it keeps the order of its input.
+   *
+   * @param count a {@code bigint}, like {@code offset}; the constant NULL for no limit
+   */
+  record Limit(Relation input, List<SortKey> order, Scalar offset, Scalar count, boolean hasTies)
+      implements Relation {
+    @Override
+    public List<Variable> columns() {
+      return input.columns();
+    }
+  }
+
+  /**
+   * Combines inputs by column position. UNION without ALL is an {@link Aggregate} of this. The
+   * columns of each input have the types of {@code columns}, apart from modifiers.
+   */
+  record SetOperation(SetOperator operator, List<Relation> inputs, List<Variable> columns)
+      implements Relation {}
+
+  /** Evaluates {@code definition} at most once for all {@link CommonTableScan}s in {@code body}. */
+  record With(int tableId, Relation definition, Relation body) implements Relation {
+    @Override
+    public List<Variable> columns() {
+      return body.columns();
+    }
+  }
+
+  /** Reads a {@link With} or the working table of a {@link Recursion}, by column position. */
+  record CommonTableScan(int tableId, List<Variable> columns) implements Relation {}
+
+  /** WITH RECURSIVE. {@code step} reads the previous iteration as table {@code tableId}. */
+  record Recursion(
+      int tableId, Relation base, Relation step, boolean isDistinct, List<Variable> columns)
+      implements Relation {}
+
+  /** All but {@code INNER} and {@code SEMI} preserve the left input. {@code ANTI} is NOT EXISTS. */
+  enum JoinKind {
+    INNER,
+    LEFT,
+    FULL,
+    SEMI,
+    ANTI
+  }
+
+  /** All but {@code UNION_ALL} have two inputs. */
+  enum SetOperator {
+    UNION_ALL,
+    INTERSECT,
+    INTERSECT_ALL,
+    EXCEPT,
+    EXCEPT_ALL
+  }
+
+  private static List<Variable> concat(List<Variable> first, List<Variable> second) {
+    return ImmutableList.<Variable>builder().addAll(first).addAll(second).build();
+  }
+}

@@ -1,0 +1,22 @@
+package io.crosswind.planner.algebra;
+
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.schema.ValueType;
+
+/** Creates the variables of one query. */
+public final class VariableAllocator {
+  private int nextId;
+
+  /** No existing variable has an ID of {@code firstId} or more. */
+  public VariableAllocator(int firstId) {
+    nextId = firstId;
+  }
+
+  public Variable createVariable(ValueType type) {
+    return new Variable(nextId++, type);
+  }
+
+  public int getNextId() {
+    return nextId;
+  }
+}
