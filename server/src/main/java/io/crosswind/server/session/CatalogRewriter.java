@@ -37,6 +37,8 @@ final class CatalogRewriter {
           "pg_indexes", "to_regclass(format('%I.%I', schemaname, tablename))",
           "pg_views", "to_regclass(format('%I.%I', schemaname, viewname))");
 
+  private static final List<String> SYSTEM_COLUMNS =
+      List.of("tableoid", "xmin", "xmax", "cmin", "cmax", "ctid");
   private static final Set<String> CATALOG_VIEWS = Set.of("pg_tables", "pg_indexes", "pg_views");
 
   private final AnalyzedQuery query;
@@ -119,9 +121,19 @@ final class CatalogRewriter {
     }
   }
 
-  private static String formatFilter(String relation, String condition) {
-    String systemColumns = CATALOG_VIEWS.contains(relation) ? "" : ", tableoid, xmin";
-    return "SELECT *%s FROM pg_catalog.%s WHERE %s".formatted(systemColumns, relation, condition);
+  /** Selects only the system columns that the query names: a query of sources may have none. */
+  private String formatFilter(String relation, String condition) {
+    var columns = new StringBuilder("*");
+    for (String column : SYSTEM_COLUMNS) {
+      if (!CATALOG_VIEWS.contains(relation) && isColumnNamed(column)) {
+        columns.append(", ").append(column);
+      }
+    }
+    return "SELECT %s FROM pg_catalog.%s WHERE %s".formatted(columns, relation, condition);
+  }
+
+  private boolean isColumnNamed(String column) {
+    return query.tables().isEmpty() && tokens.stream().anyMatch(token -> token.matches(column));
   }
 
   /** The user is no role of the private PostgreSQL; the current role stands for the user there. */
