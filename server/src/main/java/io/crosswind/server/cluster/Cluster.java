@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,8 +28,10 @@ public final class Cluster implements AutoCloseable {
 
   private static final int MAX_REPORT_MEMORY_BYTE_COUNT = 32 << 20;
 
-  /** A retained query takes up to 500 bytes of heap, and all together may take a quarter of it. */
-  private static final long MAX_QUERY_COUNT = Runtime.getRuntime().maxMemory() / 4 / 500;
+  /** Retained queries may take a quarter of the heap, and as much of the disk as the whole heap. */
+  private static final LogUsage.ByteCounts LOG_BUDGET =
+      new LogUsage.ByteCounts(
+          Runtime.getRuntime().maxMemory() / 4, Runtime.getRuntime().maxMemory());
 
   private interface LeaderTask {
     void run(RaftVoter.State state) throws IOException;
@@ -127,8 +130,10 @@ public final class Cluster implements AutoCloseable {
     if (raft.leaderTerm() > 0) {
       membership.offerGateways(state.getGateways());
     }
-    boolean isLogFull = raft.lastIndex() >= 0 && state.countQueries() >= MAX_QUERY_COUNT;
-    membership.publishStatus(raft, voter.hasEntries(), isLogFull, regionProber.getRttMillis());
+    Set<String> usersOverBudget =
+        raft.lastIndex() < 0 ? Set.of() : state.listUsersOverBudget(LOG_BUDGET);
+    membership.publishStatus(
+        raft, voter.hasEntries(), usersOverBudget, regionProber.getRttMillis());
     // Records when a leader was last seen, which the answer depends on during an election.
     queryLog.hasQuorum();
   }

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The state that Raft replicates: the queries within the retention time, and the gateways. */
 final class ClusterState implements ReplicatedState {
@@ -59,8 +61,26 @@ final class ClusterState implements ReplicatedState {
     return queries.listUnfinishedQueries();
   }
 
-  synchronized List<SavedQuery> listRecentQueries(int maxCount) {
-    return queries.listRecentQueries(maxCount).stream().map(LoggedQuery::summary).toList();
+  /** Thread-safe like {@link #findQueryWithoutLock}. */
+  Optional<LoggedQuery> findByKey(QueryTable.IdempotencyKey key) {
+    return queries.findByKey(key);
+  }
+
+  /** Decodes only the queries that it returns, one at a time and without the lock. */
+  List<QueryReport> listRecentReports(@Nullable String user, int maxCount) {
+    List<String> ids;
+    synchronized (this) {
+      ids = queries.listRecentIds(user, maxCount);
+    }
+    return ids.stream()
+        .flatMap(id -> queries.findQuery(id).stream())
+        .map(query -> Reports.shrinkForListing(query.getReport()))
+        .toList();
+  }
+
+  /** Returns the users who have used up their share of {@code budget}. */
+  synchronized Set<String> listUsersOverBudget(LogUsage.ByteCounts budget) {
+    return queries.getUsage().listUsersOverBudget(budget);
   }
 
   @Override
@@ -78,6 +98,7 @@ final class ClusterState implements ReplicatedState {
       case Command.Claim claim -> Command.Result.of(claimQuery(claim));
       case Command.AdvanceClock advance -> Command.Result.of(advanceClock(advance));
       case Command.AssignGateways assign -> Command.Result.of(assignGateways(assign.table()));
+      case Command.Resubmit resubmit -> resubmitKey(resubmit.key()).orElse(Command.Result.of(true));
       case Command.Barrier _ -> Command.Result.of(true);
       case Command.Batch(List<Command> commands) ->
           new Command.Result(true, null, commands.stream().map(this::executeCommand).toList());
@@ -128,13 +149,22 @@ final class ClusterState implements ReplicatedState {
     if (queries.containsQuery(save.query().report().id())) {
       return Command.Result.of(true);
     }
-    LoggedQuery earlier = queries.findByKey(save.query()).orElse(null);
-    if (earlier != null) {
-      queries.putQuery(earlier.markResubmitted());
-      return new Command.Result(false, earlier.expandQuery(), List.of());
+    Optional<Command.Result> earlier =
+        QueryTable.IdempotencyKey.findKey(save.query()).flatMap(this::resubmitKey);
+    if (earlier.isPresent()) {
+      return earlier.get();
     }
     queries.putQuery(LoggedQuery.create(save.query(), save.incarnation(), clockMillis));
     return Command.Result.of(true);
+  }
+
+  private Optional<Command.Result> resubmitKey(QueryTable.IdempotencyKey key) {
+    Optional<LoggedQuery> earlier = queries.findByKey(key);
+    earlier
+        .filter(query -> !query.isFinished())
+        .map(LoggedQuery::markResubmitted)
+        .ifPresent(queries::putQuery);
+    return earlier.map(query -> new Command.Result(false, query.expandQuery(), List.of()));
   }
 
   /**
@@ -154,7 +184,7 @@ final class ClusterState implements ReplicatedState {
     queries.releaseKey(failed);
     SavedQuery keyless =
         new SavedQuery(
-            failed.report(), failed.settings(), failed.isStored(), null, List.of(), List.of());
+            failed.report(), failed.settings(), failed.isStored(), null, List.of(), List.of(), 0);
     queries.putQuery(LoggedQuery.create(keyless, 0, clockMillis));
     return true;
   }

@@ -22,7 +22,7 @@ sealed interface Command {
     /** Compresses the stages once, which keeps the entry small and spares each voter that work. */
     static Finish create(QueryReport report, List<String> resultNodes) {
       return new Finish(
-          Reports.replaceContent(report, "", List.of()),
+          Reports.shrinkSummary(report, ""),
           resultNodes,
           LoggedQuery.compressStages(Reports.shrinkStages(report.stages())));
     }
@@ -48,6 +48,9 @@ sealed interface Command {
 
   /** Applies independent commands in order. */
   record Batch(List<Command> commands) implements Command {}
+
+  /** Returns the query that has {@code key}, which from then on counts as acknowledged. */
+  record Resubmit(QueryTable.IdempotencyKey key) implements Command {}
 
   /**
    * The outcome of a command.

@@ -216,7 +216,7 @@ final class GossipMembership implements Membership {
   void publishStatus(
       RaftVoter.State raft,
       boolean hasLog,
-      boolean isLogFull,
+      Set<String> usersOverLogBudget,
       Map<String, Integer> regionRttMillis) {
     var role =
         new NodeStatus.Role(
@@ -226,7 +226,7 @@ final class GossipMembership implements Membership {
             getGateways().version(),
             raft.voters(),
             Set.copyOf(listConfiguredVoters()),
-            isLogFull,
+            usersOverLogBudget,
             findLeaderTerm(raft).isPresent() ? null : raft.lastIndex());
     highestCommittedIndex.accumulateAndGet(raft.committedIndex(), Math::max);
     boolean isChanged =

@@ -7,11 +7,13 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.RecordCodec;
+import io.crosswind.server.query.QueryReport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the other nodes' requests on the leader. */
 final class LogService {
@@ -23,7 +25,10 @@ final class LogService {
   /** The response is {@link Queries} with at most one query. */
   record Find(String id) implements Exchange.UrgentRequest {}
 
-  record ListRecent(int maxCount) {}
+  /** The response is a {@link Listing}. A null {@code user} selects every user's queries. */
+  record ListRecent(@Nullable String user, int maxCount) {}
+
+  record Listing(List<QueryReport> reports) {}
 
   record Queries(List<SavedQuery> queries) {}
 
@@ -46,7 +51,8 @@ final class LogService {
     exchange.registerCallHandler(Commit.class, this::answerCommit);
     exchange.registerCallHandler(Find.class, (_, find) -> findQuery(find.id()));
     exchange.registerCallHandler(
-        ListRecent.class, (_, list) -> new Queries(state.listRecentQueries(list.maxCount())));
+        ListRecent.class,
+        (_, list) -> new Listing(state.listRecentReports(list.user(), list.maxCount())));
   }
 
   static QueryException createRefusal(String reason) {
@@ -94,11 +100,19 @@ final class LogService {
 
   private Queries findQuery(String id) {
     Optional<LoggedQuery> query = state.findQueryWithoutLock(id);
-    if (query.isEmpty()) {
-      // A deposed leader does not have the newest queries, and cannot commit.
+    if (query.isEmpty() || !(query.get().isFinished() || isLeadershipCurrent())) {
+      // A deposed leader does not have the newest queries and final states, and cannot commit.
       commitCommand(new Command.Barrier(ThreadLocalRandom.current().nextLong()));
       query = state.findQuery(id);
     }
     return new Queries(query.map(LoggedQuery::expandQuery).stream().toList());
+  }
+
+  private boolean isLeadershipCurrent() {
+    return membership
+        .findStatus(membership.getLocalNode())
+        .map(NodeStatus::role)
+        .filter(role -> role.leaderTerm() > 0 && voter.hasResponsiveMajority(role.activeVoters()))
+        .isPresent();
   }
 }

@@ -18,6 +18,9 @@ record NodeStatus(
     long highestCommittedIndex,
     Map<String, Integer> nodeRttMillis,
     Map<String, Integer> regionRttMillis) {
+  /** Stands for every user in {@link Role#usersOverLogBudget}. No user has this name. */
+  static final String ALL_USERS = "";
+
   /**
    * The part of the status that other nodes must learn at once.
    *
@@ -25,7 +28,7 @@ record NodeStatus(
    * @param hasLog whether the node holds any log entry
    * @param activeVoters the voters according to the node's log
    * @param configuredVoters the voters according to the node's configuration file
-   * @param isLogFull whether the node has no memory for further queries until some expire
+   * @param usersOverLogBudget the users for whose queries the node has no room until some expire
    * @param leaderlessLastIndex the last index of the node's log if it knows no leader, else null
    */
   record Role(
@@ -35,6 +38,6 @@ record NodeStatus(
       long gatewayVersion,
       Set<String> activeVoters,
       Set<String> configuredVoters,
-      boolean isLogFull,
+      Set<String> usersOverLogBudget,
       @Nullable Long leaderlessLastIndex) {}
 }

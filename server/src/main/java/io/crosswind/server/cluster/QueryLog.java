@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated record of every acknowledged query. Refusals are QueryExceptions with 57P03. */
 public interface QueryLog {
@@ -32,8 +33,14 @@ public interface QueryLog {
   /** Blocks. Never empty for an acknowledged ID within the retention time: throws if unsure. */
   Optional<SavedQuery> findQuery(String id);
 
-  /** Blocks. Returns the newest queries first, without their stages; may be slightly stale. */
-  List<SavedQuery> listRecentQueries(int maxCount);
+  /** Blocks. Returns the query that {@code user} has saved with {@code key}; throws if unsure. */
+  Optional<SavedQuery> findSubmission(String user, String key);
+
+  /**
+   * Blocks. Returns the newest queries of {@code user}, or of all users if it is null. They have no
+   * stages and truncated SQL, and may be slightly stale.
+   */
+  List<QueryReport> listRecentReports(@Nullable String user, int maxCount);
 
   /** Returns whether a leader is known, so that a save is expected to succeed. */
   boolean hasQuorum();

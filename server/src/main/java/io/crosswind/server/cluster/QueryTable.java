@@ -1,5 +1,7 @@
 package io.crosswind.server.cluster;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.crosswind.server.exchange.RecordCodec;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The logged queries by ID, in the order of their saves. Of a finished query only what finds and
- * expires it stays on the heap. Only {@link #findQuery} is thread-safe.
+ * expires it stays on the heap. Only {@link #findQuery} and {@link #findByKey} are thread-safe.
  */
 final class QueryTable {
   /** A user's {@code Idempotency-Key}. */
@@ -33,19 +35,51 @@ final class QueryTable {
     void close();
   }
 
-  private sealed interface Row {}
+  private sealed interface Row {
+    String user();
 
-  private record Unfinished(LoggedQuery query) implements Row {}
+    LogUsage.ByteCounts countBytes();
+  }
+
+  private record Unfinished(LoggedQuery query) implements Row {
+    @Override
+    public String user() {
+      return query.getReport().user();
+    }
+
+    @Override
+    public LogUsage.ByteCounts countBytes() {
+      long characterCount = query.summary().countCharacters();
+      return new LogUsage.ByteCounts(
+          ROW_HEAP_BYTE_COUNT + Character.BYTES * characterCount, characterCount);
+    }
+  }
 
   private record Finished(
-      ReportArchive.Location location, long finishedClockMillis, @Nullable IdempotencyKey key)
-      implements Row {}
+      String user,
+      ReportArchive.Location location,
+      long finishedClockMillis,
+      @Nullable IdempotencyKey key)
+      implements Row {
+    @Override
+    public LogUsage.ByteCounts countBytes() {
+      return new LogUsage.ByteCounts(
+          ROW_HEAP_BYTE_COUNT + (key == null ? 0 : key.key().length()), location.byteCount());
+    }
+  }
+
+  /** The heap that finds, orders and expires one query. */
+  private static final int ROW_HEAP_BYTE_COUNT = 500;
+
+  private static final Interner<String> USER_NAMES = Interners.newWeakInterner();
 
   private final ReportArchive archive;
   private final Map<String, Row> rows = new ConcurrentHashMap<>();
   private final Deque<String> orderedIds = new ArrayDeque<>();
   private final Map<String, LoggedQuery> unfinishedQueries = new LinkedHashMap<>();
-  private final Map<IdempotencyKey, String> idsByKey = new HashMap<>();
+  private final Map<IdempotencyKey, String> idsByKey = new ConcurrentHashMap<>();
+  private final Map<String, Deque<String>> orderedIdsByUser = new HashMap<>();
+  private LogUsage usage = new LogUsage();
 
   QueryTable(ReportArchive archive) {
     this.archive = archive;
@@ -72,21 +106,22 @@ final class QueryTable {
     }
   }
 
-  /** Returns the query that has the idempotency key of {@code query}. */
-  Optional<LoggedQuery> findByKey(SavedQuery query) {
-    return IdempotencyKey.findKey(query).map(idsByKey::get).flatMap(this::findQuery);
+  Optional<LoggedQuery> findByKey(IdempotencyKey key) {
+    return Optional.ofNullable(idsByKey.get(key)).flatMap(this::findQuery);
+  }
+
+  LogUsage getUsage() {
+    return usage;
   }
 
   List<LoggedQuery> listUnfinishedQueries() {
     return List.copyOf(unfinishedQueries.values());
   }
 
-  List<LoggedQuery> listRecentQueries(int maxCount) {
-    return orderedIds.reversed().stream()
-        .limit(maxCount)
-        .map(this::getRow)
-        .map(this::readQuery)
-        .toList();
+  /** A null {@code user} selects every user's queries. */
+  List<String> listRecentIds(@Nullable String user, int maxCount) {
+    Deque<String> ids = user == null ? orderedIds : orderedIdsByUser.get(user);
+    return ids == null ? List.of() : ids.reversed().stream().limit(maxCount).toList();
   }
 
   void putQuery(LoggedQuery query) {
@@ -98,16 +133,21 @@ final class QueryTable {
       unfinishedQueries.remove(id);
       row =
           new Finished(
-              archive.addRecord(encodeQuery(query)), query.finishedClockMillis(), key.orElse(null));
+              USER_NAMES.intern(query.getReport().user()),
+              archive.addRecord(encodeQuery(query)),
+              query.finishedClockMillis(),
+              key.orElse(null));
     } else {
       unfinishedQueries.put(id, query);
       row = new Unfinished(query);
     }
     Row replaced = rows.put(id, row);
+    usage.addBytes(row.user(), row.countBytes());
     if (replaced == null) {
       orderedIds.add(id);
-    } else if (replaced instanceof Finished finished) {
-      archive.removeRecord(finished.location());
+      orderedIdsByUser.computeIfAbsent(row.user(), _ -> new ArrayDeque<>()).add(id);
+    } else {
+      releaseRow(replaced);
     }
   }
 
@@ -121,17 +161,23 @@ final class QueryTable {
       if (rows.get(id) instanceof Finished finished
           && finished.finishedClockMillis() < clockMillis) {
         rows.remove(id);
-        idsByKey.remove(finished.key());
-        archive.removeRecord(finished.location());
+        if (finished.key() != null) {
+          idsByKey.remove(finished.key());
+        }
+        releaseRow(finished);
       }
     }
     orderedIds.removeIf(id -> !rows.containsKey(id));
+    orderedIdsByUser.values().forEach(ids -> ids.removeIf(id -> !rows.containsKey(id)));
+    orderedIdsByUser.values().removeIf(Deque::isEmpty);
   }
 
   void clear() {
     removeFinishedBefore(Long.MAX_VALUE);
     rows.clear();
     orderedIds.clear();
+    orderedIdsByUser.clear();
+    usage = new LogUsage();
     unfinishedQueries.clear();
     idsByKey.clear();
   }
@@ -151,6 +197,13 @@ final class QueryTable {
         archive.unpinRecords();
       }
     };
+  }
+
+  private void releaseRow(Row row) {
+    usage.addBytes(row.user(), row.countBytes().negate());
+    if (row instanceof Finished finished) {
+      archive.removeRecord(finished.location());
+    }
   }
 
   private Row getRow(String id) {

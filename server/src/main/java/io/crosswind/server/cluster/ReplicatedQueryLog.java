@@ -2,6 +2,7 @@ package io.crosswind.server.cluster;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -42,7 +43,8 @@ final class ReplicatedQueryLog implements QueryLog {
 
   private static final int MAX_OVERDUE_COMMAND_COUNT = 8;
   private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
-  private static final int MAX_CACHED_QUERY_COUNT = 2_000;
+  private static final int MAX_CACHED_CHARACTER_COUNT = 8 << 20;
+  private static final int MIN_CACHED_QUERY_WEIGHT = 4 << 10;
 
   private final Exchange exchange;
   private final GossipMembership membership;
@@ -56,7 +58,9 @@ final class ReplicatedQueryLog implements QueryLog {
   /** This node's own finished queries, whose results the client is about to read from it. */
   private final Cache<String, SavedQuery> finishedQueries =
       CacheBuilder.newBuilder()
-          .maximumSize(MAX_CACHED_QUERY_COUNT)
+          .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
+          .<String, SavedQuery>weigher(
+              (_, query) -> Ints.saturatedCast(MIN_CACHED_QUERY_WEIGHT + query.countCharacters()))
           .expireAfterWrite(CACHE_RETENTION)
           .build();
 
@@ -78,20 +82,11 @@ final class ReplicatedQueryLog implements QueryLog {
 
   @Override
   public CompletableFuture<SavedQuery> saveQuery(SavedQuery query) {
-    if (!hasQuorum()) {
-      return CompletableFuture.failedFuture(createQuorumRefusal());
-    }
-    if (hasBacklog()) {
-      return CompletableFuture.failedFuture(
-          LogService.createRefusal("it is working off a backlog"));
-    }
-    if (membership.listStatuses().stream().anyMatch(status -> status.role().isLogFull())) {
-      return CompletableFuture.failedFuture(
-          new QueryException(
-              QueryError.ofRefusal(
-                  SqlState.INSUFFICIENT_RESOURCES,
-                  "the query log is full; lower limits.result_retention_s or give the voters more memory",
-                  LeaderDuties.CLOCK_INTERVAL.toMillis())));
+    try {
+      checkAvailability();
+      checkBudget(query.report().user());
+    } catch (QueryException refusal) {
+      return CompletableFuture.failedFuture(refusal);
     }
     String id = query.report().id();
     CompletableFuture<SavedQuery> save =
@@ -138,7 +133,7 @@ final class ReplicatedQueryLog implements QueryLog {
       return Optional.of(cached);
     }
     Optional<LoggedQuery> local = localState.findQueryWithoutLock(id);
-    if (local.isPresent() && (local.get().isFinished() || !hasQuorum())) {
+    if (local.isPresent() && local.get().isFinished()) {
       return local.map(LoggedQuery::expandQuery);
     }
     return callLeader(
@@ -149,16 +144,32 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   @Override
-  public List<SavedQuery> listRecentQueries(int maxCount) {
-    if (activeVoters.contains(membership.getLocalNode()) || !hasQuorum()) {
-      return localState.listRecentQueries(maxCount);
+  public Optional<SavedQuery> findSubmission(String user, String key) {
+    var idempotencyKey = new QueryTable.IdempotencyKey(user, key);
+    Optional<LoggedQuery> local =
+        localState.findByKey(idempotencyKey).filter(LoggedQuery::isFinished);
+    if (local.isPresent()) {
+      return local.map(LoggedQuery::summary);
+    }
+    checkAvailability();
+    return Optional.ofNullable(
+        batcher.commitCommand(new Command.Resubmit(idempotencyKey)).earlierQuery());
+  }
+
+  @Override
+  public List<QueryReport> listRecentReports(@Nullable String user, int maxCount) {
+    if (!hasQuorum()) {
+      throw createQuorumRefusal();
+    }
+    if (activeVoters.contains(membership.getLocalNode())) {
+      return localState.listRecentReports(user, maxCount);
     }
     return callLeader(
-            new LogService.ListRecent(maxCount),
-            LogService.Queries.class,
+            new LogService.ListRecent(user, maxCount),
+            LogService.Listing.class,
             CALL_TIMEOUT,
             createElectionWait())
-        .queries();
+        .reports();
   }
 
   /** Stays true during an election, while a majority of voters is alive. */
@@ -201,6 +212,29 @@ final class ReplicatedQueryLog implements QueryLog {
     isClosed = true;
   }
 
+  private void checkAvailability() {
+    if (!hasQuorum()) {
+      throw createQuorumRefusal();
+    }
+    if (hasBacklog()) {
+      throw LogService.createRefusal("it is working off a backlog");
+    }
+  }
+
+  private void checkBudget(String user) {
+    for (NodeStatus status : membership.listStatuses()) {
+      Set<String> users = status.role().usersOverLogBudget();
+      if (users.contains(user) || users.contains(NodeStatus.ALL_USERS)) {
+        throw new QueryException(
+            QueryError.ofRefusal(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "the query log is full for user \"%s\"; lower limits.result_retention_s or give the voters more memory"
+                    .formatted(user),
+                LeaderDuties.CLOCK_INTERVAL.toMillis()));
+      }
+    }
+  }
+
   private SavedQuery commitSave(SavedQuery query) {
     try {
       Command save = new Command.Save(query, getLocalIncarnation());
@@ -227,10 +261,13 @@ final class ReplicatedQueryLog implements QueryLog {
       if (save != null && saved == null) {
         return false;
       }
-      Command finish = Command.Finish.create(report, resultNodes);
+      Command.Finish finish = Command.Finish.create(report, resultNodes);
       boolean isAccepted = commitUntilClosed(finish).isAccepted();
       if (isAccepted && saved != null && saved.isStored()) {
-        finishedQueries.put(report.id(), saved.withReport(report, resultNodes));
+        QueryReport logged =
+            Reports.replaceContent(
+                finish.report(), report.sql(), Reports.shrinkStages(report.stages()));
+        finishedQueries.put(report.id(), saved.withReport(logged, resultNodes));
       }
       return isAccepted;
     } finally {

@@ -1,10 +1,10 @@
 package io.crosswind.server.cluster;
 
-import com.google.common.base.Ascii;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.StageReport;
+import io.crosswind.server.query.SwitchReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class Reports {
   private static final int MAX_STAGE_COUNT = 4_000;
   private static final int MAX_STAGE_SQL_CHARACTER_COUNT = 500_000;
+  private static final int MAX_SWITCH_COUNT = 100;
+  private static final int MAX_SWITCH_STAGE_COUNT = 1_000;
+
+  /** Applies to each text of an error or a switch, and to the SQL in a listing. */
+  private static final int MAX_TEXT_LENGTH = 4_096;
+
   private static final String ELLIPSIS = "...";
 
   private Reports() {}
@@ -55,6 +61,66 @@ final class Reports {
         report.switches());
   }
 
+  /** Returns {@code report} with {@code sql}, without stages, and small enough for a log entry. */
+  static QueryReport shrinkSummary(QueryReport report, String sql) {
+    QueryError error = report.error();
+    return new QueryReport(
+        report.id(),
+        report.user(),
+        sql,
+        report.submittedEpochMs(),
+        report.state(),
+        report.node(),
+        report.attempt(),
+        report.estimatedMs(),
+        report.estimatedP90Ms(),
+        report.actualMs(),
+        report.rowCount(),
+        error == null ? null : shrinkError(error),
+        report.snapshots(),
+        List.of(),
+        report.switches().stream().limit(MAX_SWITCH_COUNT).map(Reports::shrinkSwitch).toList());
+  }
+
+  static QueryReport shrinkForListing(QueryReport report) {
+    return shrinkSummary(report, truncateText(report.sql()));
+  }
+
+  private static QueryError shrinkError(QueryError error) {
+    return new QueryError(
+        error.sqlState(),
+        truncateText(error.message()),
+        error.detail() == null ? null : truncateText(error.detail()),
+        error.hint() == null ? null : truncateText(error.hint()),
+        error.position(),
+        error.retryAfterMillis(),
+        error.kind(),
+        error.cause());
+  }
+
+  private static SwitchReport shrinkSwitch(SwitchReport report) {
+    return new SwitchReport(
+        report.atMs(),
+        truncateText(report.reason()),
+        report.keptStages().stream().limit(MAX_SWITCH_STAGE_COUNT).toList(),
+        report.abandonedStages().stream().limit(MAX_SWITCH_STAGE_COUNT).toList(),
+        report.predictedGainMs(),
+        report.kind());
+  }
+
+  private static String truncateText(String text) {
+    return truncateText(text, MAX_TEXT_LENGTH);
+  }
+
+  /** Never splits a surrogate pair, which would not survive encoding. */
+  private static String truncateText(String text, int maxLength) {
+    if (text.length() <= maxLength) {
+      return text;
+    }
+    int end = maxLength - ELLIPSIS.length();
+    return text.substring(0, Character.isLowSurrogate(text.charAt(end)) ? end - 1 : end) + ELLIPSIS;
+  }
+
   /** Returns the stages, cut so that they fit in one log entry. */
   static List<StageReport> shrinkStages(List<StageReport> allStages) {
     List<StageReport> stages = allStages.stream().limit(MAX_STAGE_COUNT).toList();
@@ -71,7 +137,7 @@ final class Reports {
         stage.id(),
         stage.site(),
         stage.node(),
-        Ascii.truncate(stage.sql(), maxLength, ELLIPSIS),
+        truncateText(stage.sql(), maxLength),
         stage.inputs(),
         stage.state(),
         stage.estimatedRows(),

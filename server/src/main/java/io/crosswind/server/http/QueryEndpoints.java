@@ -10,6 +10,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultPage;
+import io.crosswind.server.security.Client;
 import io.crosswind.server.session.ApiJson;
 import io.crosswind.server.session.MemoryAccount;
 import io.crosswind.server.session.QueryDispatcher;
@@ -53,15 +54,25 @@ final class QueryEndpoints {
           SqlState.INVALID_PARAMETER_VALUE,
           "Idempotency-Key must have 1 to %d characters".formatted(MAX_IDEMPOTENCY_KEY_LENGTH));
     }
-    Submission submission = Submission.parseBody(readBody(context, memory));
-    QueryReport report =
-        dispatcher.submitQuery(
-            RequestGuard.getClient(context),
-            submission.sql(),
-            submission.parameters(),
-            submission.settings(),
-            idempotencyKey,
-            receivedNanos);
+    Client client = RequestGuard.getClient(context);
+    QueryReport report;
+    try {
+      Submission submission = Submission.parseBody(readBody(context, memory));
+      report =
+          dispatcher.submitQuery(
+              client,
+              submission.sql(),
+              submission.parameters(),
+              submission.settings(),
+              idempotencyKey,
+              receivedNanos);
+    } catch (QueryException | ApiException failure) {
+      if (idempotencyKey == null) {
+        throw failure;
+      }
+      // An error would tell the client that nothing is saved under its key.
+      report = dispatcher.findSubmission(client, idempotencyKey).orElseThrow(() -> failure);
+    }
     context
         .status(HttpStatus.ACCEPTED)
         .header("Location", "/v1/queries/" + report.id())
@@ -74,8 +85,10 @@ final class QueryEndpoints {
 
   void listQueries(Context context) {
     List<ObjectNode> queries =
-        dispatcher.listReports(RequestGuard.getClient(context)).stream()
-            .limit(readCount(context, "limit", DEFAULT_LIST_LENGTH))
+        dispatcher
+            .listReports(
+                RequestGuard.getClient(context), readCount(context, "limit", DEFAULT_LIST_LENGTH))
+            .stream()
             .map(ApiJson::formatSummary)
             .toList();
     context.json(Map.of("queries", queries));

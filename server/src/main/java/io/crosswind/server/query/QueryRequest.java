@@ -8,16 +8,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query to run.
  *
- * @param parameterValues PostgreSQL's text, with null for NULL
- * @param timeoutMillis the session's {@code statement_timeout}, or 0 for none
- * @param receivedNanos {@code System.nanoTime()} when the request arrived; estimated and actual
- *     time count from it
+ * @param query what runs, which differs from {@code origin} if it reads the catalog
+ * @param parameterValues the values of the parameters of {@code query}
  */
 public record QueryRequest(
-    String user,
-    AnalyzedQuery query,
-    List<@Nullable String> parameterValues,
-    SessionSettings settings,
-    PlannerOptions options,
-    long timeoutMillis,
-    long receivedNanos) {}
+    ClientQuery origin, AnalyzedQuery query, List<@Nullable String> parameterValues) {
+  public String user() {
+    return origin.user();
+  }
+
+  public SessionSettings settings() {
+    return origin.settings();
+  }
+
+  public PlannerOptions options() {
+    return origin.options();
+  }
+
+  public long timeoutMillis() {
+    return origin.timeoutMillis();
+  }
+
+  public long receivedNanos() {
+    return origin.receivedNanos();
+  }
+
+  public QueryRequest withOptions(PlannerOptions newOptions) {
+    return new QueryRequest(origin.withOptions(newOptions), query, parameterValues);
+  }
+}

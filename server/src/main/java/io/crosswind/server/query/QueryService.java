@@ -26,8 +26,17 @@ public interface QueryService {
   /** Returns a query's report, after waiting up to {@code waitMillis} for a final state. */
   Optional<QueryReport> findReport(String id, long waitMillis);
 
-  /** Returns the most recent queries of the cluster, newest first, without their stages. */
-  List<QueryReport> listReports(int maxCount);
+  /**
+   * Returns the most recent queries of {@code user}, or of all users if it is null. They are newest
+   * first, without their stages, and with long SQL truncated.
+   */
+  List<QueryReport> listReports(@Nullable String user, int maxCount);
+
+  /** Returns the query that {@code user} has submitted with {@code idempotencyKey}. */
+  Optional<QueryReport> findSubmission(String user, String idempotencyKey);
+
+  /** Must be called before the node joins the cluster. */
+  void setRequestBuilder(RequestBuilder builder);
 
   /** Returns a page of a succeeded query; empty if the result is lost, expired or was streamed. */
   Optional<ResultPage> readResultPage(String id, @Nullable String cursor);

@@ -16,6 +16,7 @@ import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 /** The one path from a client to the query service. It checks grants and writes the audit log. */
 public final class QueryDispatcher {
   private static final int MAX_LISTED_QUERY_COUNT = 1000;
-  private static final int MAX_SCANNED_QUERY_COUNT = 10_000;
 
   /** Low enough that the copies which decoding and analysis make of a request also fit. */
   private static final int HEAP_BYTES_PER_CLIENT_BYTE = 16;
@@ -69,12 +69,14 @@ public final class QueryDispatcher {
     this.database = database;
     this.accessControl = accessControl;
     evaluator = new LocalEvaluator(database, spoolFactory);
-    systemTables = new SystemTables(this::listReports, clusterStatus);
+    systemTables =
+        new SystemTables(user -> listReports(user, MAX_LISTED_QUERY_COUNT), clusterStatus);
     serverVersion =
         Suppliers.memoize(
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));
     database.addSetupStatement(SystemTables.formatDefinitions());
     database.setGrants(accessControl::getGrants);
+    queryService.setRequestBuilder(this::rebuildRequest);
   }
 
   public MemoryAccount createMemoryAccount() {
@@ -102,20 +104,9 @@ public final class QueryDispatcher {
     }
     SessionParameters session = createParameters(client, parameters);
     AnalyzedQuery query = analyzeQuery(client, select.query(), List.of(), session.toSettings());
-    if (parameterValues.size() != query.parameterTypeOids().size()) {
-      throw new QueryException(
-          SqlState.UNDEFINED_PARAMETER,
-          "the query has %d parameters, got %d values"
-              .formatted(query.parameterTypeOids().size(), parameterValues.size()));
-    }
     QueryRequest request =
-        authorizeRequest(
+        completeRequest(
             client, session.createRequest(client, query, parameterValues, receivedNanos));
-    if (query.tables().isEmpty()
-        && !query.columns().isEmpty()
-        && CatalogRewriter.mayReadCatalog(query)) {
-      request = materializeCatalogQuery(request);
-    }
     QueryReport report = queryService.submitQuery(request, idempotencyKey);
     recordQuery("query", client, query, report.id());
     return report;
@@ -131,8 +122,13 @@ public final class QueryDispatcher {
   }
 
   /** Returns the recent queries that the client may see, newest first. */
-  public List<QueryReport> listReports(Client client) {
-    return listReports(accessControl.getUser(client));
+  public List<QueryReport> listReports(Client client, long maxCount) {
+    return listReports(accessControl.getUser(client), maxCount);
+  }
+
+  /** Returns the query that the client's user has submitted with {@code idempotencyKey}. */
+  public Optional<QueryReport> findSubmission(Client client, String idempotencyKey) {
+    return queryService.findSubmission(client.userName(), idempotencyKey);
   }
 
   /** {@code report} must come from {@link #findReport}. */
@@ -259,6 +255,36 @@ public final class QueryDispatcher {
     return queryService.explainQuery(authorized, isAnalyze, cancellation);
   }
 
+  /** The query was admitted at its submission, so its analysis is not refused under overload. */
+  private QueryRequest rebuildRequest(ClientQuery origin) {
+    AnalyzedQuery query =
+        analyzeWithRefresh(
+            origin.sql(),
+            () ->
+                database.analyzeQuery(
+                    origin.sql(), origin.parameterTypeOids(), origin.settings(), origin.user()));
+    return completeRequest(
+        new Client(origin.user(), "cluster", ""),
+        new QueryRequest(origin, query, origin.parameterValues()));
+  }
+
+  /** Turns an analyzed query into the request that a coordinator runs. */
+  private QueryRequest completeRequest(Client client, QueryRequest analyzed) {
+    AnalyzedQuery query = analyzed.query();
+    if (analyzed.parameterValues().size() != query.parameterTypeOids().size()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_PARAMETER,
+          "the query has %d parameters, got %d values"
+              .formatted(query.parameterTypeOids().size(), analyzed.parameterValues().size()));
+    }
+    QueryRequest request = authorizeRequest(client, analyzed);
+    return query.tables().isEmpty()
+            && !query.columns().isEmpty()
+            && CatalogRewriter.mayReadCatalog(query)
+        ? materializeCatalogQuery(request)
+        : request;
+  }
+
   /** Checks the grants as they are now, and rewrites references to the catalog. */
   private QueryRequest authorizeRequest(Client client, QueryRequest request) {
     AnalyzedQuery query = request.query();
@@ -305,7 +331,7 @@ public final class QueryDispatcher {
     AnalyzedQuery replacement =
         database.analyzeQuery(sql, parameterTypeOids, request.settings(), request.user());
     return new QueryRequest(
-        request.user(),
+        request.origin(),
         new AnalyzedQuery(
             query.sql(),
             replacement.canonicalSql(),
@@ -314,20 +340,12 @@ public final class QueryDispatcher {
             replacement.parameterTypes(),
             replacement.tables(),
             replacement.catalog()),
-        parameterValues,
-        request.settings(),
-        request.options(),
-        request.timeoutMillis(),
-        request.receivedNanos());
+        parameterValues);
   }
 
-  private List<QueryReport> listReports(User user) {
-    return queryService
-        .listReports(user.isAdmin() ? MAX_LISTED_QUERY_COUNT : MAX_SCANNED_QUERY_COUNT)
-        .stream()
-        .filter(report -> user.canSeeQueriesOf(report.user()))
-        .limit(MAX_LISTED_QUERY_COUNT)
-        .toList();
+  private List<QueryReport> listReports(User user, long maxCount) {
+    return queryService.listReports(
+        user.isAdmin() ? null : user.name(), (int) Math.min(maxCount, MAX_LISTED_QUERY_COUNT));
   }
 
   private void recordQuery(String event, Client client, AnalyzedQuery query, String id) {

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import io.crosswind.planner.optimizer.context.PlannerOptions;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.security.Client;
 import java.util.HashMap;
@@ -112,13 +113,17 @@ public record SessionParameters(Map<String, String> values) {
       List<@Nullable String> parameterValues,
       long receivedNanos) {
     return new QueryRequest(
-        client.userName(),
+        new ClientQuery(
+            client.userName(),
+            query.sql(),
+            query.parameterTypeOids(),
+            parameterValues,
+            toSettings(),
+            toPlannerOptions(),
+            getTimeoutMillis(),
+            receivedNanos),
         query,
-        parameterValues,
-        toSettings(),
-        toPlannerOptions(),
-        getTimeoutMillis(),
-        receivedNanos);
+        parameterValues);
   }
 
   private PlannerOptions toPlannerOptions() {

@@ -65,8 +65,9 @@ class ClusterStateTest {
         }
       }
       assertThat(
-              state.listRecentQueries(IDS.size()).stream()
-                  .map(SavedQuery::idempotencyKey)
+              IDS.stream()
+                  .flatMap(id -> state.findQuery(id).stream())
+                  .map(query -> query.summary().idempotencyKey())
                   .filter(Objects::nonNull))
           .doesNotHaveDuplicates();
     }
@@ -157,6 +158,68 @@ class ClusterStateTest {
             .isEqualTo(id);
       }
     }
+  }
+
+  @Test
+  void refusesOnlyTheUserWhoFillsTheBudgetUntilTheirQueriesExpire() {
+    ClusterState state = createState();
+    var budget = new LogUsage.ByteCounts(1 << 20, 1_200_000);
+    saveFinishedQuery(state, "small", "bob", "SELECT 1");
+    for (int index = 0; index < 10; index++) {
+      assertThat(state.listUsersOverBudget(budget)).isEmpty();
+      saveFinishedQuery(state, "large" + index, "nog", "x".repeat(100_000));
+    }
+    assertThat(state.listUsersOverBudget(budget)).containsExactly("nog");
+    assertThat(state.listUsersOverBudget(new LogUsage.ByteCounts(6_000, 1 << 30)))
+        .containsExactly("nog");
+    assertThat(state.listUsersOverBudget(new LogUsage.ByteCounts(5_000, 1 << 30)))
+        .containsExactly(NodeStatus.ALL_USERS);
+
+    state.executeCommand(new Command.AdvanceClock(5_000, 1_000));
+    assertThat(state.listUsersOverBudget(new LogUsage.ByteCounts(1, 1))).isEmpty();
+  }
+
+  @Test
+  void listsWithoutReadingOtherQueriesAndTruncatesSql() throws IOException {
+    ClusterState state = createState();
+    for (int index = 0; index < 20; index++) {
+      saveFinishedQuery(state, "old" + index, "nog", "x".repeat(10_000));
+    }
+    saveFinishedQuery(state, "small", "bob", "SELECT 1");
+    saveFinishedQuery(state, "new", "nog", "x".repeat(10_000));
+    MoreFiles.deleteDirectoryContents(directory.resolve("0"), RecursiveDeleteOption.ALLOW_INSECURE);
+
+    assertThat(state.listRecentReports("bob", 1_000))
+        .extracting(QueryReport::id)
+        .containsExactly("small");
+    assertThat(state.listRecentReports(null, 2))
+        .extracting(report -> report.sql().length())
+        .containsExactly(4_096, 8);
+  }
+
+  private static void saveFinishedQuery(ClusterState state, String id, String user, String sql) {
+    var report =
+        new QueryReport(
+            id,
+            user,
+            sql,
+            1,
+            QueryState.RUNNING,
+            "n0",
+            1,
+            5,
+            9,
+            null,
+            0,
+            null,
+            List.of(),
+            List.of(),
+            List.of());
+    state.executeCommand(
+        new Command.Save(createQuery(id, "n0", null).withReport(report, List.of()), 7));
+    state.executeCommand(
+        Command.Finish.create(
+            Reports.replaceOutcome(report, "n0", 1, QueryState.SUCCEEDED, null), List.of()));
   }
 
   /** The memory holds only a few reports. */

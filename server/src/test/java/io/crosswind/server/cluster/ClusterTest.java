@@ -166,7 +166,7 @@ class ClusterTest {
       List.of("n1", "n2").forEach(cluster::startNode);
       cluster.awaitQuorum();
 
-      assertThat(cluster.getLog("n2").listRecentQueries(20_000)).hasSize(11_000);
+      assertThat(cluster.getLog("n2").listRecentReports(null, 20_000)).hasSize(11_000);
     }
   }
 
@@ -303,7 +303,7 @@ class ClusterTest {
                     .findStatus(node)
                     .filter(status -> status.role().activeVoters().contains(node))
                     .isPresent()
-                && cluster.getLog(node).listRecentQueries(queryCount).size() == queryCount);
+                && cluster.getLog(node).listRecentReports(null, queryCount).size() == queryCount);
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

@@ -44,7 +44,8 @@ public final class TestCluster implements AutoCloseable {
         true,
         idempotencyKey,
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   public static QueryReport createReport(String id, String node, int attempt, QueryState state) {

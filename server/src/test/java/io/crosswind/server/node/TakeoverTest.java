@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest {
@@ -37,9 +38,7 @@ class TakeoverTest {
   void coordinatorThatCannotCreateTheResultFileHandsTheQueryOver() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "")) {
-      Path resultDirectory = cluster.getDataDirectory(2).resolve("results");
-      Files.delete(resultDirectory);
-      Files.createFile(resultDirectory);
+      breakResultDirectory(cluster);
 
       String path = coordinator.waitForQuery(coordinator.postSql("SELECT count(*) FROM orders"));
 
@@ -49,6 +48,42 @@ class TakeoverTest {
       assertThat(coordinator.getPath(path + "/results").parseJson().path("rows"))
           .hasToString("[[\"40000\"]]");
     }
+  }
+
+  @Test
+  void takeoverBuildsTheRequestThatTheSubmissionBuilt() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "")) {
+      breakResultDirectory(cluster);
+      Map<String, String> expectedTextByBody =
+          Map.of(
+              """
+              {"sql": "SELECT count(*) FROM crosswind.sources, customers WHERE id <= $1", "parameters": ["3"]}\
+              """,
+                  "[[\"6\"]]",
+              """
+              {"sql": "SELECT table_name FROM information_schema.tables WHERE table_schema = $1 AND table_name = 'orders'", "parameters": ["public"]}\
+              """,
+                  "[[\"orders\"]]",
+              """
+              {"sql": "TABLE sales.slow_rows", "settings": {"statement_timeout": "2s"}}\
+              """,
+                  "statement timeout");
+      for (Map.Entry<String, String> expected : expectedTextByBody.entrySet()) {
+        String path =
+            coordinator.waitForQuery(
+                coordinator.sendRequest("POST", "/v1/queries", expected.getKey()));
+        assertThat(coordinator.getPath(path).parseJson().path("attempt").asInt()).isEqualTo(2);
+        assertThat(coordinator.getPath(path + "/results").body()).contains(expected.getValue());
+      }
+    }
+  }
+
+  /** Makes node 2 hand over every HTTP query. */
+  private static void breakResultDirectory(TestCluster cluster) throws IOException {
+    Path resultDirectory = cluster.getDataDirectory(2).resolve("results");
+    Files.delete(resultDirectory);
+    Files.createFile(resultDirectory);
   }
 
   /** The rows are deleted before the fault, so only the first attempt's snapshot counts them. */

@@ -9,16 +9,19 @@ import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.query.QueryState;
+import io.crosswind.server.query.RequestBuilder;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.RunningQuery;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,6 +37,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private final ReportRouter reportRouter;
   private final QueryDirectory directory;
   private final SupersessionMonitor supersessionMonitor;
+  private volatile @Nullable RequestBuilder requestBuilder;
 
   /** An attempt that is executing while the log saves its query. */
   private record Submission(QueryAttempt attempt, CompletableFuture<SavedQuery> save) {}
@@ -49,6 +53,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
         .onTakeover(
             new QueryTakeover(
                     services,
+                    this::buildRequest,
                     (report, query, reservation, adoptable) ->
                         startAttempt(report, true, query, reservation, adoptable))
                 ::takeOverQuery);
@@ -131,10 +136,18 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   @Override
-  public List<QueryReport> listReports(int maxCount) {
-    return services.queryLog().listRecentQueries(maxCount).stream()
-        .map(SavedQuery::report)
-        .toList();
+  public List<QueryReport> listReports(@Nullable String user, int maxCount) {
+    return services.queryLog().listRecentReports(user, maxCount);
+  }
+
+  @Override
+  public Optional<QueryReport> findSubmission(String user, String idempotencyKey) {
+    return services.queryLog().findSubmission(user, idempotencyKey).map(SavedQuery::report);
+  }
+
+  @Override
+  public void setRequestBuilder(RequestBuilder builder) {
+    requestBuilder = builder;
   }
 
   @Override
@@ -185,6 +198,10 @@ public final class Coordinator implements QueryService, AutoCloseable {
         : Optional.of(
             "the cluster has no quorum, so queries cannot be saved (%s)"
                 .formatted(services.queryLog().describeQuorum()));
+  }
+
+  private QueryRequest buildRequest(ClientQuery query) {
+    return Objects.requireNonNull(requestBuilder).buildRequest(query);
   }
 
   private static QueryException countRefusal(QueryException failure) {
@@ -247,7 +264,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
                     isStored,
                     idempotencyKey,
                     List.of(),
-                    isStored ? request.parameterValues() : List.of()));
+                    isStored ? request.origin().parameterValues() : List.of(),
+                    request.timeoutMillis()));
     var _ =
         save.thenRun(
             () -> services.telemetry().recordCommit((System.nanoTime() - saveStartNanos) / 1e9));
@@ -270,7 +288,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
       Reservation reservation,
       AdoptableStages adoptable) {
     QueryAttempt attempt =
-        new QueryAttempt(savedReport, isStored, query, reservation, services, reportRouter);
+        new QueryAttempt(
+            savedReport, isStored, query, reservation, services, reportRouter, this::buildRequest);
     directory.addAttempt(attempt);
     try {
       attempt.start(adoptable);

@@ -52,13 +52,7 @@ final class DataErrorRetry {
     PlannerOptions options = request.options();
     Set<String> disabledRewrites = new HashSet<>(options.disabledRewrites());
     disabledRewrites.add(rewrite);
-    return new QueryRequest(
-        request.user(),
-        request.query(),
-        request.parameterValues(),
-        request.settings(),
-        new PlannerOptions(disabledRewrites, options.randomPlanSeed(), options.forceSwitches()),
-        request.timeoutMillis(),
-        request.receivedNanos());
+    return request.withOptions(
+        new PlannerOptions(disabledRewrites, options.randomPlanSeed(), options.forceSwitches()));
   }
 }

@@ -8,10 +8,10 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.execution.worker.Assignment;
-import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryState;
+import io.crosswind.server.query.RequestBuilder;
 import io.crosswind.server.query.ResultColumn;
 import java.time.Instant;
 import java.util.List;
@@ -37,6 +37,7 @@ final class QueryAttempt {
   private final Reservation reservation;
   private final CoordinatorServices services;
   private final ReportRouter reportRouter;
+  private final RequestBuilder requestBuilder;
   private final RetryBudget retryBudget = new RetryBudget(System::nanoTime);
   private final CancellationToken cancellation = new CancellationToken();
   private final CompletableFuture<Boolean> timeout = new CompletableFuture<>();
@@ -55,7 +56,9 @@ final class QueryAttempt {
       PlannedQuery query,
       Reservation reservation,
       CoordinatorServices services,
-      ReportRouter reportRouter) {
+      ReportRouter reportRouter,
+      RequestBuilder requestBuilder) {
+    this.requestBuilder = requestBuilder;
     this.savedReport = savedReport;
     this.query = query;
     this.reservation = reservation;
@@ -239,26 +242,8 @@ final class QueryAttempt {
   }
 
   private QueryRequest reanalyzeQuery(QueryRequest request) {
-    AnalyzedQuery previous = request.query();
     execution.findChangedSource().ifPresent(services.catalogService()::refreshSource);
-    AnalyzedQuery current =
-        services
-            .localDatabase()
-            .analyzeQuery(
-                previous.sql(), previous.parameterTypeOids(), request.settings(), request.user());
-    if (!previous.tables().containsAll(current.tables())) {
-      throw new QueryException(
-          SqlState.SERIALIZATION_FAILURE,
-          "a schema change altered the tables that the query reads; run the query again");
-    }
-    return new QueryRequest(
-        request.user(),
-        current,
-        request.parameterValues(),
-        request.settings(),
-        request.options(),
-        request.timeoutMillis(),
-        request.receivedNanos());
+    return requestBuilder.buildRequest(request.origin());
   }
 
   private void publishOutcome(

@@ -10,9 +10,10 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.SavedQuery;
-import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.RequestBuilder;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +38,12 @@ final class QueryTakeover {
   }
 
   private final CoordinatorServices services;
+  private final RequestBuilder requestBuilder;
   private final AttemptStarter attemptStarter;
 
-  QueryTakeover(CoordinatorServices services, AttemptStarter attemptStarter) {
+  QueryTakeover(
+      CoordinatorServices services, RequestBuilder requestBuilder, AttemptStarter attemptStarter) {
+    this.requestBuilder = requestBuilder;
     this.services = services;
     this.attemptStarter = attemptStarter;
   }
@@ -102,19 +106,17 @@ final class QueryTakeover {
         System.nanoTime()
             - TimeUnit.MILLISECONDS.toNanos(
                 Math.max(0, System.currentTimeMillis() - report.submittedEpochMs()));
-    AnalyzedQuery analyzed =
-        services
-            .localDatabase()
-            .analyzeQuery(report.sql(), List.of(), saved.settings(), report.user());
     QueryRequest request =
-        new QueryRequest(
-            report.user(),
-            analyzed,
-            saved.parameterValues(),
-            saved.settings(),
-            PlannerOptions.DEFAULT,
-            0,
-            receivedNanos);
+        requestBuilder.buildRequest(
+            new ClientQuery(
+                report.user(),
+                report.sql(),
+                List.of(),
+                saved.parameterValues(),
+                saved.settings(),
+                PlannerOptions.DEFAULT,
+                saved.timeoutMillis(),
+                receivedNanos));
     return PlannedQuery.planQuery(
         request, Instant.ofEpochMilli(report.submittedEpochMs()), services);
   }

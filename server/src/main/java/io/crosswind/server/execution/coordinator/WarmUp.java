@@ -22,12 +22,12 @@ import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -106,13 +106,17 @@ final class WarmUp {
     AnalyzedQuery analyzed = services.localDatabase().analyzeQuery(sql, List.of(), settings, USER);
     return PlannedQuery.planQuery(
         new QueryRequest(
-            USER,
+            new ClientQuery(
+                USER,
+                sql,
+                List.of(),
+                List.of(),
+                settings,
+                PlannerOptions.DEFAULT,
+                0,
+                System.nanoTime()),
             analyzed,
-            List.of(),
-            settings,
-            new PlannerOptions(Set.of(), 0, false),
-            0,
-            System.nanoTime()),
+            List.of()),
         Instant.now(),
         services);
   }

@@ -1,0 +1,37 @@
+package io.crosswind.server.query;
+
+import io.crosswind.planner.optimizer.context.PlannerOptions;
+import io.crosswind.planner.schema.SessionSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query as its client sent it, from which any node can build the same {@link QueryRequest}.
+ *
+ * @param parameterTypeOids the declared types of the first parameters; 0 is inferred
+ * @param parameterValues PostgreSQL's text, with null for NULL
+ * @param timeoutMillis the session's {@code statement_timeout}, or 0 for none
+ * @param receivedNanos {@code System.nanoTime()} when the request arrived; estimated and actual
+ *     time count from it
+ */
+public record ClientQuery(
+    String user,
+    String sql,
+    List<Integer> parameterTypeOids,
+    List<@Nullable String> parameterValues,
+    SessionSettings settings,
+    PlannerOptions options,
+    long timeoutMillis,
+    long receivedNanos) {
+  public ClientQuery withOptions(PlannerOptions newOptions) {
+    return new ClientQuery(
+        user,
+        sql,
+        parameterTypeOids,
+        parameterValues,
+        settings,
+        newOptions,
+        timeoutMillis,
+        receivedNanos);
+  }
+}

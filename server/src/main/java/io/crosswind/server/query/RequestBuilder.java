@@ -1,0 +1,7 @@
+package io.crosswind.server.query;
+
+/** Builds a request again, for a takeover or after a schema change. */
+public interface RequestBuilder {
+  /** Analyzes, authorizes and rewrites {@code query} exactly as its submission did. Blocks. */
+  QueryRequest buildRequest(ClientQuery query);
+}

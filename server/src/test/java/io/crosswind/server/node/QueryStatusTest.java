@@ -1,0 +1,72 @@
+package io.crosswind.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crosswind.server.http.ApiClient;
+import io.crosswind.server.postgres.TestPostgres;
+import org.junit.jupiter.api.Test;
+
+class QueryStatusTest {
+  @Test
+  void knownIdempotencyKeyReturnsItsIdWhateverTheBody() throws Exception {
+    try (var client = new ApiClient(TestCluster.getOpen(), 0, "root", "")) {
+      String[] header = {"Idempotency-Key", "known-key"};
+      JsonNode first = client.postSql("TABLE sales.slow_rows", header).parseJson();
+      for (int round = 0; round < 2; round++) {
+        assertThat(client.postSql("SELECT FROM no_such_table", header).parseJson())
+            .isEqualTo(first);
+        assertThat(client.sendRequest("POST", "/v1/queries", "{", header).parseJson())
+            .isEqualTo(first);
+        client.sendRequest("DELETE", "/v1/queries/" + first.path("id").asText(), "");
+      }
+      assertThat(client.postSql("SELECT FROM no_such_table", "Idempotency-Key", "new-key").status())
+          .isEqualTo(400);
+    }
+  }
+
+  @Test
+  void errorLargerThanALogEntryStillFailsTheQuery() throws Exception {
+    try (var client = new ApiClient(TestCluster.getOpen(), 0, "root", "")) {
+      String path =
+          client.waitForQuery(
+              client.postSql("SELECT repeat(name, 800000)::int FROM customers WHERE id = 1"));
+      JsonNode report = client.getPath(path).parseJson();
+      assertThat(report.path("state").asText()).isEqualTo("failed");
+      assertThat(report.path("error").path("sqlstate").asText()).isEqualTo("22P02");
+      assertThat(report.path("error").path("message").asText()).hasSize(4_096).endsWith("...");
+    }
+  }
+
+  @Test
+  void nodeWithoutQuorumAnswers503UnlessItKnowsTheFinalState() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(2);
+        var client = new ApiClient(cluster, 0, "root", "")) {
+      String finishedPath =
+          client.waitForQuery(client.postSql("SELECT 1", "Idempotency-Key", "finished"));
+      String runningPath =
+          client
+              .postSql("SELECT pg_sleep(5) FROM customers", "Idempotency-Key", "running")
+              .headers()
+              .firstValue("Location")
+              .orElseThrow();
+      cluster.stopNode(1);
+      TestPostgres.waitUntil(() -> client.getPath("/v1/health").status() == 503);
+
+      TestPostgres.waitUntil(() -> client.getPath(runningPath).status() == 503);
+      assertThat(client.getPath(runningPath + "/results").status()).isEqualTo(503);
+      assertThat(client.postSql("SELECT FROM no_such_table", "Idempotency-Key", "running").status())
+          .isEqualTo(503);
+      assertThat(client.getPath(finishedPath).status()).isEqualTo(200);
+      assertThat(
+              client
+                  .postSql("SELECT 1", "Idempotency-Key", "finished")
+                  .headers()
+                  .firstValue("Location"))
+          .contains(finishedPath);
+      cluster.startNode(1);
+      cluster.waitUntilReady(0);
+      client.sendRequest("DELETE", runningPath, "");
+    }
+  }
+}
