@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
+import io.crosswind.testbed.deployment.WorkloadKind;
 import io.crosswind.testbed.deployment.WorkloadOptions;
 import io.crosswind.testbed.engine.Engine;
 import io.crosswind.testbed.engine.EngineSpec;
@@ -34,7 +35,10 @@ public final class BenchmarkCommand implements Callable<Integer> {
   private static final long EXPLAIN_SEED = 0;
 
   @Mixin private DeploymentOptions deploymentOptions = new DeploymentOptions();
-  @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions(/* defaultScale= */ 1);
+
+  @Mixin
+  private WorkloadOptions workloadOptions =
+      new WorkloadOptions(WorkloadKind.LOGISTICS, /* defaultScale= */ 1);
 
   @Option(names = "--engine", split = ",", description = EngineSpec.SYNTAX)
   private List<String> engineTexts = List.of("regional");

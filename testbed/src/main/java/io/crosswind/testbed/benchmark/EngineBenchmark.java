@@ -1,6 +1,7 @@
 package io.crosswind.testbed.benchmark;
 
 import com.google.common.collect.Iterators;
+import io.crosswind.testbed.client.QueryClient;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.client.RotatingClient;
 import io.crosswind.testbed.deployment.Deployment;
@@ -48,7 +49,7 @@ final class EngineBenchmark implements AutoCloseable {
             engine.listConnectors(),
             engine.getMaxConnectionCount(),
             Duration.ofSeconds(QueryRecord.TIMEOUT_SECONDS));
-    runner = new TraceRunner(deployment.fleet(), engine, client);
+    runner = new TraceRunner(deployment.fleet(), engine, client, new ShapeHistory());
     warmupTemplates = Iterators.cycle(deployment.workload().listWeightedTemplates());
   }
 
@@ -89,6 +90,10 @@ final class EngineBenchmark implements AutoCloseable {
 
   /** Returns the engine's EXPLAIN ANALYZE output for {@code sql}, or its error. */
   String explainQuery(String sql) {
+    return explainQuery(client, sql);
+  }
+
+  static String explainQuery(QueryClient client, String sql) {
     return switch (client.executeQuery("EXPLAIN ANALYZE " + sql)) {
       case QueryOutcome.Succeeded succeeded ->
           succeeded.answer().rows().stream().map(List::getFirst).collect(Collectors.joining("\n"));

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +91,8 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws SQLException, IOException, InterruptedException {
     Workload freight = WorkloadKind.FREIGHT.createWorkload(SOURCE_COUNT, scale);
-    String sql = freight.getTemplate("tracking_event_export").sqlPattern();
+    String sql =
+        freight.getTemplate("tracking_event_export").createQuery(new SplittableRandom(0)).sql();
     var workload =
         new Workload(
             freight.name(),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One measured and checked query.
  *
+ * @param isFirstRun whether the engine had never been sent a query of this shape
  * @param referenceSeconds its time on the idle reference; 0 for a refused query, which is not run
  *     there
  * @param idealSeconds {@code referenceSeconds} plus one round trip to the farthest region it needs
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 record QueryRecord(
     String template,
     Trace.Phase phase,
+    boolean isFirstRun,
     double arrivalSeconds,
     Status status,
     double latencySeconds,

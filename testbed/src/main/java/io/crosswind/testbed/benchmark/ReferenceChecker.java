@@ -1,7 +1,10 @@
 package io.crosswind.testbed.benchmark;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Futures;
 import io.crosswind.testbed.benchmark.QueryRecord.Status;
+import io.crosswind.testbed.client.Answer;
 import io.crosswind.testbed.client.AnswerComparator;
 import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.client.QueryOutcome;
@@ -20,20 +23,18 @@ import java.util.concurrent.Executors;
 final class ReferenceChecker implements AutoCloseable {
   private static final int CONNECTION_COUNT =
       Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+  private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
-  private record Expected(QueryOutcome.Succeeded outcome, double seconds) {}
+  private record Expected(QueryOutcome.Succeeded outcome, double seconds, ReferencePlan plan) {}
 
-  private final Deployment deployment;
   private final RooflineModel rooflineModel;
   private final JdbcClient client;
   private final Map<String, Expected> expectedBySql = new ConcurrentHashMap<>();
 
   ReferenceChecker(Deployment deployment) {
-    this.deployment = deployment;
-    rooflineModel =
-        new RooflineModel(deployment.workload(), deployment.fleet().getSpec().topology());
-    client = new JdbcClient(this::openConnection, CONNECTION_COUNT, TIMEOUT);
+    rooflineModel = RooflineModel.create(deployment);
+    client = new JdbcClient(() -> openConnection(deployment), CONNECTION_COUNT, TIMEOUT);
   }
 
   List<QueryRecord> checkExecutions(List<Execution> executions, AnswerComparator comparator) {
@@ -46,7 +47,7 @@ final class ReferenceChecker implements AutoCloseable {
     }
   }
 
-  private QueryRecord checkExecution(Execution execution, AnswerComparator comparator) {
+  QueryRecord checkExecution(Execution execution, AnswerComparator comparator) {
     Trace.Arrival arrival = execution.arrival();
     String sql = arrival.query().sql();
     QueryOutcome outcome = execution.outcome();
@@ -59,7 +60,7 @@ final class ReferenceChecker implements AutoCloseable {
       referenceSeconds = expected.seconds();
       roofline =
           rooflineModel.computeRoofline(
-              arrival.query(), expected.outcome().answer(), referenceSeconds);
+              arrival.query(), expected.outcome().answer(), referenceSeconds, expected.plan());
       problem = comparator.findDifference(sql, expected.outcome(), outcome).orElse(null);
       if (outcome instanceof QueryOutcome.Failed) {
         status = Status.FAILED;
@@ -70,6 +71,7 @@ final class ReferenceChecker implements AutoCloseable {
     return new QueryRecord(
         arrival.query().templateName(),
         arrival.phase(),
+        execution.isFirstRun(),
         arrival.seconds(),
         status,
         execution.latencySeconds(),
@@ -85,24 +87,39 @@ final class ReferenceChecker implements AutoCloseable {
   private Expected getExpected(String sql) {
     Expected expected = expectedBySql.get(sql);
     if (expected == null) {
-      Expected first = executeOnReference(sql);
-      Expected second = executeOnReference(sql);
+      ReferencePlan plan = explainOnReference(sql);
+      Expected first = timeOnReference(sql, plan);
+      Expected second = timeOnReference(sql, plan);
       expected = first.seconds() < second.seconds() ? first : second;
       expectedBySql.put(sql, expected);
     }
     return expected;
   }
 
-  private Expected executeOnReference(String sql) {
+  private ReferencePlan explainOnReference(String sql) {
+    Answer answer = executeOnReference("EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) " + sql).answer();
+    try {
+      return ReferencePlan.parsePlan(JSON.readTree(answer.rows().getFirst().getFirst()));
+    } catch (JsonProcessingException e) {
+      throw new TestbedException("cannot parse the reference's plan of " + sql, e);
+    }
+  }
+
+  private Expected timeOnReference(String sql, ReferencePlan plan) {
     long startNanos = System.nanoTime();
+    QueryOutcome.Succeeded outcome = executeOnReference(sql);
+    return new Expected(outcome, (System.nanoTime() - startNanos) / 1e9, plan);
+  }
+
+  private QueryOutcome.Succeeded executeOnReference(String sql) {
     QueryOutcome outcome = client.executeQuery(sql);
     if (!(outcome instanceof QueryOutcome.Succeeded succeeded)) {
       throw new TestbedException("the reference failed with %s on %s".formatted(outcome, sql));
     }
-    return new Expected(succeeded, (System.nanoTime() - startNanos) / 1e9);
+    return succeeded;
   }
 
-  private Connection openConnection() throws SQLException {
+  static Connection openConnection(Deployment deployment) throws SQLException {
     Connection connection = deployment.fleet().getReference().openAdminConnection();
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET jit = off; SET work_mem = '256MB'");

@@ -5,6 +5,8 @@ import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 import io.crosswind.testbed.benchmark.QueryRecord.Status;
 import io.crosswind.testbed.benchmark.Trace.Phase;
 import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -49,19 +51,31 @@ record ReportPrinter(PrintStream output) {
   /** Prints each template's median bounds, and the median of latency divided by the roofline. */
   void printRooflines(RunResult result) {
     output.printf(
-        "%n%-30s %10s %8s %8s %8s %8s %6s%n",
-        "roofline, ms", "round_trip", "link", "source", "node", "total", "ratio");
+        "%n%-30s %10s %8s %8s %8s %8s %8s %8s %8s %6s%n",
+        "roofline, ms",
+        "round_trip",
+        "link",
+        "disk",
+        "source",
+        "node",
+        "total",
+        "postgres",
+        "actual",
+        "ratio");
     QueryRecord.groupByTemplate(selectByStatus(result.queries(), Status.CORRECT))
         .forEach((template, queries) -> {
           List<Roofline> rooflines = queries.stream().map(QueryRecord::roofline).toList();
           output.printf(
-              "%-30s %10.0f %8.1f %8.1f %8.1f %8.0f %6.1f%n",
+              "%-30s %10.0f %8.1f %8.1f %8.1f %8.1f %8.0f %8.0f %8.0f %6.1f%n",
               template,
               1e3 * computePercentile(50, rooflines, Roofline::roundTripSeconds),
               1e3 * computePercentile(50, rooflines, Roofline::linkSeconds),
+              1e3 * computePercentile(50, rooflines, Roofline::diskSeconds),
               1e3 * computePercentile(50, rooflines, Roofline::sourceSeconds),
               1e3 * computePercentile(50, rooflines, Roofline::nodeSeconds),
               1e3 * computePercentile(50, rooflines, Roofline::computeSeconds),
+              1e3 * computePercentile(50, queries, QueryRecord::referenceSeconds),
+              1e3 * computePercentile(50, queries, QueryRecord::latencySeconds),
               computePercentile(
                   50,
                   queries,
@@ -128,7 +142,48 @@ record ReportPrinter(PrintStream output) {
         computePercentile(50, queries, QueryRecord::idealSeconds),
         computePercentile(99, queries, QueryRecord::idealSeconds),
         computePercentile(99, queries, QueryRecord::computeIdealSlowdown));
+    formatClasses(queries).forEach(output::println);
     printMainNumber(result);
+  }
+
+  /** Returns a table with a line for all queries, for each class, and for first and later runs. */
+  static List<String> formatClasses(List<QueryRecord> queries) {
+    var groups = new LinkedHashMap<String, List<QueryRecord>>();
+    groups.put("all", queries);
+    QueryRecord.groupByTemplate(queries)
+        .forEach((template, members) -> {
+          if (template.contains(".")) {
+            groups
+                .computeIfAbsent(
+                    template.substring(0, template.indexOf('.')), _ -> new ArrayList<>())
+                .addAll(members);
+          }
+        });
+    if (queries.stream().anyMatch(QueryRecord::isFirstRun)) {
+      groups.put("first run", selectQueries(queries, QueryRecord::isFirstRun));
+      groups.put("later run", selectQueries(queries, query -> !query.isFirstRun()));
+    }
+    var lines = new ArrayList<String>();
+    lines.add(
+        "class        count  bad   p50_s   p99_s  slowdown_p50   p90    p99  roofline_x est_err");
+    groups.forEach((name, members) ->
+        lines.add(
+            "%-12s %5d %4d %7.3f %7.2f %13.2f %5.2f %6.2f %11.1f %6.0f%%"
+                .formatted(
+                    name,
+                    members.size(),
+                    members.size() - selectByStatus(members, Status.CORRECT).size(),
+                    computePercentile(50, members, QueryRecord::computeScoredSeconds),
+                    computePercentile(99, members, QueryRecord::computeScoredSeconds),
+                    computePercentile(50, members, QueryRecord::computeSlowdown),
+                    computePercentile(90, members, QueryRecord::computeSlowdown),
+                    computePercentile(99, members, QueryRecord::computeSlowdown),
+                    computePercentile(
+                        50,
+                        members,
+                        query -> query.computeScoredSeconds() / query.roofline().computeSeconds()),
+                    EstimateAccuracy.evaluateEstimates(members).medianError() * 100)));
+    return lines;
   }
 
   /** Prints one line that ends with the p99 slowdown. Overload scores only accepted queries. */

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.CountingOutputStream;
 import io.crosswind.testbed.client.Answer;
+import io.crosswind.testbed.deployment.Deployment;
+import io.crosswind.testbed.fleet.DiskSpec;
+import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.wan.Link;
 import io.crosswind.testbed.wan.LinkConditions;
 import io.crosswind.testbed.wan.Topology;
@@ -14,8 +17,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,13 +35,66 @@ import org.jspecify.annotations.Nullable;
  * occur in the SQL as literals. If there is none, the partition is selected at run time, and it is
  * the one of the template parameter that has the column's name.
  */
-record RooflineModel(Workload workload, Topology topology) {
+record RooflineModel(
+    Workload workload,
+    Topology topology,
+    int nodeCoreCount,
+    double diskPagesPerSecond,
+    Map<String, Long> uncachedPageCountsByTable) {
   /** The rate at which one core copies values into protocol messages. */
   private static final double NODE_BYTES_PER_SECOND = 150e6;
 
-  Roofline computeRoofline(Query query, Answer answer, double referenceSeconds) {
-    var sourceNames = new HashSet<String>();
-    workload.tables().forEach(table -> addRequiredSources(query, table, sourceNames));
+  private static final int PAGE_BYTE_COUNT = 8192;
+
+  static RooflineModel create(Deployment deployment) {
+    FleetSpec spec = deployment.fleet().getSpec();
+    DiskSpec disk =
+        deployment.fleet().getServers().stream()
+            .flatMap(server -> server.findDiskSpec().stream())
+            .findFirst()
+            .orElse(null);
+    var pageCounts = new HashMap<String, Long>();
+    if (disk != null) {
+      for (Table table : deployment.workload().tables()) {
+        long byteCount =
+            deployment
+                .fleet()
+                .getReference()
+                .queryLong("SELECT pg_relation_size('%s')".formatted(table.getName()));
+        pageCounts.put(
+            table.getName(), byteCount / PAGE_BYTE_COUNT * (100 - disk.memoryPercent()) / 100);
+      }
+    }
+    return new RooflineModel(
+        deployment.workload(),
+        spec.topology(),
+        spec.nodeCores().isEmpty()
+            ? Runtime.getRuntime().availableProcessors()
+            : spec.nodeCores().size(),
+        disk == null ? Double.POSITIVE_INFINITY : disk.megabytesPerSecond() * 1e6 / PAGE_BYTE_COUNT,
+        pageCounts);
+  }
+
+  Roofline computeRoofline(
+      Query query, Answer answer, double referenceSeconds, ReferencePlan plan) {
+    var scanSharesBySource = new HashMap<String, Double>();
+    var pageCountsBySource = new HashMap<String, Double>();
+    for (Table table : workload.tables()) {
+      Set<String> tableSources = listRequiredSources(query, table);
+      double scanShare = plan.timeSharesByTable().getOrDefault(table.getName(), 0.0);
+      double pageCount =
+          (double)
+              Math.min(
+                  plan.pageCountsByTable().getOrDefault(table.getName(), 0L),
+                  uncachedPageCountsByTable.getOrDefault(table.getName(), 0L));
+      for (String sourceName : tableSources) {
+        scanSharesBySource.merge(sourceName, scanShare / tableSources.size(), Double::sum);
+        pageCountsBySource.merge(sourceName, pageCount / tableSources.size(), Double::sum);
+      }
+    }
+    Set<String> sourceNames = scanSharesBySource.keySet();
+    double operatorShare =
+        1 - scanSharesBySource.values().stream().mapToDouble(share -> share).sum();
     LinkConditions farthest =
         workload.sources().stream()
             .filter(source -> sourceNames.contains(source.name()))
@@ -48,8 +106,15 @@ record RooflineModel(Workload workload, Topology topology) {
     return new Roofline(
         farthest == null ? 0 : farthest.rttMillis() / 1e3,
         farthest == null ? 0 : size.compressedByteCount() * 8e-6 / farthest.megabitsPerSecond(),
-        referenceSeconds / Math.max(1, sourceNames.size()),
-        size.textByteCount() / NODE_BYTES_PER_SECOND);
+        findMaximum(pageCountsBySource) / diskPagesPerSecond,
+        findMaximum(scanSharesBySource) * referenceSeconds,
+        Math.max(
+            size.textByteCount() / NODE_BYTES_PER_SECOND,
+            operatorShare * referenceSeconds / (nodeCoreCount + sourceNames.size())));
+  }
+
+  private static double findMaximum(Map<String, Double> values) {
+    return values.values().stream().reduce(0.0, Math::max);
   }
 
   private record AnswerSize(double textByteCount, double compressedByteCount) {}
@@ -72,9 +137,10 @@ record RooflineModel(Workload workload, Topology topology) {
     return new AnswerSize((double) text.getCount(), (double) compressed.getCount());
   }
 
-  private static void addRequiredSources(Query query, Table table, Set<String> sourceNames) {
+  private static Set<String> listRequiredSources(Query query, Table table) {
+    var sourceNames = new HashSet<String>();
     Matcher reference =
-        Pattern.compile("(?:FROM|JOIN|,)\\s+%s\\b\\s*(\\w*)".formatted(table.getName()))
+        Pattern.compile("(?:FROM|JOIN|,)[\\s(]+%s\\b\\s*(\\w*)".formatted(table.getName()))
             .matcher(query.sql());
     while (reference.find()) {
       boolean isPruned =
@@ -85,6 +151,7 @@ record RooflineModel(Workload workload, Topology topology) {
       (isPruned ? selectPartitions(query, table) : table.partitions())
           .forEach(partition -> sourceNames.add(partition.sourceName()));
     }
+    return sourceNames;
   }
 
   private static List<Table.Partition> selectPartitions(Query query, Table table) {

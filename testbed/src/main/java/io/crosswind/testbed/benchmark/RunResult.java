@@ -22,7 +22,7 @@ record RunResult(
     EstimateAccuracy estimateAccuracy,
     EstimateAccuracy runningMedianAccuracy,
     List<QueryRecord> queries) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   String formatName() {
     return "%s-%s-seed%s"

@@ -23,7 +23,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /** Submits the queries of a trace to an engine. */
-record TraceRunner(Fleet fleet, Engine engine, QueryClient client) {
+record TraceRunner(Fleet fleet, Engine engine, QueryClient client, ShapeHistory shapeHistory) {
   /** The key of the idle usage per second in {@link Run#usageByTemplate}. */
   static final String IDLE_NAME = "(idle, per second)";
 
@@ -101,8 +101,9 @@ record TraceRunner(Fleet fleet, Engine engine, QueryClient client) {
   }
 
   private Execution executeQuery(Arrival arrival, long scheduledNanos) {
+    boolean isFirstRun = shapeHistory.addQuery(arrival.query().sql());
     var outcome = client.executeQuery(arrival.query().sql());
-    return new Execution(arrival, outcome, (System.nanoTime() - scheduledNanos) / 1e9);
+    return new Execution(arrival, outcome, (System.nanoTime() - scheduledNanos) / 1e9, isFirstRun);
   }
 
   private ResourceUsage readUsage() {

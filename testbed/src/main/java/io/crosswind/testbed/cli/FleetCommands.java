@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.crosswind.testbed.benchmark.TemplateProfiler;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.CrosswindNode;
@@ -226,9 +227,34 @@ final class FleetCommands {
     return differences.isEmpty() ? 0 : 1;
   }
 
+  @Command(
+      name = "profile",
+      description = "Prints the time, work and correctness of each matching template.")
+  int profileQueries(
+      @Parameters(paramLabel = "REGEX", defaultValue = ".*") Pattern templatePattern,
+      @Option(names = "--seed", split = ",", defaultValue = "0") List<Long> seeds,
+      @Option(names = "--timeout-s", defaultValue = "20") int timeoutSeconds,
+      @Option(
+              names = "--explain",
+              defaultValue = "Infinity",
+              paramLabel = "SLOWDOWN",
+              description =
+                  "Print the SQL and EXPLAIN ANALYZE of queries with at least this slowdown.")
+          double explainSlowdown)
+      throws SQLException {
+    List<Query> queries =
+        seeds.stream().flatMap(seed -> createQueries(templatePattern, seed).stream()).toList();
+    return TemplateProfiler.profileQueries(
+            deployment, queries, Duration.ofSeconds(timeoutSeconds), explainSlowdown, getOutput())
+        ? 0
+        : 1;
+  }
+
   private List<Query> createQueries(Pattern templatePattern, long seed) {
     List<Query> queries =
-        deployment.workload().selectTemplates(templatePattern).createOneQueryPerTemplate(seed);
+        deployment.workload().createOneQueryPerTemplate(seed).stream()
+            .filter(query -> templatePattern.matcher(query.templateName()).matches())
+            .toList();
     checkArgument(!queries.isEmpty(), "no template matches %s", templatePattern);
     return queries;
   }

@@ -1,8 +1,10 @@
 package io.crosswind.testbed.cli;
 
 import io.crosswind.testbed.benchmark.BenchmarkCommand;
+import io.crosswind.testbed.benchmark.CompareCommand;
 import io.crosswind.testbed.benchmark.ExportCommand;
 import io.crosswind.testbed.benchmark.PlotCommand;
+import io.crosswind.testbed.benchmark.WorkCheckCommand;
 import io.crosswind.testbed.differential.DifferentialCommand;
 import io.crosswind.testbed.experiment.ExperimentCommand;
 import io.crosswind.testbed.faults.FaultsCommand;
@@ -35,6 +37,8 @@ import picocli.CommandLine.ScopeType;
       DifferentialCommand.class,
       ExportCommand.class,
       BenchmarkCommand.class,
+      WorkCheckCommand.class,
+      CompareCommand.class,
       PlotCommand.class,
       ServeSourcesCommand.class,
       WriteConfigCommand.class,

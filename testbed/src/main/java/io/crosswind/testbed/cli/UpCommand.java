@@ -5,6 +5,7 @@ import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadKind;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.WorkMeter;
 import io.crosswind.testbed.process.TestbedException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +44,10 @@ final class UpCommand implements Callable<Integer> {
     controlSocket.checkNameIsFree();
     try (Deployment deployment =
         deploymentOptions.startDeployment(
-            workloadKind.createWorkload(sourceCount, scale), !usesLoopback, logDirectory)) {
+            workloadKind.createWorkload(sourceCount, scale),
+            !usesLoopback,
+            logDirectory,
+            WorkMeter.REQUIRED_SETTINGS)) {
       ClusterSpec cluster = clusterOptions.applyTo(deployment.createClusterSpec(Layout.REGIONAL));
       try {
         deployment.fleet().startCluster(cluster);

@@ -4,8 +4,10 @@ import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.fleet.TablePlacement;
+import io.crosswind.testbed.fleet.WorkMeter;
 import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.workload.DatasetLoader;
 import io.crosswind.testbed.workload.Table;
@@ -75,6 +77,11 @@ public record Deployment(Workload workload, Fleet fleet) implements AutoCloseabl
   /** Returns a cluster that exposes every table of the workload. */
   public ClusterSpec createClusterSpec(Layout layout) {
     return new ClusterSpec(layout, listPlacements(workload));
+  }
+
+  /** Returns a meter of the work on the workload's tables at {@code servers}. */
+  public WorkMeter createWorkMeter(List<PostgresServer> servers) throws SQLException {
+    return new WorkMeter(servers, workload.tables().stream().map(Table::getName).toList());
   }
 
   public static List<TablePlacement> listPlacements(Workload workload) {

@@ -6,6 +6,7 @@ import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.workload.Workload;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -41,13 +42,28 @@ public final class DeploymentOptions {
   @Option(names = "--disk-iops", description = "Reads per second of that disk.")
   private int diskReadsPerSecond = 3000;
 
+  @Option(
+      names = "--memory-percent",
+      description = "With --disk-mb-s: each source's memory, in percent of its data; 0 for 32 MB.")
+  private int memoryPercent;
+
   /** Starts a fleet and loads {@code workload}. Logs are kept in {@code logDirectory}. */
   public Deployment startDeployment(Workload workload, boolean simulatesWan, Path logDirectory)
+      throws InterruptedException {
+    return startDeployment(workload, simulatesWan, logDirectory, Map.of());
+  }
+
+  /** Also gives every server the PostgreSQL settings in {@code extraSettings}. */
+  public Deployment startDeployment(
+      Workload workload, boolean simulatesWan, Path logDirectory, Map<String, String> extraSettings)
       throws InterruptedException {
     DiskSpec disk =
         diskMegabytesPerSecond == 0
             ? null
-            : new DiskSpec(diskMegabytesPerSecond, diskReadsPerSecond);
+            : new DiskSpec(diskMegabytesPerSecond, diskReadsPerSecond, memoryPercent);
+    var settings =
+        new HashMap<>(disk == null ? POSTGRES_SETTINGS : Map.of("shared_buffers", "32MB"));
+    settings.putAll(extraSettings);
     List<SourceSpec> sources =
         Deployment.listSourceSpecs(workload, hasReplicas).stream()
             .map(source -> source.withCpuShare(coresPerSource))
@@ -58,8 +74,7 @@ public final class DeploymentOptions {
             FleetSpec.builder(sources)
                 .setSimulatesWan(simulatesWan)
                 .setCongestionControl(congestionControl)
-                .setPostgresSettings(
-                    disk == null ? POSTGRES_SETTINGS : Map.of("shared_buffers", "32MB"))
+                .setPostgresSettings(settings)
                 .setSourceCores(CoreList.parse(sourceCores))
                 .setNodeCores(CoreList.parse(engineCores))
                 .setLogDirectory(logDirectory)

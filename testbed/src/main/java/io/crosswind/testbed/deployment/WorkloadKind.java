@@ -1,5 +1,7 @@
 package io.crosswind.testbed.deployment;
 
+import io.crosswind.testbed.analyst.AnalystSchema;
+import io.crosswind.testbed.analyst.AnalystWorkload;
 import io.crosswind.testbed.wan.Topology;
 import io.crosswind.testbed.workload.ArchiveWorkload;
 import io.crosswind.testbed.workload.DashboardWorkload;
@@ -13,6 +15,9 @@ import java.util.List;
 
 /** The workloads that can be selected by name. */
 public enum WorkloadKind {
+  LOGISTICS,
+  MANUFACTURING,
+  HEALTHCARE,
   FREIGHT,
   METERING,
   DASHBOARD,
@@ -27,6 +32,15 @@ public enum WorkloadKind {
   public Workload createWorkload(int sourceCount, double scale) {
     List<String> regions = Topology.createFiveRegions().regions();
     return switch (this) {
+      case LOGISTICS ->
+          AnalystWorkload.createWorkload(
+              AnalystSchema.createLogistics(), regions, sourceCount, scale, DATA_SEED);
+      case MANUFACTURING ->
+          AnalystWorkload.createWorkload(
+              AnalystSchema.createManufacturing(), regions, sourceCount, scale, DATA_SEED);
+      case HEALTHCARE ->
+          AnalystWorkload.createWorkload(
+              AnalystSchema.createHealthcare(), regions, sourceCount, scale, DATA_SEED);
       case FREIGHT -> FreightWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);
       case ARCHIVE -> new ArchiveWorkload(scale).createWorkload(regions);
       case TPCDS -> TpcdsWorkload.createWorkload(regions, sourceCount, scale);

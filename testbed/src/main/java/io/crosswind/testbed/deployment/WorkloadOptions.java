@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 /** Command-line options that select a workload, its size and its templates. */
 public final class WorkloadOptions {
   @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}")
-  private WorkloadKind workloadKind = WorkloadKind.FREIGHT;
+  private WorkloadKind workloadKind;
 
   @Option(names = "--template", description = "Regular expression for the template names.")
   private Pattern templatePattern = Pattern.compile(".*");
@@ -21,12 +21,22 @@ public final class WorkloadOptions {
   private double scale;
 
   public WorkloadOptions(double defaultScale) {
+    this(WorkloadKind.FREIGHT, defaultScale);
+  }
+
+  public WorkloadOptions(WorkloadKind defaultKind, double defaultScale) {
+    workloadKind = defaultKind;
     scale = defaultScale;
   }
 
   /** Fails if the workload has templates and none with a weight is selected. */
   public Workload createWorkload() {
-    Workload all = workloadKind.createWorkload(sourceCount, scale);
+    return createWorkload(1);
+  }
+
+  /** Like {@link #createWorkload()}, with {@code scaleFactor} times the data. */
+  public Workload createWorkload(double scaleFactor) {
+    Workload all = workloadKind.createWorkload(sourceCount, scale * scaleFactor);
     Workload workload = all.selectTemplates(templatePattern);
     checkArgument(
         all.templates().isEmpty() || !workload.listWeightedTemplates().isEmpty(),

@@ -3,6 +3,6 @@
  *
  * <p>Thread safety: a deployment is started and closed by one thread.
  *
- * <p>Dependencies: {@code workload}, {@code fleet} and {@code wan}.
+ * <p>Dependencies: {@code workload}, {@code analyst}, {@code fleet} and {@code wan}.
  */
 package io.crosswind.testbed.deployment;

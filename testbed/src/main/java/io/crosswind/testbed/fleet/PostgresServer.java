@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One PostgreSQL server of a fleet: a source's primary, a replica, or the reference. */
@@ -38,6 +39,7 @@ public final class PostgresServer {
   private @Nullable ManagedProcess postmaster;
   private @Nullable CpuLimit cpuLimit;
   private @Nullable DiskLimit diskLimit;
+  private @Nullable DiskSpec diskSpec;
 
   PostgresServer(
       FleetContext context,
@@ -144,6 +146,18 @@ public final class PostgresServer {
     }
   }
 
+  /** Returns the single value of a query that the superuser runs. */
+  public long queryLong(String sql) {
+    try (Connection connection = openAdminConnection();
+        var statement = connection.createStatement();
+        var row = statement.executeQuery(sql)) {
+      row.next();
+      return row.getLong(1);
+    } catch (SQLException e) {
+      throw new TestbedException("query failed on " + name, e);
+    }
+  }
+
   /** Starts the server unless it runs, and waits until it accepts connections. */
   public synchronized void start() {
     if (postmaster != null && postmaster.process().isAlive()) {
@@ -204,8 +218,21 @@ public final class PostgresServer {
 
   /** Makes the tables that are loaded by now come from a disk of limited speed. Needs root. */
   public synchronized void limitDisk(DiskSpec spec) {
+    if (spec.memoryPercent() > 0) {
+      long byteCount =
+          queryLong("SELECT pg_database_size(current_database())") * spec.memoryPercent() / 100;
+      settings.put("shared_buffers", byteCount / 1024 + "kB");
+      settings.put("effective_cache_size", byteCount / 1024 + "kB");
+      stop();
+      start();
+    }
+    diskSpec = spec;
     diskLimit = new DiskLimit(context, name, dataDirectory, spec);
     diskLimit.applyTo(getPostmaster().process().toHandle());
+  }
+
+  public synchronized Optional<DiskSpec> findDiskSpec() {
+    return Optional.ofNullable(diskSpec);
   }
 
   synchronized void limitCpu(CpuLimiter limiter) {

@@ -66,7 +66,8 @@ public final class DatasetLoader {
       }
       if (targetNames.size() == 1 && !targetNames.contains(REFERENCE)) {
         copyTasks.add(() -> loader.copyFrozen(table, targetNames.getFirst(), createStatements));
-        indexTasks.add(() -> loader.executeStatements(targetNames.getFirst(), indexStatements));
+        indexTasks.add(
+            () -> loader.finishPartition(table, targetNames.getFirst(), indexStatements));
         continue;
       }
       createTasks.add(() -> loader.executeStatements(REFERENCE, createStatements));
@@ -74,7 +75,8 @@ public final class DatasetLoader {
       indexTasks.addFirst(() -> loader.executeStatements(REFERENCE, indexStatements));
       for (Table.Partition partition : table.partitions()) {
         createTasks.add(() -> loader.executeStatements(partition.sourceName(), createStatements));
-        indexTasks.add(() -> loader.executeStatements(partition.sourceName(), indexStatements));
+        indexTasks.add(
+            () -> loader.finishPartition(table, partition.sourceName(), indexStatements));
       }
       for (int index = 0; index < table.rows().chunkCount(); index++) {
         int chunkIndex = index;
@@ -91,6 +93,15 @@ public final class DatasetLoader {
     } catch (ExecutionException e) {
       throw new SQLException("cannot load the data set: " + e.getCause(), e.getCause());
     }
+  }
+
+  private boolean finishPartition(Table table, String sourceName, List<String> indexStatements)
+      throws SQLException {
+    return executeStatements(
+        sourceName,
+        Stream.concat(
+                table.formatPartitionConstraint(sourceName).stream(), indexStatements.stream())
+            .toList());
   }
 
   private List<String> listTargetNames(Table table) {

@@ -8,18 +8,27 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * SQL with {@code ${name}} placeholders, and the generator of their values.
+ * A generator of similar queries.
  *
+ * @param name may start with a class and a dot; the benchmark reports each class separately
  * @param weight relative frequency in a benchmark trace; 0 excludes the template from traces
  */
-public record QueryTemplate(
-    String name,
-    int weight,
-    String sqlPattern,
-    Function<RandomGenerator, Map<String, Object>> parameterGenerator) {
+public record QueryTemplate(String name, int weight, Function<RandomGenerator, Query> generator) {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\$\\{(\\w+)}");
   private static final Pattern DEFINITION =
       Pattern.compile("^-- (\\w+) weight=(\\d+)\\R([^;]+);", Pattern.MULTILINE);
+
+  /** Creates a template from SQL with {@code ${name}} placeholders. */
+  public QueryTemplate(
+      String name,
+      int weight,
+      String sqlPattern,
+      Function<RandomGenerator, Map<String, Object>> parameterGenerator) {
+    this(
+        name,
+        weight,
+        random -> substituteParameters(name, sqlPattern, parameterGenerator.apply(random)));
+  }
 
   /** Reads a resource in which each statement follows a line {@code -- NAME weight=N}. */
   static List<QueryTemplate> readTemplates(
@@ -38,15 +47,21 @@ public record QueryTemplate(
 
   /** Returns a query with parameters drawn from {@code random}. */
   public Query createQuery(RandomGenerator random) {
-    Map<String, Object> parameters = parameterGenerator.apply(random);
+    return generator.apply(random);
+  }
+
+  private static Query substituteParameters(
+      String name, String sqlPattern, Map<String, Object> parameters) {
     String sql =
         PLACEHOLDER
             .matcher(sqlPattern)
-            .replaceAll(match -> Matcher.quoteReplacement(getValue(parameters, match.group(1))));
+            .replaceAll(
+                match -> Matcher.quoteReplacement(getValue(name, parameters, match.group(1))));
     return new Query(name, sql, parameters);
   }
 
-  private String getValue(Map<String, Object> parameters, String parameterName) {
+  private static String getValue(
+      String name, Map<String, Object> parameters, String parameterName) {
     Object value = parameters.get(parameterName);
     if (value == null) {
       throw new IllegalStateException(

@@ -1,6 +1,7 @@
 package io.crosswind.testbed.workload;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,17 @@ public record Table(
         null,
         sourceNames.stream().map(sourceName -> new Partition(sourceName, List.of())).toList(),
         rows);
+  }
+
+  /** Returns the statement that enforces the values that are declared for {@code sourceName}. */
+  Optional<String> formatPartitionConstraint(String sourceName) {
+    return partitions.stream()
+        .filter(
+            partition -> partition.sourceName().equals(sourceName) && !partition.values().isEmpty())
+        .findFirst()
+        .map(partition ->
+            "ALTER TABLE %1$s ALTER %2$s SET NOT NULL, ADD CHECK (%2$s IN ('%3$s'))"
+                .formatted(getName(), partitionColumn, String.join("', '", partition.values())));
   }
 
   public String getName() {

@@ -13,21 +13,27 @@ import org.junit.jupiter.api.Test;
 class RooflineModelTest {
   private static final RooflineModel MODEL =
       new RooflineModel(
-          WorkloadKind.FREIGHT.createWorkload(20, 0.01), Topology.createFiveRegions());
+          WorkloadKind.FREIGHT.createWorkload(20, 0.01),
+          Topology.createFiveRegions(),
+          /* nodeCoreCount= */ 5,
+          /* diskPagesPerSecond= */ 1_000,
+          Map.of("orders", 500L));
 
   @Test
-  void dividesTheReferenceTimeAmongAllPartitions() {
+  void dividesTheReferenceWorkAmongAllPartitions() {
     Roofline roofline = computeRoofline("SELECT * FROM orders o");
     assertThat(roofline.roundTripSeconds()).isEqualTo(0.18);
-    assertThat(roofline.sourceSeconds()).isEqualTo(0.2);
-    assertThat(roofline.computeSeconds()).isEqualTo(0.18 + 0.2);
+    assertThat(roofline.sourceSeconds()).isEqualTo(0.125);
+    assertThat(roofline.diskSeconds()).isEqualTo(0.1);
+    assertThat(roofline.nodeSeconds()).isEqualTo(0.0375);
+    assertThat(roofline.computeSeconds()).isEqualTo(0.18 + 0.125);
   }
 
   @Test
   void prefersALiteralPartitionValueToTheTemplateParameter() {
     Roofline roofline = computeRoofline("SELECT * FROM orders o WHERE o.branch = 'eu-1'");
     assertThat(roofline.roundTripSeconds()).isEqualTo(0.085);
-    assertThat(roofline.sourceSeconds()).isEqualTo(1);
+    assertThat(roofline.sourceSeconds()).isEqualTo(0.625);
   }
 
   @Test
@@ -42,6 +48,7 @@ class RooflineModelTest {
     return MODEL.computeRoofline(
         new Query("test", sql, Map.of("branch", "sa-1")),
         new Answer(List.of("value"), List.of(), List.of(List.of("1"))),
-        /* referenceSeconds= */ 1);
+        /* referenceSeconds= */ 1,
+        new ReferencePlan(Map.of("orders", 0.625), Map.of("orders", 2_000L)));
   }
 }
