@@ -3,6 +3,8 @@ package io.crosswind.planner.schema;
 import io.crosswind.planner.error.QueryError;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of the logical schema: the configured tables in schema {@code public} and every
@@ -12,6 +14,8 @@ import java.util.Map;
  * @param userTypes in dependency order
  * @param collationDefinitions CREATE COLLATION statements that columns and types depend on
  * @param unavailableTables why each configured table that is missing from {@code tables} is missing
+ * @param localProfile the private PostgreSQL that analyzes queries against this catalog; null
+ *     before one holds it
  */
 public record Catalog(
     long schemaVersion,
@@ -20,23 +24,84 @@ public record Catalog(
     Map<String, SourceProfile> sources,
     List<UserType> userTypes,
     List<String> collationDefinitions,
-    Map<TableName, QueryError> unavailableTables) {
+    Map<TableName, QueryError> unavailableTables,
+    @Nullable SourceProfile localProfile) {
+  private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "ucs_basic");
+
+  /** Creates a catalog that no private PostgreSQL holds yet. */
+  public Catalog(
+      long schemaVersion,
+      DatabaseLocale locale,
+      Map<TableName, LogicalTable> tables,
+      Map<String, SourceProfile> sources,
+      List<UserType> userTypes,
+      List<String> collationDefinitions,
+      Map<TableName, QueryError> unavailableTables) {
+    this(
+        schemaVersion,
+        locale,
+        tables,
+        sources,
+        userTypes,
+        collationDefinitions,
+        unavailableTables,
+        null);
+  }
 
   /** Returns the definitions that this catalog assumes for tables that {@code source} has. */
   public List<TableVersion> listTableVersions(String source, List<TableName> namesAtSource) {
-    return namesAtSource.stream()
-        .distinct()
-        .map(name -> new TableVersion(name, findDefinitionHash(source, name)))
-        .toList();
+    return namesAtSource.stream().distinct().map(name -> getTableVersion(source, name)).toList();
   }
 
-  private long findDefinitionHash(String source, TableName name) {
+  /** Returns whether {@code source} has the private PostgreSQL's major version. */
+  public boolean hasSameMajorVersion(String source) {
+    SourceProfile profile = sources.get(source);
+    return profile != null
+        && (localProfile == null || profile.majorVersion() == localProfile.majorVersion());
+  }
+
+  /**
+   * Returns whether a column with {@code collation} compares and changes case at {@code source} as
+   * in the private PostgreSQL.
+   *
+   * @param collation see {@link ValueType#collation}
+   */
+  public boolean hasSameCollation(String source, @Nullable String collation) {
+    SourceProfile profile = sources.get(source);
+    if (profile == null || collation == null) {
+      return profile != null && profile.hasLogicalLocale();
+    }
+    String name = collation.replace("\"", "").replace("pg_catalog.", "");
+    if (!profile.encoding().equals("UTF8")) {
+      return false;
+    }
+    if (localProfile == null || BYTE_ORDER_COLLATIONS.contains(name)) {
+      return true;
+    }
+    String definition =
+        collationDefinitions.stream()
+            .filter(each -> each.replace("\"", "").startsWith("CREATE COLLATION " + name + " ("))
+            .findFirst()
+            .orElse("");
+    ServerEnvironment local = localProfile.environment();
+    if (name.endsWith("-x-icu")
+        || name.equals("unicode")
+        || definition.contains("PROVIDER = icu")) {
+      return profile.environment().icuVersion().equals(local.icuVersion());
+    }
+    return (name.startsWith("pg_") || definition.contains("PROVIDER = builtin"))
+        ? hasSameMajorVersion(source)
+        : profile.environment().libcVersion().equals(local.libcVersion());
+  }
+
+  private TableVersion getTableVersion(String source, TableName name) {
     for (String alias : List.of(name.name(), name.schema() + "." + name.name())) {
       LogicalTable table = tables.get(new TableName(source, alias));
       if (table != null && table.partitions().getFirst().table().name().equals(name)) {
-        return table.partitions().getFirst().table().definitionHash();
+        SourceTable found = table.partitions().getFirst().table();
+        return new TableVersion(name, found.definitionHash(), found.traits());
       }
     }
-    return 0;
+    return new TableVersion(name, 0);
   }
 }

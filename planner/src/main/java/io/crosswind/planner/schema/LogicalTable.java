@@ -6,18 +6,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table that analysts query: the UNION ALL of its partitions, matched by column name.
  *
- * @param primaryKey empty unless the table has exactly one partition
+ * @param primaryKey unique in the whole table. A key that is unique in each partition counts only
+ *     if it includes the partition column and the partitions' values are disjoint.
+ * @param copies empty, or the tables that the configuration declares to hold the same rows. The
+ *     only partition is then one of them, and a plan may read any other instead.
  */
 public record LogicalTable(
     TableName name,
     List<Column> columns,
     List<String> primaryKey,
     @Nullable String partitionColumn,
-    List<Partition> partitions) {
+    List<Partition> partitions,
+    List<SourceTable> copies) {
+
+  /** Creates a table without copies. */
+  public LogicalTable(
+      TableName name,
+      List<Column> columns,
+      List<String> primaryKey,
+      @Nullable String partitionColumn,
+      List<Partition> partitions) {
+    this(name, columns, primaryKey, partitionColumn, partitions, List.of());
+  }
+
   /**
    * One source's rows of a logical table.
    *
-   * @param values the declared values of the partition column as text; empty if undeclared
+   * @param values the values of the partition column as text, if a source constraint proves them or
+   *     the configuration has {@code trust_values}; otherwise empty. A plan may rely on them.
    */
   public record Partition(SourceTable table, List<String> values) {}
+
+  /** Returns this table as read from {@code copy}, which is one of {@link #copies}. */
+  public LogicalTable withCopy(SourceTable copy) {
+    return new LogicalTable(
+        name, columns, primaryKey, null, List.of(new Partition(copy, List.of())), copies);
+  }
 }

@@ -1,10 +1,20 @@
 package io.crosswind.planner.schema;
 
 /**
- * The properties of a source database that decide which expressions mean the same there.
+ * The properties of a database that decide which expressions mean the same there.
  *
- * @param hasLogicalLocale whether its encoding and default collation are those of the logical
- *     schema
+ * @param hasLogicalLocale whether its encoding, its default collation and that collation's version
+ *     are those of the logical schema
  */
 public record SourceProfile(
-    String name, int majorVersion, boolean hasLogicalLocale, String encoding) {}
+    String name,
+    int majorVersion,
+    boolean hasLogicalLocale,
+    String encoding,
+    ServerEnvironment environment) {
+
+  /** Creates a profile whose environment has not been read from a server. */
+  public SourceProfile(String name, int majorVersion, boolean hasLogicalLocale, String encoding) {
+    this(name, majorVersion, hasLogicalLocale, encoding, ServerEnvironment.UNKNOWN);
+  }
+}

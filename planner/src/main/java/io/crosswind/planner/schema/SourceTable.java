@@ -2,16 +2,20 @@ package io.crosswind.planner.schema;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
 
 /**
- * A table or view in one source.
+ * A table or view in one source. In a {@link LogicalTable}, its columns, keys, indexes and
+ * statistics have the logical names and types, and {@link #formatFromItem} reads it in that form.
  *
  * @param name the name at the source
- * @param columns the columns in the source's order, with the type names of the logical schema
  * @param isHeap whether {@code ctid} ranges partition the rows: false for views, foreign tables,
  *     partitioned tables and inheritance parents
  * @param columnStatistics by column name; a column without statistics is absent
  * @param definitionHash see {@link TableVersion}
+ * @param allVisibleFraction the share of pages that an index-only scan need not read
+ * @param comments by column name; the table's own comment has the empty name
  */
 public record SourceTable(
     String source,
@@ -23,7 +27,11 @@ public record SourceTable(
     double rowCount,
     long pageCount,
     Map<String, ColumnStatistics> columnStatistics,
-    long definitionHash) {
+    long definitionHash,
+    double allVisibleFraction,
+    TableTraits traits,
+    TableMapping mapping,
+    Map<String, String> comments) {
 
   /** Creates a table whose definition has not been read from a source. */
   public SourceTable(
@@ -46,9 +54,70 @@ public record SourceTable(
         rowCount,
         pageCount,
         columnStatistics,
-        0);
+        0,
+        0,
+        TableTraits.STORED,
+        TableMapping.IDENTITY,
+        Map.of());
   }
 
   /** A valid, non-partial index on plain columns. */
   public record Index(List<String> columns, boolean isUnique) {}
+
+  /**
+   * Returns the FROM item that has {@link #columns} by name, and {@code ctid} if the table is a
+   * heap. It is the table's name, or a subquery that PostgreSQL flattens. It may have further
+   * columns, so SQL must not refer to its whole row.
+   *
+   * @param alias unquoted
+   * @param sampleClause a TABLESAMPLE clause, or empty
+   */
+  public String formatFromItem(String alias, boolean isOnly, String sampleClause) {
+    String sample = sampleClause.isEmpty() ? "" : " " + sampleClause;
+    String storedName =
+        (isOnly ? "ONLY " : "")
+            + quoteIdentifier(name.schema())
+            + "."
+            + quoteIdentifier(name.name());
+    if (mapping.equals(TableMapping.IDENTITY)) {
+      return storedName + " " + quoteIdentifier(alias) + sample;
+    }
+    var targets = new StringJoiner(", ");
+    if (isHeap) {
+      targets.add("ctid");
+    }
+    for (Column column : columns) {
+      String expression = mapping.expressions().get(column.name());
+      targets.add((expression == null ? "" : expression + " AS ") + quoteIdentifier(column.name()));
+      findComparisonColumn(column.name())
+          .ifPresent(comparisonColumn ->
+              targets.add(
+                  quoteIdentifier(mapping.widenedIntegers().getOrDefault(column.name(), ""))
+                      + " AS "
+                      + quoteIdentifier(comparisonColumn)));
+    }
+    String filter = mapping.guard() == null ? "" : " WHERE " + mapping.guard();
+    return "(SELECT "
+        + targets
+        + " FROM "
+        + storedName
+        + sample
+        + filter
+        + ") "
+        + quoteIdentifier(alias);
+  }
+
+  /**
+   * Returns the column of {@link #formatFromItem} that holds a widened integer column without its
+   * cast. It compares with integers and sorts like {@code columnName}, and can use an index.
+   */
+  public Optional<String> findComparisonColumn(String columnName) {
+    return mapping.widenedIntegers().containsKey(columnName)
+        ? Optional.of("stored#" + columns.stream().map(Column::name).toList().indexOf(columnName))
+        : Optional.empty();
+  }
+
+  private static String quoteIdentifier(String identifier) {
+    return '"' + identifier.replace("\"", "\"\"") + '"';
+  }
 }

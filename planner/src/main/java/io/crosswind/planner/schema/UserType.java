@@ -1,13 +1,34 @@
 package io.crosswind.planner.schema;
 
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An enum, domain, composite or range type imported from sources.
+ * A type imported from sources.
  *
  * @param name the quoted, qualified name in the logical schema
  * @param definition the CREATE statement for the private PostgreSQL
  * @param sourceNames by source, the quoted, qualified name of an identical type there. SQL that
- *     mentions this type can run only at these sources.
+ *     mentions this type can run only at these sources. A column of this type may also be at a
+ *     source that lacks some of an enum's labels.
+ * @param labels the values of an enum, in order; empty for other types
+ * @param extension the extension that defines the type with its operators and functions, which the
+ *     private PostgreSQL has in schema {@code public}; see {@link
+ *     ServerEnvironment#extensionSchemas}
+ * @param hasOmittedConstraint whether it is a domain with a constraint that {@code definition}
+ *     lacks, so that a cast to it cannot be evaluated
  */
-public record UserType(String name, String definition, Map<String, String> sourceNames) {}
+public record UserType(
+    String name,
+    String definition,
+    Map<String, String> sourceNames,
+    List<String> labels,
+    @Nullable String extension,
+    boolean hasOmittedConstraint) {
+
+  /** Creates a type that is replaced, never altered, when its definition changes. */
+  public UserType(String name, String definition, Map<String, String> sourceNames) {
+    this(name, definition, sourceNames, List.of(), null, false);
+  }
+}

@@ -123,7 +123,11 @@ final class CatalogMerger {
                   table.rowCount(),
                   table.pageCount(),
                   table.columnStatistics(),
-                  table.definitionHash());
+                  table.definitionHash(),
+                  table.allVisibleFraction(),
+                  table.traits(),
+                  table.mapping(),
+                  table.comments());
           var name = new TableName(source, alias);
           tables.put(
               name,

@@ -32,6 +32,8 @@ final class SchemaQueries {
           + """
           SELECT CASE c.relkind WHEN 'v' THEN max(row_count) ELSE sum(row_count) END AS row_count,
                  sum(page_count) AS page_count,
+                 least(1, sum(m.relallvisible) / greatest(sum(page_count), 1)::float8)
+                   AS all_visible_fraction,
                  (array_agg(m.oid ORDER BY row_count DESC))[1] AS largest_id
           FROM pg_class m,
             LATERAL (SELECT CASE WHEN m.relpages > 0 THEN m.relpages ELSE pg_relation_size(m.oid)
@@ -72,6 +74,39 @@ final class SchemaQueries {
         ORDER BY s.attname, sc.oid <> c.oid, s.inherited DESC) AS chosen\
       """;
 
+  /**
+   * The {@link TableTraits} of {@code c}, from the node trees of its views and policies. The
+   * functions 1299, 2647, 2648, 1386 and 2059 are {@code now}, {@code transaction_timestamp},
+   * {@code statement_timestamp} and {@code age} of one argument. Operations 0 to 8 of a value
+   * function are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}.
+   */
+  private static final String TRAITS =
+      TableState.MEMBERS_SQL
+          + """
+          , tree (text) AS (
+            SELECT ev_action::text FROM member JOIN pg_rewrite ON ev_class = id
+            WHERE rulename = '_RETURN' AND (SELECT relkind FROM pg_class WHERE oid = id) = 'v'
+            UNION ALL SELECT polqual::text FROM member JOIN pg_policy ON polrelid = id
+          ), called AS (
+            SELECT p.oid, provolatile, p.oid >= 16384 AND prolang NOT IN (12, 13) AS is_user_code
+            FROM pg_proc p WHERE p.oid = ANY (ARRAY(
+              SELECT match[1]::oid FROM tree,
+                regexp_matches(text, ' :(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') AS match))
+          ), foreign_table AS (SELECT FROM member JOIN pg_foreign_table ON ftrelid = id)
+          SELECT json_build_object('isView', EXISTS (SELECT FROM tree),
+            'isDeterministic', NOT EXISTS (SELECT FROM foreign_table)
+              AND NOT EXISTS (SELECT FROM called WHERE provolatile = 'v')
+              AND NOT EXISTS (SELECT FROM tree WHERE text ~
+                ' :(limitCount|limitOffset|tablesample) [{]| :has(DistinctOn|WindowFuncs) true'),
+            'readsClock', EXISTS (SELECT FROM called WHERE oid IN (1299, 2647, 2648, 1386, 2059)
+                OR (is_user_code AND provolatile <> 'i'))
+              OR EXISTS (SELECT FROM tree WHERE text ~ '[{]SQLVALUEFUNCTION :op [0-8] '),
+            'callsUserFunctions', EXISTS (SELECT FROM called WHERE is_user_code),
+            'readsForeignTable', EXISTS (SELECT FROM foreign_table),
+            'isInheritanceParent', c.relkind = 'r' AND c.relhassubclass,
+            'isPartitioned', c.relkind = 'p')\
+          """;
+
   /** A key of an inheritance parent says nothing about the rows of its children. */
   private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";
 
@@ -99,6 +134,13 @@ final class SchemaQueries {
             AND am.amname IN ('btree', 'hash')
           ORDER BY i.relname),
         'isHeap', c.relkind IN ('r', 'm') AND NOT c.relhassubclass AND c.relam = 2,
+        'allVisibleFraction', coalesce(size.all_visible_fraction, 0),
+        'traits', (%7$s),
+        'mapping', json_build_object('expressions', '{}'::json, 'widenedIntegers', '{}'::json),
+        'comments', (
+          SELECT coalesce(json_object_agg(coalesce(attname, ''), left(description, 4000)), '{}')
+          FROM pg_description LEFT JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid
+          WHERE objoid = c.oid AND classoid = 'pg_class'::regclass),
         'rowCount', coalesce(size.row_count, greatest(c.reltuples, 1000)),
         'pageCount', coalesce(size.page_count, 0)::bigint,
         'columnStatistics', coalesce((%4$s), '{}'))
@@ -106,7 +148,13 @@ final class SchemaQueries {
       ORDER BY c.nspname, c.relname\
       """
           .formatted(
-              TableState.DEFINITION_HASH_SQL, COLUMN, KEYS_HOLD, STATISTICS, READABLE_TABLES, SIZE);
+              TableState.DEFINITION_HASH_SQL,
+              COLUMN,
+              KEYS_HOLD,
+              STATISTICS,
+              READABLE_TABLES,
+              SIZE,
+              TRAITS);
 
   /** One {@link SourceSchema.Type} for each user-defined type that the tables use. */
   static final String TYPES =

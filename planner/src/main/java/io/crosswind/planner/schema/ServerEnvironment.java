@@ -1,0 +1,23 @@
+package io.crosswind.planner.schema;
+
+import java.util.Map;
+
+/**
+ * The libraries and settings of a PostgreSQL server on which results depend.
+ *
+ * @param libcVersion the version of the C library's collations; empty if it has none
+ * @param icuVersion the version of ICU's root collation; empty if the server lacks ICU
+ * @param extensionSchemas by name, the quoted schema of each extension that the logical schema may
+ *     have in {@code public}
+ * @param hasDefaultSettings whether the source role leaves {@code timezone_abbreviations}, {@code
+ *     lc_time} and {@code lc_numeric} with the meaning that they have on a node. If not, only an
+ *     immutable expression means the same in a statement that reads a {@link TableTraits#isView
+ *     view}.
+ */
+public record ServerEnvironment(
+    String libcVersion,
+    String icuVersion,
+    Map<String, String> extensionSchemas,
+    boolean hasDefaultSettings) {
+  public static final ServerEnvironment UNKNOWN = new ServerEnvironment("", "", Map.of(), true);
+}

@@ -1,0 +1,29 @@
+package io.crosswind.planner.schema;
+
+/**
+ * What a scan of a source table evaluates, through any depth of views, partitions and row security
+ * policies. A table's definition hash covers all of it.
+ *
+ * @param isView whether the scan evaluates a view or a row security policy. A statement that reads
+ *     such a table runs under the source role's own {@code search_path} and settings.
+ * @param isDeterministic whether every scan in one snapshot yields the same rows: false for a
+ *     foreign table, and for a volatile function, LIMIT, DISTINCT ON, a window or TABLESAMPLE
+ * @param readsClock whether they may call {@code now()} or one of its variants
+ * @param callsUserFunctions whether they call a function that is neither built in nor written in C,
+ *     which may read any table
+ * @param readsForeignTable whether some rows come from outside the source's snapshot
+ * @param isInheritanceParent whether {@code ONLY} would omit the rows of child tables
+ * @param isPartitioned whether it is a partitioned table, of which {@code ONLY} reads no row
+ */
+public record TableTraits(
+    boolean isView,
+    boolean isDeterministic,
+    boolean readsClock,
+    boolean callsUserFunctions,
+    boolean readsForeignTable,
+    boolean isInheritanceParent,
+    boolean isPartitioned) {
+  /** A table or materialized view whose rows are stored in the source. */
+  public static final TableTraits STORED =
+      new TableTraits(false, true, false, false, false, false, false);
+}
