@@ -19,8 +19,5 @@ public enum HerdRemedy {
   LATE_BINDING,
 
   /** Queries that were queued when a snapshot was exported all read it. */
-  SHARED_SNAPSHOTS,
-
-  /** Queued statements that differ only in their keys share one scan of their table. */
-  MERGED_SCANS
+  SHARED_SNAPSHOTS
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.scheduling.SlotScheduler;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,14 +29,22 @@ final class OwnedServer implements AutoCloseable {
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
   private static final Duration LASTING_OUTAGE = Duration.ofSeconds(10);
-  private static final Duration LAG_INTERVAL = Duration.ofSeconds(1);
+  private static final double MAX_LAG_INTERVAL_SECONDS = 1;
+
+  /** How long a query waits for a new connection in a lasting outage, apart from round trips. */
+  private static final Duration LAST_ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The round trips of two control connections with TLS and SCRAM. */
+  private static final int CONNECT_ROUND_TRIP_COUNT = 20;
 
   private final ServerConfig config;
   private final long epoch;
   private final Supplier<ServerSession> connector;
-  private final Supplier<ServerSession.PrimaryState> primaryStateReader;
+  private final Supplier<Optional<LogPosition>> primaryPositionReader;
+  private final DoubleSupplier maxLagSeconds;
+  private final ReplicaLag lag = new ReplicaLag(System::nanoTime);
   private final SlotScheduler scheduler = new SlotScheduler(System::nanoTime);
-  private final ScanMerger merger;
+
   private final CancellationToken shutdown = new CancellationToken();
 
   /** Pending during the first attempt after a loss; failed while further attempts go on. */
@@ -46,21 +56,22 @@ final class OwnedServer implements AutoCloseable {
 
   private volatile boolean isAttemptRequested;
   private volatile boolean isOutageLasting;
-  private volatile double lagSeconds;
-
-  /** When the position that {@code lagSeconds} refers to was read. */
-  private volatile long lagReferenceNanos = System.nanoTime();
+  private volatile long sessionStartNanos = System.nanoTime();
+  private volatile double lastRoundTripSeconds = 0.2;
+  private volatile String outageCause = "";
 
   OwnedServer(
       ServerConfig config,
       long epoch,
       Supplier<ServerSession> connector,
-      Supplier<ServerSession.PrimaryState> primaryStateReader) {
+      Supplier<Optional<LogPosition>> primaryPositionReader,
+      DoubleSupplier maxLagSeconds) {
     this.config = config;
     this.epoch = epoch;
-    merger = new ScanMerger(config.name());
+
     this.connector = connector;
-    this.primaryStateReader = primaryStateReader;
+    this.primaryPositionReader = primaryPositionReader;
+    this.maxLagSeconds = maxLagSeconds;
   }
 
   void start() {
@@ -78,18 +89,29 @@ final class OwnedServer implements AutoCloseable {
     return epoch;
   }
 
-  ScanMerger getMerger() {
-    return merger;
-  }
-
   SlotScheduler getScheduler() {
     return scheduler;
   }
 
-  /** A measurement that is overdue counts as lag, because replay may have stopped since. */
   double getLagSeconds() {
-    long overdueNanos = System.nanoTime() - lagReferenceNanos - 2 * LAG_INTERVAL.toNanos();
-    return config.isReplica() ? lagSeconds + (double) Math.max(0, overdueNanos) / 1e9 : 0;
+    return config.isReplica() ? lag.getLagSeconds() : 0;
+  }
+
+  boolean isLagging() {
+    return getLagSeconds() > maxLagSeconds.getAsDouble();
+  }
+
+  void throwIfLagging() {
+    double lagSeconds = getLagSeconds();
+    if (lagSeconds > maxLagSeconds.getAsDouble()) {
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.SERIALIZATION_FAILURE,
+              Double.isInfinite(lagSeconds)
+                  ? "the replica's lag is unknown: it does not follow a reachable primary"
+                  : "the replica was last proven current %.1f s ago; the limit is %.1f s"
+                      .formatted(lagSeconds, maxLagSeconds.getAsDouble())));
+    }
   }
 
   /** Waits for a connection attempt only if the previous one succeeded. */
@@ -113,8 +135,13 @@ final class OwnedServer implements AutoCloseable {
     CompletableFuture<ServerSession> attempt =
         requireNonNull(nextAttempt.get())
             .copy()
-            .orTimeout(LASTING_OUTAGE.toMillis(), TimeUnit.MILLISECONDS)
-            .exceptionallyCompose(_ -> session);
+            .orTimeout(
+                LAST_ATTEMPT_TIMEOUT.toMillis()
+                    + (long) (CONNECT_ROUND_TRIP_COUNT * lastRoundTripSeconds * 1e3),
+                TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(_ ->
+                CompletableFuture.failedFuture(
+                    new QueryException(SourceErrors.createUnreachableError(outageCause))));
     isAttemptRequested = true;
     try {
       return isOutageLasting ? cancellation.await(attempt) : awaitSession(cancellation);
@@ -169,7 +196,7 @@ final class OwnedServer implements AutoCloseable {
         attempt.complete(opened);
         nextAttempt.getAndSet(new CompletableFuture<>()).complete(opened);
         superviseSession(opened);
-        outageStartNanos = System.nanoTime();
+        outageStartNanos = System.nanoTime() - opened.getSilenceNanos();
       } catch (RuntimeException failure) {
         QueryError error = QueryError.fromThrowable(failure);
         if (!hasConnectionFailed()) {
@@ -198,6 +225,7 @@ final class OwnedServer implements AutoCloseable {
 
   private void publishSession(ServerSession opened) {
     scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());
+    sessionStartNanos = System.nanoTime();
     session.complete(opened);
     session = CompletableFuture.completedFuture(opened);
     isOutageLasting = false;
@@ -209,48 +237,42 @@ final class OwnedServer implements AutoCloseable {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());
     }
+    lag.reset();
+    lastRoundTripSeconds = opened.getRoundTripSeconds();
+    outageCause = opened.findFailure().orElseThrow().message();
+    isOutageLasting = opened.getSilenceNanos() > LASTING_OUTAGE.toNanos();
     session = new CompletableFuture<>();
     if (!shutdown.isCancelled()) {
-      logger.warn(
-          "lost server {}: {}", config.name(), opened.findFailure().orElseThrow().message());
+      logger.warn("lost server {}: {}", config.name(), outageCause);
     }
   }
 
   private void publishFailure(String cause) {
+    outageCause = cause;
     var failure = new QueryException(SourceErrors.createUnreachableError(cause));
     session.completeExceptionally(failure);
     session = CompletableFuture.failedFuture(failure);
   }
 
   /**
-   * Compares the replica with the primary's log position of one interval ago. The age of the newest
-   * replayed transaction overstates the lag after an idle period, so the time since the replica was
-   * last seen caught up caps it.
+   * The lag grows between measurements, so several are made within the limit, and more in a new
+   * session, which has no proof yet.
    */
   private void trackLag() {
-    ServerSession.PrimaryState primary = new ServerSession.PrimaryState(null, false);
-    Long caughtUpNanos = null;
-    long primaryReadNanos = 0;
     while (!shutdown.isCancelled()) {
+      long requestNanos = System.nanoTime();
+      primaryPositionReader.get().ifPresent(position -> lag.recordPrimary(requestNanos, position));
       try {
-        double ageSeconds = awaitSession(shutdown).measureLagSeconds(primary);
-        long nowNanos = System.nanoTime();
-        if (ageSeconds <= 0) {
-          caughtUpNanos = nowNanos;
-        }
-        lagSeconds =
-            Math.max(
-                0,
-                caughtUpNanos == null
-                    ? ageSeconds
-                    : Math.min(ageSeconds, (nowNanos - caughtUpNanos) / 1e9));
-        lagReferenceNanos = primary.logPosition() == null ? nowNanos : primaryReadNanos;
+        lag.recordReplica(awaitSession(shutdown).readLogPosition());
       } catch (QueryException failure) {
         logger.debug("cannot measure the lag of replica {}", config.name(), failure);
       }
-      primaryReadNanos = System.nanoTime();
-      primary = primaryStateReader.get();
-      Uninterruptibles.sleepUninterruptibly(LAG_INTERVAL);
+      double sessionSeconds = (double) (System.nanoTime() - sessionStartNanos) / 1e9;
+      double intervalSeconds =
+          Math.min(
+              MAX_LAG_INTERVAL_SECONDS, Math.min(maxLagSeconds.getAsDouble(), sessionSeconds) / 4);
+      Uninterruptibles.sleepUninterruptibly(
+          Duration.ofMillis(Math.max(POLL_INTERVAL.toMillis(), (long) (intervalSeconds * 1e3))));
     }
   }
 }

@@ -5,7 +5,7 @@ package io.crosswind.server.source;
  *
  * @param slotCount the current concurrency limit
  * @param drainSlowdown the measured seconds per idle second of queued work, or 0 if unknown
- * @param replicaLagSeconds 0 for a primary
+ * @param replicaLagSeconds an upper bound, infinite if unknown; 0 for a primary
  */
 public record ServerActivity(
     String server,

@@ -7,7 +7,6 @@ import io.crosswind.server.query.SnapshotReport;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's connections to one run of one server. When the server restarts, falls silent or gets
@@ -34,14 +33,6 @@ public interface ServerSession extends AutoCloseable {
   }
 
   /**
-   * What is known about the primary of a replica.
-   *
-   * @param logPosition the end of its log, or null if it could not be read
-   * @param isDown whether its own gateway cannot reach it, so that it presumably commits nothing
-   */
-  record PrimaryState(@Nullable String logPosition, boolean isDown) {}
-
-  /**
    * Returns, without waiting for the server, a snapshot that is taken after {@code notBeforeNanos}.
    *
    * @param isSingleStatement whether only one statement will use it
@@ -53,11 +44,10 @@ public interface ServerSession extends AutoCloseable {
 
   ProbeSample probeLoad(int clockReadCount, int paddingByteCount);
 
-  /** Returns the end of this primary's log. */
-  String readLogPosition();
+  LogPosition readLogPosition();
 
-  /** Returns 0 if this replica has caught up, and otherwise the age of its newest transaction. */
-  double measureLagSeconds(PrimaryState primary);
+  /** Returns the time since the server last answered. */
+  long getSilenceNanos();
 
   /** Returns how many connections are available to statements. */
   int getConnectionLimit();

@@ -32,12 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotLease implements AutoCloseable {
   private final Supplier<OwnedServer> serverFinder;
-  private final double maxLagSeconds;
+
   private final Set<HerdRemedy> remedies;
   private final long openNanos = System.nanoTime();
   private boolean isSingleStatement;
   private ServerSession.@Nullable Snapshot snapshot;
-  private volatile @Nullable SnapshotReport mergedReport;
+
   private boolean isClosed;
   private volatile long queryStartNanos = openNanos;
   private @Nullable QueuedWork queuedWork;
@@ -50,14 +50,11 @@ public final class SnapshotLease implements AutoCloseable {
   private volatile CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
 
   SnapshotLease(
-      Supplier<OwnedServer> serverFinder,
-      boolean isSingleStatement,
-      double maxLagSeconds,
-      Set<HerdRemedy> remedies) {
+      Supplier<OwnedServer> serverFinder, boolean isSingleStatement, Set<HerdRemedy> remedies) {
+
     this.remedies = remedies;
     this.serverFinder = serverFinder;
     this.isSingleStatement = isSingleStatement;
-    this.maxLagSeconds = maxLagSeconds;
   }
 
   /**
@@ -113,7 +110,7 @@ public final class SnapshotLease implements AutoCloseable {
 
   /** Returns the report, which is present once a statement has produced a row or finished. */
   public synchronized Optional<SnapshotReport> findReport() {
-    return snapshot == null ? Optional.ofNullable(mergedReport) : snapshot.findReport();
+    return snapshot == null ? Optional.empty() : snapshot.findReport();
   }
 
   @Override
@@ -193,8 +190,7 @@ public final class SnapshotLease implements AutoCloseable {
           isInOutput.set(false);
         };
     try {
-      SourceTiming timing =
-          executeMergedOrAlone(server, statement, listener, trackedOutput, cancellation);
+      SourceTiming timing = executeInSlot(server, statement, listener, trackedOutput, cancellation);
       double queueSeconds = (System.nanoTime() - startNanos) / 1e9 - timing.executionSeconds();
       return new SourceTiming(
           queueSeconds,
@@ -211,88 +207,28 @@ public final class SnapshotLease implements AutoCloseable {
     }
   }
 
-  private SourceTiming executeMergedOrAlone(
-      OwnedServer server,
-      SourceStatement statement,
-      StatementListener listener,
-      Consumer<Batch> output,
-      CancellationToken cancellation) {
-    ScanMerger merger = server.getMerger();
-    ScanMerger.Member member =
-        server.getScheduler().getQueuedCount() > 0 && isMergeable()
-            ? merger.addStatement(statement, this::tryBind, cancellation).orElse(null)
-            : null;
-    if (member != null) {
-      List<ScanMerger.Member> members;
-      try (member;
-          var slot = awaitSlot(server, statement, member.claim, cancellation)) {
-        members = merger.claimMembers(member);
-        if (members.size() == 1) {
-          SourceTiming timing =
-              executeInSlot(server, slot, statement, listener, output, cancellation);
-          merger.recordSeparateRun(member, timing);
-          return timing;
-        } else if (members.size() > 1) {
-          merger.executeMembers(members, () -> awaitUsableSession(server), listener::markRunning);
-          slot.markFinished(member.result.join().isPresent() ? members.size() : 0);
-        }
-      }
-      listener.markMerged();
-      ScanMerger.Result result = cancellation.await(member.result).orElse(null);
-      if (result != null) {
-        mergedReport = result.snapshot();
-        result.batches().forEach(output);
-        // The server's time counts once, for the statement that had the slot.
-        return members.isEmpty() ? new SourceTiming(0, 0, 0, 0) : result.timing();
-      }
-    }
-    try (var slot = awaitSlot(server, statement, new CompletableFuture<>(), cancellation)) {
-      return executeInSlot(server, slot, statement, listener, output, cancellation);
-    }
-  }
-
   private SourceTiming executeInSlot(
       OwnedServer server,
-      SlotScheduler.Slot slot,
       SourceStatement statement,
       StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
-    ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
-    listener.markRunning();
-    SourceTiming timing = current.executeStatement(statement, listener, output, cancellation);
-    slot.markFinished(1);
-    return timing;
-  }
-
-  private synchronized boolean isMergeable() {
-    return isSingleStatement && isUnbound() && remedies.contains(HerdRemedy.MERGED_SCANS);
-  }
-
-  private ServerSession awaitUsableSession(OwnedServer server) {
-    checkLag(server);
-    return server.awaitSession(new CancellationToken());
-  }
-
-  private void checkLag(OwnedServer server) {
-    if (server.getLagSeconds() > maxLagSeconds) {
-      throw new QueryException(
-          SourceErrors.createTransientError(
-              SqlState.SERIALIZATION_FAILURE,
-              "the replica lags by %.1f s; the limit is %.1f s"
-                  .formatted(server.getLagSeconds(), maxLagSeconds)));
+    try (var slot = awaitSlot(server, statement, cancellation)) {
+      ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
+      listener.markRunning();
+      SourceTiming timing = current.executeStatement(statement, listener, output, cancellation);
+      slot.markFinished(1);
+      return timing;
     }
   }
 
   /**
-   * Waits for a slot, or returns an ungranted one once {@code claim} completes. A suspended lease
-   * returns its slot, and asks again with the same priority when it resumes.
+   * Waits for a slot. A suspended lease returns its slot, and asks again with the same priority
+   * when it resumes.
    */
   private SlotScheduler.Slot awaitSlot(
-      OwnedServer server,
-      SourceStatement statement,
-      CompletableFuture<?> claim,
-      CancellationToken cancellation) {
+      OwnedServer server, SourceStatement statement, CancellationToken cancellation) {
+
     while (true) {
       SlotScheduler.Slot slot =
           server
@@ -303,7 +239,7 @@ public final class SnapshotLease implements AutoCloseable {
                   server.awaitSessionForQuery(cancellation).getConnectionShare(statement),
                   queryStartNanos);
       try {
-        cancellation.await(CompletableFuture.anyOf(slot.granted, claim));
+        cancellation.await(slot.granted);
       } catch (RuntimeException failure) {
         slot.close();
         throw failure;
@@ -336,13 +272,13 @@ public final class SnapshotLease implements AutoCloseable {
 
   private synchronized ServerSession.Snapshot getSnapshot(
       OwnedServer server, ServerSession session) {
-    if (isClosed || (isSingleStatement && (snapshot != null || mergedReport != null))) {
+    if (isClosed || (isSingleStatement && snapshot != null)) {
       throw new QueryException(
           SourceErrors.createTransientError(
               SqlState.SERIALIZATION_FAILURE, "the snapshot has been released"));
     }
     if (snapshot == null) {
-      checkLag(server);
+      server.throwIfLagging();
       snapshot =
           session.acquireSnapshot(
               remedies.contains(HerdRemedy.SHARED_SNAPSHOTS) ? openNanos : System.nanoTime(),

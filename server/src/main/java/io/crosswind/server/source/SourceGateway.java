@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** Keeps a session with each server whose gateway is this node, and runs all work for them. */
 public final class SourceGateway implements AutoCloseable {
-  private static final Duration PRIMARY_STATE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LOG_POSITION_TIMEOUT = Duration.ofSeconds(2);
   private static final String CATALOG_USER = "";
 
   private final Membership membership;
@@ -33,8 +33,8 @@ public final class SourceGateway implements AutoCloseable {
   private volatile ClusterConfig config;
   private boolean isClosed;
 
-  /** Asks the gateway of a primary for its {@link ServerSession.PrimaryState}. */
-  public record PrimaryStateRequest(String server) {}
+  /** Asks the gateway of a primary for its {@link LogPosition}. */
+  public record LogPositionRequest(String server) {}
 
   public SourceGateway(
       ClusterConfig config, Membership membership, Exchange exchange, SourceDriver driver) {
@@ -43,7 +43,7 @@ public final class SourceGateway implements AutoCloseable {
     this.exchange = exchange;
     this.driver = driver;
     exchange.registerCallHandler(
-        PrimaryStateRequest.class, (_, request) -> readPrimaryState(request.server()));
+        LogPositionRequest.class, (_, request) -> readLogPosition(request.server()));
     membership.addListener(this::updateOwnership);
     updateOwnership();
   }
@@ -61,10 +61,7 @@ public final class SourceGateway implements AutoCloseable {
    */
   public SnapshotLease openSnapshot(String server, boolean isSingleStatement) {
     return new SnapshotLease(
-        () -> getServer(server),
-        isSingleStatement,
-        config.limits().maxReplicaLagMs() / 1e3,
-        config.planner().herdRemedies());
+        () -> getServer(server), isSingleStatement, config.planner().herdRemedies());
   }
 
   /** Runs {@code action} in a slot, which is queued like a statement of {@code idleSeconds}. */
@@ -88,8 +85,7 @@ public final class SourceGateway implements AutoCloseable {
   /** Returns the indexes of the {@code candidates} that should move to the server. */
   public List<Integer> acceptTransfers(String serverName, List<QueuedWork> candidates) {
     OwnedServer server = getServer(serverName);
-    if (!server.getActivity().isReachable()
-        || server.getLagSeconds() > config.limits().maxReplicaLagMs() / 1e3) {
+    if (!server.getActivity().isReachable() || server.isLagging()) {
       return List.of();
     }
     return IntStream.range(0, candidates.size())
@@ -183,7 +179,8 @@ public final class SourceGateway implements AutoCloseable {
             server,
             epoch,
             () -> driver.openSession(server, config.security(), ownership),
-            () -> fetchPrimaryState(server.source()));
+            () -> fetchLogPosition(server.source()),
+            () -> config.limits().maxReplicaLagMs() / 1e3);
     OwnedServer previous = servers.put(server.name(), owned);
     if (previous != null) {
       previous.close();
@@ -191,31 +188,25 @@ public final class SourceGateway implements AutoCloseable {
     owned.start();
   }
 
-  private ServerSession.PrimaryState fetchPrimaryState(String primary) {
-    var unknown = new ServerSession.PrimaryState(null, false);
+  private Optional<LogPosition> fetchLogPosition(String primary) {
     return membership
         .findGateway(primary)
-        .map(node ->
+        .flatMap(node ->
             exchange
                 .call(
-                    node,
-                    new PrimaryStateRequest(primary),
-                    ServerSession.PrimaryState.class,
-                    PRIMARY_STATE_TIMEOUT)
-                .exceptionally(_ -> unknown)
-                .join())
-        .orElse(unknown);
+                    node, new LogPositionRequest(primary), LogPosition.class, LOG_POSITION_TIMEOUT)
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty())
+                .join());
   }
 
-  private ServerSession.PrimaryState readPrimaryState(String name) {
-    OwnedServer server = getServer(name);
-    return new ServerSession.PrimaryState(
-        server
-            .findSession()
-            .filter(ServerSession::isResponsive)
-            .map(ServerSession::readLogPosition)
-            .orElse(null),
-        server.hasConnectionFailed());
+  private LogPosition readLogPosition(String name) {
+    return getServer(name)
+        .findSession()
+        .filter(ServerSession::isResponsive)
+        .orElseThrow(() ->
+            new QueryException(SourceErrors.createUnreachableError("the primary is unreachable")))
+        .readLogPosition();
   }
 
   private static <T> T nameSourceInErrors(OwnedServer server, Supplier<T> action) {

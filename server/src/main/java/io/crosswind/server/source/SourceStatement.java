@@ -20,6 +20,7 @@ public record SourceStatement(
     int splittableInput,
     SessionSettings settings,
     String user,
+    String queryId,
     double expectedIdleSeconds,
     double expectedByteCount,
     long timeoutMillis) {

@@ -7,12 +7,6 @@ public interface StatementListener {
   void markRunning();
 
   /**
-   * Called once the statement has no work of its own at the server, because it shares a merged
-   * statement. Its time then says nothing about its work or about the server's load.
-   */
-  default void markMerged() {}
-
-  /**
    * Called several times a second while a long statement runs.
    *
    * @param isWaitingForPath whether the server was waiting for the statement's parameters, or had

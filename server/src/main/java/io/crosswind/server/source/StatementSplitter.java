@@ -50,6 +50,7 @@ public final class StatementSplitter {
               -1,
               statement.settings(),
               statement.user(),
+              statement.queryId(),
               statement.expectedIdleSeconds() / partCount,
               statement.expectedByteCount() / partCount,
               statement.timeoutMillis()));

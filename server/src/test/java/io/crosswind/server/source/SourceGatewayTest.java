@@ -172,6 +172,7 @@ class SourceGatewayTest {
               -1,
               settings,
               "user",
+              "query",
               0,
               0,
               600_000);
@@ -179,7 +180,16 @@ class SourceGatewayTest {
           .containsExactly(List.of("2026-07-01 14:00:00+02", "a,b"));
       var slow =
           new SourceStatement(
-              "SELECT pg_sleep(600)", List.of(), List.of(), -1, settings, "user", 0, 0, 50);
+              "SELECT pg_sleep(600)",
+              List.of(),
+              List.of(),
+              -1,
+              settings,
+              "user",
+              "query",
+              0,
+              0,
+              50);
       assertThatThrownBy(() -> executeStatement(lease, slow, new CancellationToken()))
           .hasMessageContaining("statement timeout");
       assertThat(getError(lease, "SELECT 1 / 0"))
@@ -324,6 +334,7 @@ class SourceGatewayTest {
                       0,
                       SessionSettings.createDefault("UTC"),
                       "user",
+                      "query",
                       0,
                       0,
                       600_000),
@@ -428,6 +439,98 @@ class SourceGatewayTest {
       assertThat(sample.busyBackendCount()).isEqualTo(1);
       assertThat(sample.cpuSeconds()).isPositive().isLessThanOrEqualTo(sample.elapsedSeconds());
       assertThat(gateway.gateway.probeServer("s", 0, 11_000).elapsedSeconds()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE stock; INSERT INTO stock VALUES (1)",
+        "ALTER TABLE p DETACH PARTITION p1",
+        "ALTER TABLE p ATTACH PARTITION p2 FOR VALUES FROM (10) TO (20)",
+        "DROP TABLE stock; CREATE TABLE stock AS SELECT 1 AS a",
+        "ALTER TABLE stock RENAME TO old; ALTER TABLE p2 RENAME TO stock"
+      })
+  void failsInsteadOfReadingAChangedTableThroughAFunction(String change) {
+    executeScript(
+        """
+        CREATE TABLE stock AS SELECT generate_series(1, 99) AS a;
+        CREATE FUNCTION count_stock() RETURNS bigint LANGUAGE plpgsql STABLE AS
+          'BEGIN RETURN (SELECT count(*) FROM public.stock) + (SELECT count(*) FROM public.p); END';
+        CREATE VIEW indirect AS SELECT * FROM generate_series(1, count_stock());
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON t USING (a <= public.count_stock())\
+        """);
+    List<TableVersion> tables = List.of(gateway.readVersion("indirect"), gateway.readVersion("t"));
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(queryValue(lease, "SELECT 1")).isEqualTo("1");
+      executeScript("CREATE INDEX ON stock (a); ANALYZE stock; TRUNCATE p2");
+      for (TableVersion table : tables) {
+        assertThat(queryValue(lease, "SELECT count(*) FROM public." + table.name().name(), table))
+            .isEqualTo("100");
+      }
+      executeScript(change);
+      for (TableVersion table : tables) {
+        assertThat(
+                getError(lease, "SELECT count(*) FROM public." + table.name().name(), table).kind())
+            .isEqualTo(Kind.TRANSIENT);
+      }
+    }
+  }
+
+  @Test
+  void readsForeignTablesInOneRemoteSnapshot() {
+    executeScript(
+        """
+        CREATE EXTENSION postgres_fdw;
+        CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'postgres');
+        CREATE USER MAPPING FOR reader SERVER remote OPTIONS (password_required 'false');
+        CREATE FOREIGN TABLE f (a int) SERVER remote OPTIONS (table_name 't')\
+        """
+            .formatted(server.getPort()));
+    TableVersion table = gateway.readVersion("f");
+    String sql = "SELECT count(*) FROM public.f";
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      // The session learns from this statement that the table is foreign.
+      assertThat(queryValue(lease, sql, table)).isEqualTo("100");
+      executeScript("DELETE FROM t WHERE a > 90");
+      assertThat(getError(lease, sql, table).kind()).isEqualTo(Kind.TRANSIENT);
+    }
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(queryValue(lease, sql, table)).isEqualTo("90");
+      executeScript("DELETE FROM t WHERE a > 80");
+      assertThat(
+              Stream.generate(() -> startTask(() -> queryValue(lease, sql, table)))
+                  .limit(5)
+                  .toList())
+          .extracting(CompletableFuture::join)
+          .containsOnly("90");
+      executeScript("ALTER FOREIGN TABLE f OPTIONS (ADD fetch_size '9')");
+      assertThat(getError(lease, sql, table).kind()).isEqualTo(Kind.TRANSIENT);
+    }
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(queryValue(lease, sql, table)).isEqualTo("80");
+    }
+    waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND xact_start IS NOT NULL") == 0);
+  }
+
+  @Test
+  void showsTheQueryAndItsUserInTheSourceSession() {
+    var statement =
+        new SourceStatement(
+            "SELECT application_name, query FROM pg_stat_activity WHERE pid = pg_backend_pid()",
+            List.of(),
+            List.of(),
+            -1,
+            SessionSettings.createDefault("UTC"),
+            "a*/ b/*",
+            "01J",
+            0,
+            0,
+            600_000);
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      List<String> row = executeStatement(lease, statement, new CancellationToken()).getFirst();
+      assertThat(row.getFirst()).matches("crosswind \\w{8} 1 01J .*").endsWith(statement.user());
+      assertThat(row.getLast()).isEqualTo("/* query_id=01J user=a*%2F+b%2F* */ " + statement.sql());
     }
   }
 

@@ -50,6 +50,7 @@ final class TestGateway implements AutoCloseable {
         -1,
         SessionSettings.createDefault("UTC"),
         "user",
+        "query",
         0.001,
         0,
         600_000);

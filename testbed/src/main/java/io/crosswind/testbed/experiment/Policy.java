@@ -13,12 +13,7 @@ enum Policy {
   UNSHARED(
       "Live backlog, random ties, drain rate, late binding",
       "live_backlog random_ties drain_rate late_binding"),
-  UNMERGED(
-      "All remedies but merged scans",
-      "live_backlog random_ties drain_rate late_binding shared_snapshots"),
-  ALL(
-      "All remedies",
-      "live_backlog random_ties drain_rate late_binding shared_snapshots merged_scans");
+  ALL("All remedies", "live_backlog random_ties drain_rate late_binding shared_snapshots");
 
   private final String title;
   private final String remedies;

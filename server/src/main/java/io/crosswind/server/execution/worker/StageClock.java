@@ -40,13 +40,6 @@ final class StageClock implements StatementListener {
     enterState(State.RUNNING);
   }
 
-  /** To the load and work models the stage has ended without a sample. */
-  @Override
-  public synchronized void markMerged() {
-    tracker.recordProgress(createProgress(State.CANCELLED));
-    markRunning();
-  }
-
   void markFinished() {
     enterState(State.FINISHED);
   }

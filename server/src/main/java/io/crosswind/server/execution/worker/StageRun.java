@@ -211,6 +211,7 @@ final class StageRun {
             sql.splittableInput(),
             context.settings().toPortable(),
             context.user(),
+            context.queryId(),
             stage.work().expected().idleSeconds(),
             stage.work().expected().byteCount(),
             context.timeoutMillis());

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** Opens connections to one server with the settings that protect it and fix what SQL means. */
 record Connector(
     ServerConfig server, SecurityConfig security, Function<String, @Nullable String> environment) {
-  /** How long either side tolerates silence before it ends the connection. */
+  /** How long the server tolerates silence before it ends the connection. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
+
+  /** How long the gateway waits for an answer on a control connection. */
+  static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
 
   /** How often a busy backend checks that its client is still connected. */
   static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofMillis(100);
@@ -66,11 +69,21 @@ record Connector(
     return openConnection(applicationName, "0");
   }
 
-  /** Opens a connection that either side closes after {@link #SILENCE_TIMEOUT}. */
+  /**
+   * Opens a connection that either side closes if the other falls silent. Its transactions hold the
+   * snapshots of many queries, so the role's {@code transaction_timeout} applies to workers only.
+   */
   PostgresConnection openControl(String applicationName) {
     PostgresConnection connection = openConnection(applicationName, SILENCE_MILLIS);
-    connection.setReadTimeout(SILENCE_TIMEOUT);
-    return connection;
+    connection.setReadTimeout(ANSWER_TIMEOUT);
+    try {
+      connection.execute(
+          "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'");
+      return connection;
+    } catch (QueryException failure) {
+      connection.close();
+      throw failure;
+    }
   }
 
   private PostgresConnection openConnection(String applicationName, String idleTimeoutMillis) {

@@ -26,6 +26,7 @@ final class ControlConnection {
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   private volatile @Nullable Request currentRequest;
   private volatile long lastSendNanos = System.nanoTime();
+  private volatile long lastAnswerNanos = System.nanoTime();
   private long transactionCount;
   private boolean isInTransaction;
 
@@ -84,6 +85,11 @@ final class ControlConnection {
     return System.nanoTime() - lastSendNanos;
   }
 
+  /** Returns the time since the server's last answer. */
+  long getSilenceNanos() {
+    return System.nanoTime() - lastAnswerNanos;
+  }
+
   /** Returns the age of the oldest unanswered request, or 0. */
   long getWaitNanos() {
     Request request = currentRequest;
@@ -114,6 +120,7 @@ final class ControlConnection {
       currentRequest = request;
       try {
         request.results().complete(connection.receivePipeline(request.commands()));
+        lastAnswerNanos = System.nanoTime();
       } catch (RuntimeException failure) {
         failRequest(request, failure);
       }

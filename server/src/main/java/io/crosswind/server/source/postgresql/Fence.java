@@ -49,6 +49,11 @@ final class Fence {
     return prefix + epoch + " worker";
   }
 
+  /** Returns the name of a worker while it runs a query. The server truncates it to 63 bytes. */
+  String formatWorkerName(String queryId, String user) {
+    return "%s%d %s %s".formatted(prefix, epoch, queryId, user);
+  }
+
   /** Claims the server through the session's first connection, before any other is opened. */
   void claimServer(PostgresConnection connection) {
     String higherEpoch =

@@ -4,12 +4,15 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.source.LogPosition;
 import io.crosswind.server.source.ProbeSample;
 import io.crosswind.server.source.SaturatedTransfer;
 import io.crosswind.server.source.SchemaReader;
@@ -18,8 +21,11 @@ import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +47,14 @@ final class PostgresSession implements ServerSession {
 
   private static final int NEAR_WARM_COUNT = 4;
   private static final int MAX_SHARING_BYTE_COUNT = 16 * 1024;
-  private static final String LAG_SQL =
+  private static final String LOG_POSITION_SQL =
       """
-      SELECT CASE
-        WHEN NOT pg_is_in_recovery() OR pg_last_wal_replay_lsn() >= coalesce($1::pg_lsn,
-          CASE WHEN $2::boolean OR EXISTS (SELECT FROM pg_stat_wal_receiver)
-               THEN coalesce(pg_last_wal_receive_lsn(), '0/0') END) THEN 0
-        ELSE date_part('epoch', clock_timestamp()
-          - coalesce(pg_last_xact_replay_timestamp(), pg_postmaster_start_time())) END\
+      SELECT (pg_control_system()).system_identifier,
+        CASE WHEN r THEN (pg_control_recovery()).min_recovery_end_timeline
+          ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
+        CASE WHEN r THEN coalesce(pg_last_wal_replay_lsn(), '0/0')
+          ELSE pg_current_wal_flush_lsn() END - '0/0', r
+      FROM pg_is_in_recovery() AS r\
       """;
 
   private final ServerConfig server;
@@ -60,6 +66,8 @@ final class PostgresSession implements ServerSession {
   private final ExporterPool exporters;
   private final StatementMonitor statementMonitor;
   private final WorkerPool workers;
+  private final Semaphore holdPermits;
+  private final Map<TableName, TableAccess> accessByTable = new ConcurrentHashMap<>();
   private volatile double roundTripSeconds;
 
   private PostgresSession(
@@ -82,6 +90,8 @@ final class PostgresSession implements ServerSession {
                 new ControlConnection(connector.openControl(fence.getControlName()), sessionToken),
                 monitorControl)
             : List.of(monitorControl);
+    // Statements can always run on the other half, so holders cannot deadlock.
+    holdPermits = new Semaphore(workers.getMaxSize() / 2);
     workers.growPool(0);
     roundTripSeconds = sessionToken.await(monitorControl.sendHeartbeat());
     exporters = new ExporterPool(controls, server);
@@ -130,16 +140,17 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
-  public String readLogPosition() {
-    return queryControl(
-            "SELECT CASE WHEN pg_is_in_recovery() THEN coalesce(pg_last_wal_replay_lsn(), '0/0') ELSE pg_current_wal_flush_lsn() END")
-        .getString(0);
+  public LogPosition readLogPosition() {
+    CommandResult.Row row =
+        sessionToken
+            .await(monitorControl.submitCommand(Command.of(LOG_POSITION_SQL).withCaching()))
+            .getFirstRow();
+    return new LogPosition(row.getString(0), row.getLong(1), row.getLong(2), row.getBoolean(3));
   }
 
   @Override
-  public double measureLagSeconds(PrimaryState primary) {
-    return queryControl(LAG_SQL, primary.logPosition(), Boolean.toString(primary.isDown()))
-        .getDouble(0);
+  public long getSilenceNanos() {
+    return monitorControl.getSilenceNanos();
   }
 
   @Override
@@ -197,21 +208,59 @@ final class PostgresSession implements ServerSession {
 
   WorkerLease leaseWorker(boolean canShare, CancellationToken cancellation) {
     Worker worker = workers.acquireWorker(canShare, cancellation);
+    return createLease(worker, () -> workers.releaseWorker(worker));
+  }
+
+  WorkerLease createLease(Worker worker, Runnable onClose) {
     var lease =
         new WorkerLease(
             worker,
             closed -> {
               statementMonitor.removeLease(closed);
-              workers.releaseWorker(worker);
+              onClose.run();
             });
     statementMonitor.addLease(lease);
     return lease;
   }
 
-  private CommandResult.Row queryControl(String sql, @Nullable String... parameters) {
-    return sessionToken
-        .await(monitorControl.submitCommand(Command.of(sql, parameters).withCaching()))
-        .getFirstRow();
+  /** Returns a worker for several statements, or null if too many are held. */
+  @Nullable Worker tryHoldWorker(CancellationToken cancellation) {
+    if (!holdPermits.tryAcquire()) {
+      return null;
+    }
+    try {
+      Worker worker = workers.acquireWorker(false, cancellation);
+      statementMonitor.addHeldWorker(worker);
+      return worker;
+    } catch (RuntimeException failure) {
+      holdPermits.release();
+      throw failure;
+    }
+  }
+
+  void releaseHeldWorker(Worker worker) {
+    statementMonitor.removeHeldWorker(worker);
+    workers.releaseWorker(worker);
+    holdPermits.release();
+  }
+
+  TableCheck createTableCheck(List<TableVersion> tables) {
+    return new TableCheck(tables, accessByTable);
+  }
+
+  /** Returns whether an earlier statement on one of the tables has read a foreign table. */
+  boolean readsForeignTable(SourceStatement statement) {
+    return statement.tables().stream()
+        .anyMatch(table -> accessByTable.get(table.name()) == TableAccess.FOREIGN);
+  }
+
+  String formatSessionName(SourceStatement statement) {
+    return fence.formatWorkerName(statement.queryId(), statement.user());
+  }
+
+  /** Runs {@code commands}, each in a new snapshot, in one round trip. */
+  void executeOnControl(List<Command> commands) {
+    commands.stream().map(monitorControl::submitCommand).toList().forEach(sessionToken::await);
   }
 
   /**
@@ -239,6 +288,7 @@ final class PostgresSession implements ServerSession {
   private void maintainConnections() {
     while (!sessionToken.isCancelled()) {
       statementMonitor.sampleStatements(roundTripSeconds);
+      statementMonitor.checkHeldWorkers();
       for (ControlConnection control : controls) {
         if (control.getIdleNanos()
             > (control.equals(monitorControl) ? HEARTBEAT_NANOS : KEEPALIVE_NANOS)) {

@@ -29,18 +29,23 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   /** Undefined table and undefined column. */
   private static final Set<String> SCHEMA_STATES = Set.of("42P01", "42703");
 
+  /** The role's {@code transaction_timeout}, which ends the session and would end a retry too. */
+  private static final String TRANSACTION_TIMEOUT_STATE = "25P04";
+
   private static final double CANCEL_GRACE_SECONDS = 0.05;
   private static final double MAX_CANCEL_GRACE_SECONDS = 0.5;
 
   private final PostgresSession session;
   private final ExporterPool exporters;
   private final @Nullable Export export;
+  private final ForeignTransaction foreignTransaction;
   private volatile @Nullable SnapshotReport report;
 
   PostgresSnapshot(PostgresSession session, ExporterPool exporters, @Nullable Export export) {
     this.session = session;
     this.exporters = exporters;
     this.export = export;
+    foreignTransaction = new ForeignTransaction(session);
   }
 
   /** Marks the errors after which a new snapshot or a new catalog may succeed. */
@@ -48,6 +53,9 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
     QueryError error = failure.getError();
     if (error.kind() == QueryError.Kind.PERMANENT && TRANSIENT_STATES.contains(error.sqlState())) {
       return new QueryException(error.withKind(QueryError.Kind.TRANSIENT), failure);
+    }
+    if (error.sqlState().equals(TRANSACTION_TIMEOUT_STATE)) {
+      return new QueryException(error.withKind(QueryError.Kind.PERMANENT), failure);
     }
     if (SCHEMA_STATES.contains(error.sqlState())) {
       return new QueryException(error.withKind(QueryError.Kind.SCHEMA_CHANGED), failure);
@@ -73,14 +81,21 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
                 input -> ArrayLiterals.encodeColumns(input.batches(), input.columnCount()).stream())
             .toList();
     for (int attempt = 1; ; attempt++) {
+      WorkerLease foreignWorker =
+          export != null && session.readsForeignTable(statement)
+              ? foreignTransaction.tryLeaseWorker(cancellation)
+              : null;
       try (WorkerLease worker =
-              session.leaseWorker(attempt == 1 && session.canShareWorker(statement), cancellation);
+              foreignWorker != null
+                  ? foreignWorker
+                  : session.leaseWorker(
+                      attempt == 1 && session.canShareWorker(statement), cancellation);
           var _ = cancellation.onCancel(() -> abortAfterGrace(worker, cancellation))) {
         cancellation.throwIfCancelled();
         worker.setListener(listener);
         var pipeline =
             new StatementPipeline(
-                session.getServer(),
+                session,
                 statement,
                 parameters,
                 export,
@@ -89,14 +104,15 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
                 output);
 
         try {
-          double serverSeconds = pipeline.executeOn(worker);
+          executePipeline(pipeline, worker, foreignWorker != null);
           // Behind other statements, this one is queued until a round trip before its turn.
           double executionSeconds =
               Math.min(
                   worker.getAgeNanos() / 1e9,
                   worker.getTurnNanos() / 1e9 + session.getRoundTripSeconds());
           double busySeconds =
-              worker.estimateBusySeconds(serverSeconds, statement.expectedIdleSeconds());
+              worker.estimateBusySeconds(
+                  pipeline.getServerSeconds(), statement.expectedIdleSeconds());
           return new SourceTiming(
               (System.nanoTime() - startNanos) / 1e9 - executionSeconds,
               executionSeconds,
@@ -134,9 +150,25 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
 
   @Override
   public void close() {
+    foreignTransaction.close();
     if (export != null) {
       exporters.releaseExport(export);
     }
+  }
+
+  private void executePipeline(
+      StatementPipeline pipeline, WorkerLease worker, boolean isInForeignTransaction) {
+    Object transactionId = pipeline;
+    if (isInForeignTransaction) {
+      pipeline.executeWithoutCommit(worker, foreignTransaction.isOpen());
+      transactionId = foreignTransaction.keepOpen();
+    } else {
+      pipeline.executeOn(worker);
+    }
+    if (pipeline.hasReadForeignTable()) {
+      foreignTransaction.checkReader(transactionId);
+    }
+    pipeline.flushOutput();
   }
 
   /** A short statement finishes within the grace period, which saves its connection. */

@@ -36,9 +36,16 @@ final class StatementMonitor {
         AND wait_event IS DISTINCT FROM 'ClientRead'\
       """;
 
+  private static final String BLOCKERS_SQL =
+      "SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE NOT granted AND locktype = 'relation'";
+
   private final ControlConnection control;
   private final Counter abortCounter;
   private final Set<WorkerLease> leases = ConcurrentHashMap.newKeySet();
+
+  /** The workers that keep their locks between statements. */
+  private final Set<Worker> heldWorkers = ConcurrentHashMap.newKeySet();
+
   private SaturatedTransfer saturatedTransfer = SaturatedTransfer.NONE;
   private List<WorkerLease> lastBlocked = List.of();
   private long lastSampleNanos;
@@ -54,6 +61,32 @@ final class StatementMonitor {
 
   void removeLease(WorkerLease lease) {
     leases.remove(lease);
+  }
+
+  void addHeldWorker(Worker worker) {
+    heldWorkers.add(worker);
+  }
+
+  void removeHeldWorker(Worker worker) {
+    heldWorkers.remove(worker);
+  }
+
+  /** Closes each held worker whose lock blocks another session, without waiting for the answer. */
+  void checkHeldWorkers() {
+    if (!heldWorkers.isEmpty()) {
+      var _ =
+          control
+              .submitCommand(Command.of(BLOCKERS_SQL).withCaching())
+              .thenAccept(result -> {
+                for (Worker worker : heldWorkers) {
+                  if (result.getRows().stream()
+                      .anyMatch(row -> row.getLong(0) == worker.connection.getProcessId())) {
+                    abortCounter.increment();
+                    worker.connection.close();
+                  }
+                }
+              });
+    }
   }
 
   /** Sends one sample query if any statement is old enough, without waiting for the answer. */

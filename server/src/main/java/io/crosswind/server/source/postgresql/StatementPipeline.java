@@ -1,14 +1,11 @@
 package io.crosswind.server.source.postgresql;
 
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.query.SnapshotReport;
@@ -16,21 +13,18 @@ import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
 import io.crosswind.server.source.postgresql.SnapshotExporter.Confirmation;
 import io.crosswind.server.source.postgresql.SnapshotExporter.Export;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to run a statement, in one round trip.
- *
- * <p>A snapshot does not protect against DDL: after TRUNCATE or a table rewrite it silently reads
- * no rows, and it reads partitions that were attached later. So each table's catalog rows are read
- * twice, in the snapshot and after COMMIT. If they are equal, no such change lies between the
- * snapshot and the end of the statement. The last batch is held back until then.
+ * One attempt to run a statement, in one round trip. The last batch is held back until the {@link
+ * TableCheck} has passed.
  */
 final class StatementPipeline {
   private static final String BEGIN_SQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
@@ -51,29 +45,29 @@ final class StatementPipeline {
       FROM unnest($1::text[], $2::text[]) AS setting (name, value)\
       """;
 
-  private final ServerConfig server;
+  private final PostgresSession session;
   private final SourceStatement statement;
   private final List<byte[]> parameters;
   private final @Nullable Export export;
   private final CancellationToken cancellation;
   private final Consumer<SnapshotReport> reportListener;
   private final Consumer<Batch> output;
-  private final Map<TableName, TableState> statesInSnapshot = new HashMap<>();
-  private @Nullable QueryError tableError;
+  private final TableCheck tableCheck;
   private @Nullable Batch heldBatch;
   private boolean hasSnapshot;
   private double serverSeconds;
 
   /** {@code parameters} holds the encoded inputs of {@code statement}. */
   StatementPipeline(
-      ServerConfig server,
+      PostgresSession session,
       SourceStatement statement,
       List<byte[]> parameters,
       @Nullable Export export,
       CancellationToken cancellation,
       Consumer<SnapshotReport> reportListener,
       Consumer<Batch> output) {
-    this.server = server;
+    this.session = session;
+    tableCheck = session.createTableCheck(statement.tables());
     this.statement = statement;
     this.parameters = parameters;
     this.export = export;
@@ -94,21 +88,42 @@ final class StatementPipeline {
         Command.of("COMMIT"));
   }
 
-  /** Runs the pipeline and returns the statement's duration on the server's clock, in seconds. */
-  double executeOn(WorkerLease worker) {
-    try {
-      worker.executePipeline(createCommands());
-    } catch (QueryException failure) {
+  /** Runs the statement in a transaction of its own. */
+  void executeOn(WorkerLease worker) {
+    List<Command> commands = createBeginCommands();
+    commands.addAll(createStatementCommands(Map.of()));
+    commands.add(Command.of("COMMIT"));
+    commands.addAll(tableCheck.createFinalCommands());
+    executeCommands(worker, commands);
+  }
 
-      throwIfTableChanged();
-      throw failure;
-    }
-    throwIfTableChanged();
+  /** Runs the statement in a transaction that stays open, and may already be. */
+  void executeWithoutCommit(WorkerLease worker, boolean isTransactionOpen) {
+    hasSnapshot = isTransactionOpen;
+    List<Command> commands = isTransactionOpen ? new ArrayList<>() : createBeginCommands();
+    commands.addAll(
+        createStatementCommands(Map.of("idle_in_transaction_session_timeout", formatTimeout())));
+    commands.add(Command.of("CLOSE " + PORTAL_NAME));
+    executeCommands(worker, commands);
+    session.executeOnControl(tableCheck.createFinalCommands());
+    tableCheck.throwIfFailed();
+  }
+
+  /** Delivers the batch that was held back. */
+  void flushOutput() {
     cancellation.throwIfCancelled();
     if (heldBatch != null) {
       output.accept(heldBatch);
     }
+  }
+
+  /** Returns the statement's duration on the server's clock. */
+  double getServerSeconds() {
     return serverSeconds;
+  }
+
+  boolean hasReadForeignTable() {
+    return tableCheck.hasReadForeignTable();
   }
 
   /** Returns whether the transaction is known to have had the right snapshot. */
@@ -116,7 +131,17 @@ final class StatementPipeline {
     return hasSnapshot;
   }
 
-  private List<Command> createCommands() {
+  private void executeCommands(WorkerLease worker, List<Command> commands) {
+    try {
+      worker.executePipeline(commands);
+    } catch (QueryException failure) {
+      tableCheck.throwIfFailed();
+      throw failure;
+    }
+    tableCheck.throwIfFailed();
+  }
+
+  private List<Command> createBeginCommands() {
     List<Command> commands = new ArrayList<>();
     if (export == null) {
       commands.add(Command.of(BEGIN_SQL).withCaching());
@@ -124,20 +149,20 @@ final class StatementPipeline {
           Command.of(REPORT_SQL)
               .withCaching()
               .withResultListener(result ->
-                  acceptSnapshot(SnapshotExporter.createReport(server, result.getFirstRow()))));
+                  acceptSnapshot(
+                      SnapshotExporter.createReport(session.getServer(), result.getFirstRow()))));
     } else {
       addImportCommands(export, commands);
     }
-    for (TableVersion table : statement.tables()) {
-      commands.add(
-          TableState.createCommand(table.name())
-              .withResultListener(
-                  result -> checkDefinition(table, TableState.parseResult(result))));
-    }
+    return commands;
+  }
+
+  private List<Command> createStatementCommands(Map<String, String> transactionSettings) {
+    List<Command> commands = new ArrayList<>(tableCheck.createCommandsBefore());
     Map<String, String> settings = new HashMap<>(statement.settings().toStageParameters());
-    settings.put(
-        "statement_timeout",
-        Integer.toString(Math.clamp(statement.timeoutMillis(), 1, Integer.MAX_VALUE)));
+    settings.putAll(transactionSettings);
+    settings.put("statement_timeout", formatTimeout());
+    settings.put("application_name", session.formatSessionName(statement));
     commands.add(
         Command.of(
                 SETTINGS_SQL,
@@ -145,20 +170,31 @@ final class StatementPipeline {
                 ArrayLiterals.encodeStrings(settings.values()))
             .withCaching());
     Command select =
-        Command.of(statement.sql()).withPortal(PORTAL_NAME).withOutput(this::acceptBatch);
+        Command.of(formatComment() + statement.sql())
+            .withPortal(PORTAL_NAME)
+            .withOutput(this::acceptBatch);
     parameters.forEach(select::withParameter);
     commands.add(select);
     commands.add(
         Command.of(DURATION_SQL)
             .withCaching()
             .withResultListener(result -> serverSeconds = result.getFirstRow().getDouble(0)));
-    commands.add(Command.of("COMMIT"));
-    for (TableVersion table : statement.tables()) {
-      commands.add(
-          TableState.createCommand(table.name())
-              .withResultListener(result -> checkUnchanged(table, TableState.parseResult(result))));
-    }
+    commands.addAll(tableCheck.createCommandsAfter());
     return commands;
+  }
+
+  private String formatTimeout() {
+    return Integer.toString(Math.clamp(statement.timeoutMillis(), 1, Integer.MAX_VALUE));
+  }
+
+  /**
+   * Names the query in the server's log. Encoding removes every slash, so no name ends the comment.
+   */
+  private String formatComment() {
+    return "/* query_id=%s user=%s */ "
+        .formatted(
+            URLEncoder.encode(statement.queryId(), StandardCharsets.UTF_8),
+            URLEncoder.encode(statement.user(), StandardCharsets.UTF_8));
   }
 
   private void addImportCommands(Export pending, List<Command> commands) {
@@ -192,43 +228,20 @@ final class StatementPipeline {
 
   private void acceptSnapshot(SnapshotReport report) {
     hasSnapshot = true;
+    if (session.getServer().isReplica() && report.replayLsn() == null) {
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.SERIALIZATION_FAILURE,
+              "the replica is not in recovery, so it no longer follows its primary"));
+    }
     reportListener.accept(report);
   }
 
   private void acceptBatch(Batch batch) {
-    throwIfTableChanged();
+    tableCheck.throwIfFailed();
     if (heldBatch != null && !cancellation.isCancelled()) {
       output.accept(heldBatch);
     }
     heldBatch = batch;
-  }
-
-  private void checkDefinition(TableVersion table, @Nullable TableState state) {
-    if (state == null || state.definitionHash() != table.definitionHash()) {
-      tableError =
-          QueryError.of(
-                  SqlState.SERIALIZATION_FAILURE,
-                  "table %s was altered or dropped".formatted(SqlText.quoteTableName(table.name())))
-              .withKind(QueryError.Kind.SCHEMA_CHANGED);
-    } else {
-      statesInSnapshot.put(table.name(), state);
-    }
-  }
-
-  private void checkUnchanged(TableVersion table, @Nullable TableState state) {
-    if (tableError == null && !Objects.equals(state, statesInSnapshot.get(table.name()))) {
-      tableError =
-          SourceErrors.createTransientError(
-              SqlState.SERIALIZATION_FAILURE,
-              "table %s was truncated, rewritten or repartitioned after the snapshot was taken"
-                  .formatted(SqlText.quoteTableName(table.name())));
-      checkDefinition(table, state);
-    }
-  }
-
-  private void throwIfTableChanged() {
-    if (tableError != null) {
-      throw new QueryException(tableError);
-    }
   }
 }

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param definitionHash see {@link TableVersion}; equal on all copies of a source
  * @param storageHash identifies the files of the table and of every relation that it reads, and the
  *     versions of the catalog rows that link them
+ * @param isDirect see {@link TableAccess#DIRECT}
  */
-record TableState(long definitionHash, long storageHash) {
+record TableState(long definitionHash, long storageHash, boolean isDirect) {
   /** The definition hash of the {@code pg_class} row {@code c}. */
   static final String DEFINITION_HASH_SQL =
       """
@@ -56,7 +57,9 @@ record TableState(long definitionHash, long storageHash) {
           SELECT hashtextextended(string_agg(
             concat(id, ':', link, ':', (SELECT relfilenode FROM pg_class WHERE oid = id)),
             ',' ORDER BY id, link), 0)
-          FROM member) END AS s
+          FROM member) END AS s,
+            NOT (c.relkind IN ('v', 'f') OR c.relrowsecurity
+              OR (c.relhassubclass AND EXISTS (SELECT FROM pg_foreign_table))) AS i
           FROM pg_class c
           WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)\
           """;
@@ -69,6 +72,9 @@ record TableState(long definitionHash, long storageHash) {
   static @Nullable TableState parseResult(CommandResult result) {
     return result.batches().isEmpty()
         ? null
-        : new TableState(result.getFirstRow().getLong(0), result.getFirstRow().getLong(1));
+        : new TableState(
+            result.getFirstRow().getLong(0),
+            result.getFirstRow().getLong(1),
+            result.getFirstRow().getBoolean(2));
   }
 }

@@ -1,0 +1,59 @@
+package io.crosswind.server.source;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An upper bound of a replica's lag: the time since the newest instant whose primary log position
+ * the replica has replayed. Without new measurements it grows with the clock. Thread-safe.
+ */
+final class ReplicaLag {
+  private static final int MAX_PENDING_COUNT = 1_000;
+
+  /** The primary had reached at most {@code position} at {@code requestNanos}. */
+  private record Checkpoint(long requestNanos, LogPosition position) {}
+
+  private final LongSupplier nanoClock;
+  private final Deque<Checkpoint> pendingCheckpoints = new ArrayDeque<>();
+  private @Nullable Checkpoint replayedCheckpoint;
+
+  ReplicaLag(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  /** Records the primary's answer to a request that was sent at {@code requestNanos}. */
+  synchronized void recordPrimary(long requestNanos, LogPosition position) {
+    if (pendingCheckpoints.size() == MAX_PENDING_COUNT) {
+      // Dropping the newest lets a replica with a long but allowed lag reach the older ones.
+      pendingCheckpoints.removeLast();
+    }
+    pendingCheckpoints.add(new Checkpoint(requestNanos, position));
+  }
+
+  synchronized void recordReplica(LogPosition position) {
+    pendingCheckpoints.removeIf(checkpoint -> !position.follows(checkpoint.position()));
+    while (!pendingCheckpoints.isEmpty()
+        && pendingCheckpoints.getFirst().position().offset() <= position.offset()) {
+      replayedCheckpoint = pendingCheckpoints.removeFirst();
+    }
+    if (replayedCheckpoint != null
+        && (!position.follows(replayedCheckpoint.position())
+            || position.offset() < replayedCheckpoint.position().offset())) {
+      replayedCheckpoint = null;
+    }
+  }
+
+  /** Forgets the proof, because the server may have been restored or replaced. */
+  synchronized void reset() {
+    replayedCheckpoint = null;
+  }
+
+  /** Returns infinity if the replica has not been proven current. */
+  synchronized double getLagSeconds() {
+    return replayedCheckpoint == null
+        ? Double.POSITIVE_INFINITY
+        : (double) (nanoClock.getAsLong() - replayedCheckpoint.requestNanos()) / 1e9;
+  }
+}

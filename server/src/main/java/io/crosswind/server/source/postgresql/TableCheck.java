@@ -1,0 +1,169 @@
+package io.crosswind.server.source.postgresql;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.source.SourceErrors;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects DDL between a snapshot and the end of one statement.
+ *
+ * <p>A snapshot does not protect against DDL: after TRUNCATE or a table rewrite it silently reads
+ * no rows, and it reads partitions that were attached later. So catalog rows are read twice, in the
+ * snapshot and after the statement in a new one. If they are equal, no such change lies between.
+ * The catalogs do not say which tables a function reads, but the transaction's locks do.
+ */
+final class TableCheck {
+  /** The hash of the names, files, children and view definitions of the relations {@code ids}. */
+  private static final String RELATIONS_HASH_SQL =
+      """
+      (SELECT hashtextextended(concat(string_agg(concat(
+          ROW(c.oid, c.relnamespace, c.relname, c.relfilenode),
+          ARRAY(SELECT ROW(inhrelid, xmin) FROM pg_inherits WHERE inhparent = c.oid ORDER BY inhrelid),
+          ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY oid)),
+        ',' ORDER BY c.oid)), 0)
+      FROM pg_class c WHERE c.oid = ANY (ids) AND c.relkind NOT IN ('i', 'I'))\
+      """;
+
+  /** The setting carries the IDs past COMMIT, which saves a round trip. */
+  private static final String LOCKED_RELATIONS_SQL =
+      """
+      SELECT %s, set_config('crosswind.relations', ids::text, false),
+             EXISTS (SELECT FROM pg_foreign_table WHERE ftrelid = ANY (ids))
+      FROM (SELECT coalesce(array_agg(relation), '{}') AS ids FROM pg_locks
+            WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384) AS locked\
+      """
+          .formatted(RELATIONS_HASH_SQL);
+
+  private static final String CURRENT_RELATIONS_SQL =
+      "SELECT %s FROM (SELECT coalesce($1, current_setting('crosswind.relations', true))::oid[] AS ids) AS locked"
+          .formatted(RELATIONS_HASH_SQL);
+
+  private final List<TableVersion> tables;
+  private final Map<TableName, TableAccess> accessByTable;
+  private final boolean checksLocks;
+  private final Map<TableName, TableState> statesInSnapshot = new HashMap<>();
+  private long relationsHash;
+  private @Nullable String relationIds;
+  private boolean hasReadForeignTable;
+  private @Nullable QueryError error;
+
+  /** {@code accessByTable} is the session's knowledge, which the check updates. */
+  TableCheck(List<TableVersion> tables, Map<TableName, TableAccess> accessByTable) {
+    this.tables = tables;
+    this.accessByTable = accessByTable;
+    checksLocks =
+        tables.stream().anyMatch(table -> accessByTable.get(table.name()) != TableAccess.DIRECT);
+  }
+
+  /** Returns the commands to run in the snapshot, before the statement. */
+  List<Command> createCommandsBefore() {
+    return tables.stream()
+        .map(table ->
+            TableState.createCommand(table.name())
+                .withResultListener(
+                    result -> checkDefinition(table, TableState.parseResult(result))))
+        .toList();
+  }
+
+  /** Returns the commands to run in the snapshot, after the statement. */
+  List<Command> createCommandsAfter() {
+    return checksLocks
+        ? List.of(
+            Command.of(LOCKED_RELATIONS_SQL)
+                .withCaching()
+                .withResultListener(result -> recordLockedRelations(result.getFirstRow())))
+        : List.of();
+  }
+
+  /**
+   * Returns the commands to run in a new snapshot: on the same connection after COMMIT or, once the
+   * earlier commands have been answered, on any connection.
+   */
+  List<Command> createFinalCommands() {
+    List<Command> commands = new ArrayList<>();
+    for (TableVersion table : tables) {
+      commands.add(
+          TableState.createCommand(table.name())
+              .withResultListener(result -> checkUnchanged(table, TableState.parseResult(result))));
+    }
+    if (checksLocks) {
+      commands.add(
+          Command.of(CURRENT_RELATIONS_SQL, relationIds)
+              .withCaching()
+              .withResultListener(result -> {
+                if (error == null && result.getFirstRow().getLong(0) != relationsHash) {
+                  error = createChangeError("a table that a view or policy reads");
+                }
+              }));
+    }
+    return commands;
+  }
+
+  boolean hasReadForeignTable() {
+    return hasReadForeignTable;
+  }
+
+  void throwIfFailed() {
+    if (error != null) {
+      throw new QueryException(error);
+    }
+  }
+
+  private void recordLockedRelations(CommandResult.Row row) {
+    relationsHash = row.getLong(0);
+    relationIds = row.getString(1);
+    hasReadForeignTable = row.getBoolean(2);
+    if (hasReadForeignTable) {
+      tables.forEach(
+          table -> accessByTable.replace(table.name(), TableAccess.INDIRECT, TableAccess.FOREIGN));
+    }
+  }
+
+  private void checkDefinition(TableVersion table, @Nullable TableState state) {
+    String name = SqlText.quoteTableName(table.name());
+    if (state == null || state.definitionHash() != table.definitionHash()) {
+      accessByTable.remove(table.name());
+      error =
+          QueryError.of(
+                  SqlState.SERIALIZATION_FAILURE, "table %s was altered or dropped".formatted(name))
+              .withKind(QueryError.Kind.SCHEMA_CHANGED);
+      return;
+    }
+    statesInSnapshot.put(table.name(), state);
+    accessByTable.merge(
+        table.name(),
+        state.isDirect() ? TableAccess.DIRECT : TableAccess.INDIRECT,
+        (known, seen) -> known == TableAccess.FOREIGN && !state.isDirect() ? known : seen);
+    if (error == null && !state.isDirect() && !checksLocks) {
+      error =
+          SourceErrors.createTransientError(
+              SqlState.SERIALIZATION_FAILURE,
+              "table %s has a new row security policy or foreign partition".formatted(name));
+    }
+  }
+
+  private void checkUnchanged(TableVersion table, @Nullable TableState state) {
+    if (error == null && !Objects.equals(state, statesInSnapshot.get(table.name()))) {
+      error = createChangeError("table " + SqlText.quoteTableName(table.name()));
+      checkDefinition(table, state);
+    }
+  }
+
+  private static QueryError createChangeError(String subject) {
+    return SourceErrors.createTransientError(
+        SqlState.SERIALIZATION_FAILURE,
+        subject + " was truncated, rewritten or repartitioned after the snapshot was taken");
+  }
+}

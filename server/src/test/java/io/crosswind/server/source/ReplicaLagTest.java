@@ -1,0 +1,41 @@
+package io.crosswind.server.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplicaLagTest {
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final ReplicaLag lag = new ReplicaLag(nowNanos::get);
+
+  @Test
+  void countsFromTheNewestReplayedPositionOfThePrimary() {
+    assertThat(lag.getLagSeconds()).isInfinite();
+    for (int second = 0; second < 5; second++) {
+      lag.recordPrimary(second * 1_000_000_000L, new LogPosition("a", 1, 100L * second, false));
+    }
+    nowNanos.set(5_000_000_000L);
+    lag.recordReplica(new LogPosition("a", 1, 250, true));
+    assertThat(lag.getLagSeconds()).isEqualTo(3);
+
+    // The primary is unreachable, and the replica has replayed everything that it received.
+    nowNanos.set(60_000_000_000L);
+    lag.recordReplica(new LogPosition("a", 1, 900, true));
+    assertThat(lag.getLagSeconds()).isEqualTo(56);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 1, 900, false", "a, 2, 900, true", "b, 1, 900, true", "a, 1, 50, true"})
+  void isUnknownForAReplicaThatIsPromotedDivergedUnrelatedOrRestored(
+      String systemId, long timeline, long offset, boolean isInRecovery) {
+    lag.recordPrimary(0, new LogPosition("a", 1, 100, false));
+    lag.recordReplica(new LogPosition("a", 1, 100, true));
+    assertThat(lag.getLagSeconds()).isZero();
+    lag.recordPrimary(0, new LogPosition("a", 1, 200, false));
+    lag.recordReplica(new LogPosition(systemId, timeline, offset, isInRecovery));
+    assertThat(lag.getLagSeconds()).isInfinite();
+  }
+}
