@@ -2,6 +2,7 @@ package io.crosswind.planner.algebra;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.schema.TableName;
@@ -19,6 +20,7 @@ public sealed interface Relation {
    * @param columnNames the logical name of each of {@code columns}
    * @param partitionIndexes indexes into the table's partitions
    * @param sample the TABLESAMPLE clause
+   * @param isVolatile whether two scans in one snapshot may yield different rows
    */
   record Scan(
       TableName table,
@@ -26,11 +28,26 @@ public sealed interface Relation {
       List<Variable> columns,
       List<Integer> partitionIndexes,
       boolean isOnly,
-      @Nullable Template sample)
-      implements Relation {}
+      @Nullable Template sample,
+      boolean isVolatile)
+      implements Relation {
+    public Scan withColumns(List<String> newNames, List<Variable> newColumns) {
+      return new Scan(table, newNames, newColumns, partitionIndexes, isOnly, sample, isVolatile);
+    }
+
+    public Scan withPartitions(List<Integer> newIndexes) {
+      return new Scan(table, columnNames, columns, newIndexes, isOnly, sample, isVolatile);
+    }
+  }
 
   /** Literal rows. A SELECT without FROM reads one row of no columns. */
-  record Values(List<Variable> columns, List<List<Scalar>> rows) implements Relation {}
+  record Values(List<Variable> columns, List<List<Scalar>> rows) implements Relation {
+    public static final Values SINGLE_ROW = new Values(List.of(), List.of(List.of()));
+
+    public static Values createEmpty(List<Variable> columns) {
+      return new Values(List.copyOf(columns), List.of());
+    }
+  }
 
   /**
    * A FROM item that reads no source: functions, XMLTABLE, or a table of the private PostgreSQL.
@@ -119,6 +136,19 @@ public sealed interface Relation {
    */
   record Limit(Relation input, List<SortKey> order, Scalar offset, Scalar count, boolean hasTies)
       implements Relation {
+    public static final Constant NO_OFFSET = Constant.ofBigint(0);
+    public static final Constant NO_COUNT = new Constant(null, Types.BIGINT);
+
+    /** Returns {@code OFFSET 0}. No expression that can fail may move below it. */
+    public static Limit createBarrier(Relation input) {
+      return new Limit(input, List.of(), NO_OFFSET, NO_COUNT, false);
+    }
+
+    /** Returns whether it removes no row. */
+    public boolean isBarrier() {
+      return offset.equals(NO_OFFSET) && count.equals(NO_COUNT);
+    }
+
     @Override
     public List<Variable> columns() {
       return input.columns();

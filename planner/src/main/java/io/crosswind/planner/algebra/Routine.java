@@ -1,15 +1,18 @@
 package io.crosswind.planner.algebra;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity of a function, operator, cast or aggregate.
  *
  * @param name the function's name or the operator's symbol, unquoted; empty for a cast
- * @param implementation {@code pg_proc.proname} of the function that runs, such as {@code int4pl};
- *     empty for a cast without a function
+ * @param implementation {@code pg_proc.proname} of the function that runs, such as {@code int4pl}.
+ *     For a cast without a function it is one of the constants below.
  * @param argumentTypes the declared argument types, without modifiers
  * @param isStrict whether a NULL argument makes the result NULL
+ * @param isLeakproof whether PostgreSQL guarantees that it raises no error for any value
+ * @param extension the extension that defines it; null if it is built in
  */
 public record Routine(
     Syntax syntax,
@@ -17,7 +20,36 @@ public record Routine(
     String implementation,
     List<String> argumentTypes,
     Volatility volatility,
-    boolean isStrict) {
+    boolean isStrict,
+    boolean isLeakproof,
+    boolean returnsSet,
+    @Nullable String extension) {
+  /** A cast that keeps the value's bytes. */
+  public static final String BINARY_CAST = "";
+
+  /** A cast that prints its operand and parses the text. */
+  public static final String TEXT_CAST = "cast_via_text";
+
+  /** A cast of each element of an array. */
+  public static final String ARRAY_CAST = "cast_elements";
+
+  /** A cast that checks the constraints of a domain. */
+  public static final String DOMAIN_CAST = "cast_to_domain";
+
+  /** The {@code GROUPING} of an {@link AggregateCall}, whose arguments are keys. */
+  public static final Routine GROUPING = ofFunction("GROUPING");
+
+  /** Creates a built-in routine that may raise errors and returns one value. */
+  public Routine(
+      Syntax syntax,
+      String name,
+      String implementation,
+      List<String> argumentTypes,
+      Volatility volatility,
+      boolean isStrict) {
+    this(syntax, name, implementation, argumentTypes, volatility, isStrict, false, false, null);
+  }
+
   public enum Syntax {
     FUNCTION,
     OPERATOR,
@@ -28,5 +60,22 @@ public record Routine(
   public static Routine ofFunction(String name, String... argumentTypes) {
     return new Routine(
         Syntax.FUNCTION, name, name, List.of(argumentTypes), Volatility.IMMUTABLE, true);
+  }
+
+  /** Returns an immutable, strict built-in operator. */
+  public static Routine ofOperator(String symbol, String implementation, String... argumentTypes) {
+    return new Routine(
+        Syntax.OPERATOR,
+        symbol,
+        implementation,
+        List.of(argumentTypes),
+        Volatility.IMMUTABLE,
+        true);
+  }
+
+  /** Returns a built-in cast from {@code sourceType}. */
+  public static Routine ofCast(String implementation, String sourceType, Volatility volatility) {
+    boolean isStrict = !implementation.equals(DOMAIN_CAST);
+    return new Routine(Syntax.CAST, "", implementation, List.of(sourceType), volatility, isStrict);
   }
 }

@@ -19,7 +19,17 @@ public sealed interface Scalar {
   }
 
   /** A column of a relation. */
-  record Variable(int id, ValueType type) implements Scalar {}
+  record Variable(int id, ValueType type) implements Scalar {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Variable variable && id == variable.id && type.equals(variable.type);
+    }
+
+    @Override
+    public int hashCode() {
+      return id;
+    }
+  }
 
   /** {@code text} is PostgreSQL's output under portable settings, and null for NULL. */
   record Constant(@Nullable String text, ValueType type) implements Scalar {
@@ -59,7 +69,7 @@ public sealed interface Scalar {
 
   record Not(Scalar operand) implements Predicate {}
 
-  /** {@code IS NULL} or {@code IS NOT NULL} of a value that is not composite. */
+  /** Tests whether a value is NULL. A composite value with NULL fields is not. */
   record NullTest(Scalar operand, boolean isNull) implements Predicate {}
 
   /** A searched CASE. {@code results} has one more element than {@code conditions}: ELSE. */
@@ -110,6 +120,19 @@ public sealed interface Scalar {
 
     public String getSymbol() {
       return symbol;
+    }
+
+    /** Returns the comparator of the opposite result, or null if there is none. */
+    public @Nullable Comparator negate() {
+      return switch (this) {
+        case EQUAL -> NOT_EQUAL;
+        case NOT_EQUAL -> EQUAL;
+        case LESS -> GREATER_OR_EQUAL;
+        case LESS_OR_EQUAL -> GREATER;
+        case GREATER -> LESS_OR_EQUAL;
+        case GREATER_OR_EQUAL -> LESS;
+        case NOT_DISTINCT -> null;
+      };
     }
 
     /** Returns the comparator that means the same with the operands exchanged. */

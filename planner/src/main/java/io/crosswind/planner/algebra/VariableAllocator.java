@@ -16,6 +16,11 @@ public final class VariableAllocator {
     return new Variable(nextId++, type);
   }
 
+  /** Returns an ID for a {@link Relation.With} or a {@link Relation.Recursion}. */
+  public int createTableId() {
+    return nextId++;
+  }
+
   public int getNextId() {
     return nextId;
   }

@@ -1,0 +1,100 @@
+package io.crosswind.planner.algebra;
+
+import io.crosswind.planner.algebra.Scalar.Call;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.Template;
+import io.crosswind.planner.schema.ValueType;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** The inputs for which one expression node, not counting its operands, raises an error. */
+enum ErrorRisk {
+  NONE,
+  /** Only values near the limits of their type. */
+  OVERFLOW,
+  /** Ordinary values, such as a zero divisor. */
+  INVALID_INPUT;
+
+  private static final Set<String> TOTAL_FUNCTIONS =
+      Set.of(
+          ("lower upper initcap btrim ltrim rtrim length char_length octet_length md5 left right"
+                  + " strpos position reverse starts_with textcat textanycat anytextcat concat"
+                  + " concat_ws isfinite floor ceil ceiling sign jsonb_object_field"
+                  + " jsonb_object_field_text jsonb_array_element jsonb_array_element_text"
+                  + " jsonb_extract_path jsonb_extract_path_text jsonb_contains jsonb_contained"
+                  + " jsonb_exists jsonb_typeof cardinality array_length")
+              .split(" "));
+  private static final Set<String> OVERFLOWING_NAMES =
+      Set.of(
+          "+ - * || abs round trunc date date_trunc date_part extract to_char age replace lpad rpad"
+              .split(" "));
+  private static final Set<String> PATTERN_OPERATORS = Set.of("~~", "!~~", "~~*", "!~~*");
+  private static final Set<String> SUBSTRING_FUNCTIONS =
+      Set.of("substr", "substring", "split_part");
+  private static final Pattern POSITIVE_NUMBER = Pattern.compile("[1-9][0-9.]*");
+
+  static ErrorRisk assessNode(Scalar node) {
+    return switch (node) {
+      case Call call -> call.routine().isLeakproof() ? NONE : assessCall(call);
+      case Template template ->
+          template.routines().stream().allMatch(Routine::isLeakproof) ? NONE : INVALID_INPUT;
+      case Subquery _ -> INVALID_INPUT;
+      default -> NONE;
+    };
+  }
+
+  private static ErrorRisk assessCall(Call call) {
+    Routine routine = call.routine();
+    List<Scalar> arguments = call.arguments();
+    if (routine.extension() != null || arguments.isEmpty()) {
+      return INVALID_INPUT;
+    }
+    if (routine.syntax() == Routine.Syntax.CAST) {
+      return assessCast(routine, arguments.getFirst().type(), call.type());
+    }
+    // Substring searches refuse a nondeterministic collation, which is always user-defined.
+    String collation = arguments.getFirst().type().collation();
+    if (collation != null && !collation.startsWith("pg_catalog.")) {
+      return INVALID_INPUT;
+    }
+    String name = routine.name();
+    if (TOTAL_FUNCTIONS.contains(routine.implementation())
+        || (PATTERN_OPERATORS.contains(name)
+            && arguments.getLast() instanceof Constant(String pattern, var _)
+            && pattern != null
+            && !pattern.endsWith("\\"))
+        || (SUBSTRING_FUNCTIONS.contains(name)
+            && Types.isInteger(arguments.getLast().type())
+            && isPositiveConstant(arguments.getLast()))) {
+      return NONE;
+    }
+    if ((name.equals("/") || name.equals("%")) && isPositiveConstant(arguments.getLast())) {
+      return Types.isExactNumber(call.type()) ? NONE : OVERFLOW;
+    }
+    return OVERFLOWING_NAMES.contains(name) ? OVERFLOW : INVALID_INPUT;
+  }
+
+  private static ErrorRisk assessCast(Routine routine, ValueType source, ValueType target) {
+    if (routine.implementation().equals(Routine.BINARY_CAST)
+        || Types.isString(target)
+        || Types.isWiderInteger(target, source)
+        || (Types.isInteger(source)
+            && (target.equals(Types.NUMERIC) || target.equals(Types.DOUBLE)))) {
+      return NONE;
+    }
+    boolean isFromTime = source.equals(Types.DATE) || source.name().startsWith("timestamp");
+    boolean isToTime = target.equals(Types.DATE) || target.name().startsWith("timestamp");
+    return (isFromTime && isToTime) || (Types.isExactNumber(source) && target.equals(Types.DOUBLE))
+        ? OVERFLOW
+        : INVALID_INPUT;
+  }
+
+  private static boolean isPositiveConstant(Scalar scalar) {
+    return scalar instanceof Constant(String text, var type)
+        && text != null
+        && !Types.isString(type)
+        && POSITIVE_NUMBER.matcher(text).matches();
+  }
+}
