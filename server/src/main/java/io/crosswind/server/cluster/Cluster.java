@@ -80,6 +80,10 @@ public final class Cluster implements AutoCloseable {
     return queryLog;
   }
 
+  public ViewStore getViewStore() {
+    return new ReplicatedViewStore(queryLog, membership);
+  }
+
   /** Returns the node that leads the query log, if one is known. */
   public Optional<String> findLeader() {
     return membership.findLeader();
@@ -128,7 +132,8 @@ public final class Cluster implements AutoCloseable {
     RaftVoter.State raft = voter.getState();
     // A follower's table may be old, as it is while the node replays its log.
     if (raft.leaderTerm() > 0) {
-      membership.offerGateways(state.getGateways());
+      membership.getGateways().offerTable(state.getGateways());
+      membership.getViews().offerTable(state.getViews());
     }
     Set<String> usersOverBudget =
         raft.lastIndex() < 0 ? Set.of() : state.listUsersOverBudget(LOG_BUDGET);

@@ -12,18 +12,23 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The state that Raft replicates: the queries within the retention time, and the gateways. */
+/** The state that Raft replicates: the queries within the retention time, gateways and views. */
 final class ClusterState implements ReplicatedState {
   private static final int FORMAT_VERSION = 1;
 
   private record Entry(int formatVersion, Command command) {}
 
   private record SnapshotHeader(
-      int formatVersion, long clockMillis, GatewayTable gateways, int queryCount) {}
+      int formatVersion,
+      long clockMillis,
+      GatewayTable gateways,
+      int queryCount,
+      @Nullable ViewTable views) {}
 
   private final QueryTable queries;
   private long clockMillis;
   private volatile GatewayTable gateways = GatewayTable.EMPTY;
+  private volatile ViewTable views = ViewTable.EMPTY;
 
   ClusterState(ReportArchive archive) {
     queries = new QueryTable(archive);
@@ -35,6 +40,10 @@ final class ClusterState implements ReplicatedState {
 
   GatewayTable getGateways() {
     return gateways;
+  }
+
+  ViewTable getViews() {
+    return views;
   }
 
   synchronized long getClockMillis() {
@@ -99,6 +108,7 @@ final class ClusterState implements ReplicatedState {
       case Command.AdvanceClock advance -> Command.Result.of(advanceClock(advance));
       case Command.AssignGateways assign -> Command.Result.of(assignGateways(assign.table()));
       case Command.Resubmit resubmit -> resubmitKey(resubmit.key()).orElse(Command.Result.of(true));
+      case Command.ReplaceView replace -> replaceView(replace);
       case Command.Barrier _ -> Command.Result.of(true);
       case Command.Batch(List<Command> commands) ->
           new Command.Result(true, null, commands.stream().map(this::executeCommand).toList());
@@ -107,7 +117,8 @@ final class ClusterState implements ReplicatedState {
 
   @Override
   public synchronized SnapshotWriter captureSnapshot() {
-    var header = new SnapshotHeader(FORMAT_VERSION, clockMillis, gateways, queries.countQueries());
+    var header =
+        new SnapshotHeader(FORMAT_VERSION, clockMillis, gateways, queries.countQueries(), views);
     QueryTable.Capture capture = queries.captureQueries();
     return new SnapshotWriter() {
       @Override
@@ -132,6 +143,7 @@ final class ClusterState implements ReplicatedState {
     clear();
     clockMillis = header.clockMillis();
     gateways = header.gateways();
+    views = Objects.requireNonNullElse(header.views(), ViewTable.EMPTY);
     for (int index = 0; index < header.queryCount(); index++) {
       queries.putQuery(readRecord(input, LoggedQuery.class));
     }
@@ -142,6 +154,7 @@ final class ClusterState implements ReplicatedState {
     queries.clear();
 
     clockMillis = 0;
+    views = ViewTable.EMPTY;
     gateways = GatewayTable.EMPTY;
   }
 
@@ -235,6 +248,17 @@ final class ClusterState implements ReplicatedState {
     }
     gateways = table;
     return true;
+  }
+
+  private Command.Result replaceView(Command.ReplaceView replace) {
+    ViewTable replaced = views.replaceView(replace.name(), replace.replacement());
+    boolean isAccepted =
+        Objects.equals(views.findView(replace.name()), replace.expected())
+            && replaced.isWithinLimits();
+    if (isAccepted) {
+      views = replaced;
+    }
+    return new Command.Result(isAccepted, null, List.of(), views);
   }
 
   private static void checkVersion(int formatVersion) {

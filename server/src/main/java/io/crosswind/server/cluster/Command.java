@@ -52,13 +52,26 @@ sealed interface Command {
   /** Returns the query that has {@code key}, which from then on counts as acknowledged. */
   record Resubmit(QueryTable.IdempotencyKey key) implements Command {}
 
+  /** Replaces the view {@code name} if it equals {@code expected}. Null is no view. */
+  record ReplaceView(String name, @Nullable SavedView expected, @Nullable SavedView replacement)
+      implements Command {}
+
   /**
    * The outcome of a command.
    *
    * @param earlierQuery the query that already has a save's idempotency key
    * @param batchResults the result of each command of a batch
+   * @param views the views after a {@link ReplaceView}
    */
-  record Result(boolean isAccepted, @Nullable SavedQuery earlierQuery, List<Result> batchResults) {
+  record Result(
+      boolean isAccepted,
+      @Nullable SavedQuery earlierQuery,
+      List<Result> batchResults,
+      @Nullable ViewTable views) {
+    Result(boolean isAccepted, @Nullable SavedQuery earlierQuery, List<Result> batchResults) {
+      this(isAccepted, earlierQuery, batchResults, null);
+    }
+
     static Result of(boolean isAccepted) {
       return new Result(isAccepted, null, List.of());
     }

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,7 +19,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,9 +27,10 @@ import org.slf4j.LoggerFactory;
 final class GossipMembership implements Membership {
   private static final Logger LOG = LoggerFactory.getLogger(GossipMembership.class);
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
 
   private record FetchGateways() implements Exchange.UrgentRequest {}
+
+  private record FetchViews() {}
 
   /** {@code aliveSinceNanos} is null from the node's failure until its next status. */
   private record Peer(NodeStatus status, @Nullable Long aliveSinceNanos) {}
@@ -41,8 +40,10 @@ final class GossipMembership implements Membership {
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final AtomicLong highestCommittedIndex = new AtomicLong(-1);
-  private final AtomicReference<GatewayTable> gateways = new AtomicReference<>(GatewayTable.EMPTY);
-  private final AtomicBoolean isFetchingGateways = new AtomicBoolean();
+  private final GossipedTable<GatewayTable> gateways;
+  private final GossipedTable<ViewTable> views;
+  private final List<Runnable> viewListeners = new CopyOnWriteArrayList<>();
+  private final Executor viewListenerExecutor = SerialExecutors.createExecutor("view-listeners", 1);
   private final AtomicBoolean isStatusDue = new AtomicBoolean(true);
   private final Executor listenerExecutor =
       SerialExecutors.createExecutor("membership-listeners", 1);
@@ -57,7 +58,22 @@ final class GossipMembership implements Membership {
     this.localNode = localNode;
     this.exchange = exchange;
     exchange.registerHandler(NodeStatus.class, this::receiveStatus);
-    exchange.registerCallHandler(FetchGateways.class, (_, _) -> getGateways());
+    gateways =
+        new GossipedTable<>(
+            exchange,
+            new FetchGateways(),
+            GatewayTable.class,
+            GatewayTable.EMPTY,
+            GatewayTable::version,
+            this::notifyListeners);
+    views =
+        new GossipedTable<>(
+            exchange,
+            new FetchViews(),
+            ViewTable.class,
+            ViewTable.EMPTY,
+            ViewTable::version,
+            () -> viewListenerExecutor.execute(() -> viewListeners.forEach(Runnable::run)));
     exchange.addReachabilityListener(this::handleReachabilityChange);
   }
 
@@ -200,16 +216,16 @@ final class GossipMembership implements Membership {
     return highestCommittedIndex.get();
   }
 
-  GatewayTable getGateways() {
-    return Objects.requireNonNull(gateways.get());
+  GossipedTable<GatewayTable> getGateways() {
+    return gateways;
   }
 
-  void offerGateways(GatewayTable table) {
-    GatewayTable previous =
-        gateways.getAndUpdate(current -> table.version() > current.version() ? table : current);
-    if (table.version() > previous.version()) {
-      notifyListeners();
-    }
+  GossipedTable<ViewTable> getViews() {
+    return views;
+  }
+
+  void addViewListener(Runnable listener) {
+    viewListeners.add(listener);
   }
 
   /** Sends this node's status if it is due. Called by one thread. */
@@ -223,7 +239,8 @@ final class GossipMembership implements Membership {
             isDraining(localNode),
             raft.leaderTerm(),
             hasLog,
-            getGateways().version(),
+            gateways.getVersion(),
+            views.getVersion(),
             raft.voters(),
             Set.copyOf(listConfiguredVoters()),
             usersOverLogBudget,
@@ -277,14 +294,8 @@ final class GossipMembership implements Membership {
         scheduleNotification();
       }
     }
-    if (status.role().gatewayVersion() > getGateways().version()
-        && !isFetchingGateways.getAndSet(true)) {
-      var _ =
-          exchange
-              .call(node, new FetchGateways(), GatewayTable.class, FETCH_TIMEOUT)
-              .thenAccept(this::offerGateways)
-              .whenComplete((_, _) -> isFetchingGateways.set(false));
-    }
+    gateways.observeVersion(node, status.role().gatewayVersion());
+    views.observeVersion(node, status.role().viewVersion());
   }
 
   private void handleReachabilityChange() {
@@ -303,7 +314,7 @@ final class GossipMembership implements Membership {
   }
 
   private Optional<GatewayTable.Assignment> findAssignment(String server) {
-    return Optional.ofNullable(getGateways().assignments().get(server));
+    return Optional.ofNullable(gateways.getTable().assignments().get(server));
   }
 
   /** Listeners take locks, for which the event loop and its heartbeats must not wait. */

@@ -36,6 +36,7 @@ record NodeStatus(
       long leaderTerm,
       boolean hasLog,
       long gatewayVersion,
+      long viewVersion,
       Set<String> activeVoters,
       Set<String> configuredVoters,
       Set<String> usersOverLogBudget,

@@ -151,9 +151,7 @@ final class ReplicatedQueryLog implements QueryLog {
     if (local.isPresent()) {
       return local.map(LoggedQuery::summary);
     }
-    checkAvailability();
-    return Optional.ofNullable(
-        batcher.commitCommand(new Command.Resubmit(idempotencyKey)).earlierQuery());
+    return Optional.ofNullable(commitOrRefuse(new Command.Resubmit(idempotencyKey)).earlierQuery());
   }
 
   @Override
@@ -210,6 +208,12 @@ final class ReplicatedQueryLog implements QueryLog {
 
   void close() {
     isClosed = true;
+  }
+
+  /** Blocks. After a refusal the command may still be applied. */
+  Command.Result commitOrRefuse(Command command) {
+    checkAvailability();
+    return batcher.commitCommand(command);
   }
 
   private void checkAvailability() {

@@ -1,0 +1,71 @@
+package io.crosswind.server.cluster;
+
+import io.crosswind.server.exchange.Exchange;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToLongFunction;
+
+/**
+ * A node's copy of a versioned part of the replicated state. Nodes announce their versions in their
+ * status, and one with an older version fetches the newer one. Thread-safe.
+ */
+final class GossipedTable<T> {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Exchange exchange;
+  private final Object request;
+  private final Class<T> type;
+  private final ToLongFunction<T> versionReader;
+  private final Runnable onChange;
+  private final AtomicReference<T> current;
+  private final Set<String> fetchedNodes = ConcurrentHashMap.newKeySet();
+
+  /** {@code request} is a message whose class identifies this table. */
+  GossipedTable(
+      Exchange exchange,
+      Object request,
+      Class<T> type,
+      T initial,
+      ToLongFunction<T> versionReader,
+      Runnable onChange) {
+    this.exchange = exchange;
+    this.request = request;
+    this.type = type;
+    this.versionReader = versionReader;
+    this.onChange = onChange;
+    current = new AtomicReference<>(initial);
+    exchange.registerCallHandler(request.getClass(), (_, _) -> getTable());
+  }
+
+  T getTable() {
+    return Objects.requireNonNull(current.get());
+  }
+
+  long getVersion() {
+    return versionReader.applyAsLong(getTable());
+  }
+
+  /** Keeps {@code table} if it is newer. */
+  void offerTable(T table) {
+    long version = versionReader.applyAsLong(table);
+    T previous =
+        current.getAndUpdate(held -> version > versionReader.applyAsLong(held) ? table : held);
+    if (version > versionReader.applyAsLong(previous)) {
+      onChange.run();
+    }
+  }
+
+  /** Does not block. One fetch from each node runs at a time, so a paused node delays no other. */
+  void observeVersion(String node, long version) {
+    if (version > getVersion() && fetchedNodes.add(node)) {
+      var _ =
+          exchange
+              .call(node, request, type, FETCH_TIMEOUT)
+              .thenAccept(this::offerTable)
+              .whenComplete((_, _) -> fetchedNodes.remove(node));
+    }
+  }
+}
