@@ -1,6 +1,6 @@
 // Each succeeded query's actual time divided by its estimate, over time, on a logarithmic axis.
 
-import { createSvg, formatDuration, replaceContent } from "./dom.js";
+import { createSvg, formatDuration, updateContent } from "./dom.js";
 
 const PLOT = { left: 38, right: 412, middle: 102, pixelsPerDoubling: 30 };
 const MAX_DOUBLING_COUNT = 3;
@@ -32,6 +32,7 @@ export function renderAccuracy(allQueries, selectQuery) {
         cx: PLOT.left + 4 + ((width - 8) * (times[index] - start)) / Math.max(1, end - start),
         cy: getY(Math.max(1, query.actual_ms) / Math.max(1, query.estimated_ms)),
         r: 2.5,
+        "data-key": query.id,
         class: `mark ${getRelativeError(query) <= TOLERANCE ? "good" : "warning"}`,
         onSelect: () => selectQuery(query.id),
       },
@@ -42,10 +43,10 @@ export function renderAccuracy(allQueries, selectQuery) {
     createSvg("text", { x: PLOT.left + 32 + index * (width - 64), y: 212 }, new Date(time).toLocaleTimeString()),
   );
   const band = { x: PLOT.left, y: bandTop, width, height: bandBottom - bandTop, class: "band" };
-  replaceContent("accuracy", createSvg("rect", band), axes, points, timeLabels);
+  updateContent("accuracy", createSvg("rect", band), axes, points, timeLabels);
   const errors = queries.map(getRelativeError).sort((left, right) => left - right);
   const medianPercent = Math.round(100 * errors[Math.floor(errors.length / 2)]);
-  replaceContent(
+  updateContent(
     "accuracy-summary",
     queries.length > 0
       ? `Median error ${medianPercent}% over ${queries.length} queries. The band is ±30%.`

@@ -1,13 +1,52 @@
 // Requests to the node that served this page.
 
-export async function fetchJson(path, options = {}) {
-  // location.origin drops any credentials in the page's URL, which fetch would refuse.
-  const response = await fetch(new URL(path, location.origin), options);
-  const body = await response.json();
+const REQUEST_TIMEOUT_MS = 5000;
+const RETRY_DELAY_MS = 500;
+const MAX_RETRY_MS = 60000;
+
+/** A response with an error status. `details` is the error object of its body. */
+export class ApiError extends Error {
+  constructor(status, details) {
+    super(formatError(details));
+    Object.assign(this, { status, details });
+  }
+}
+
+/** Throws an ApiError, or a plain Error if the node did not answer within `timeoutMs`. */
+export async function fetchJson(path, options = {}, timeoutMs = REQUEST_TIMEOUT_MS) {
+  let response, body;
+  try {
+    // location.origin drops any credentials in the page's URL, which fetch would refuse.
+    response = await fetch(new URL(path, location.origin), { ...options, signal: AbortSignal.timeout(timeoutMs) });
+    body = await response.json();
+  } catch (cause) {
+    throw new Error(`No answer from ${location.host}.`, { cause });
+  }
   if (!response.ok) {
-    throw new Error(formatError(body.error));
+    throw new ApiError(response.status, body.error);
   }
   return body;
+}
+
+/** Returns whether the same request may succeed soon. */
+export function isTransient(error) {
+  return !(error instanceof ApiError) || error.status === 503;
+}
+
+/** Repeats an idempotent request after transient errors, each of which `onRetry` receives. */
+export async function retryRequest(sendRequest, onRetry) {
+  const startMs = performance.now();
+  while (true) {
+    try {
+      return await sendRequest();
+    } catch (error) {
+      if (!isTransient(error) || performance.now() - startMs > MAX_RETRY_MS) {
+        throw error;
+      }
+      onRetry(error);
+      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+    }
+  }
 }
 
 export function getQueryPath(id) {
@@ -18,10 +57,6 @@ export function isFinal(query) {
   return query.state !== "queued" && query.state !== "running";
 }
 
-export function getElapsedMs(query) {
-  return query.actual_ms ?? Math.max(0, Date.now() - Date.parse(query.submitted_at));
-}
-
 export function formatError(error) {
-  return `${error.message} (${error.sqlstate})${error.hint ? ` ${error.hint}` : ""}`;
+  return [`${error.message} (${error.sqlstate})`, error.detail, error.hint].filter(Boolean).join("\n");
 }

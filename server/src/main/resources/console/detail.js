@@ -1,7 +1,7 @@
 // One query: where its time went, its stage timeline and its plan switches.
 
-import { formatError, getElapsedMs } from "./api.js";
-import { createHtml, createRow, formatCount, formatDuration, replaceContent } from "./dom.js";
+import { formatError, isFinal } from "./api.js";
+import { createHtml, createRow, formatCount, formatDuration, updateContent } from "./dom.js";
 
 const CAUSE_LABELS = {
   queue: "waiting for a slot",
@@ -10,10 +10,37 @@ const CAUSE_LABELS = {
   node: "Crosswind node",
   planning: "planning",
   replaced: "replaced plans",
+  pending: "not yet reported",
   delivery: "saving or sending the result",
 };
+const OPTIONAL_CAUSES = ["replaced", "pending"];
 
-let selectedStageId = null;
+/** Stage numbers repeat in every query, so the selection names both. */
+let selectedStageKey = null;
+
+function getStageKey(query, stage) {
+  return `${query.id}/${stage.id}`;
+}
+
+function getRegion(site, cluster) {
+  return (cluster.nodes.find((node) => node.id === site) ?? cluster.servers.find((server) => server.name === site))?.region;
+}
+
+/** Names the slowest link on the way through `sites`. */
+function describeRoute(sites, cluster) {
+  const regions = [...new Set(sites.map((site) => getRegion(site, cluster)).filter(Boolean))];
+  if (regions.length < 2) {
+    return regions.length === 1 ? `within ${regions[0]}` : "";
+  }
+  const getBandwidth = ([from, to]) => findLink(from, to, cluster)?.mbit_s ?? Infinity;
+  const hops = regions.slice(1).map((to, index) => [regions[index], to]);
+  const [from, to] = hops.reduce((left, right) => (getBandwidth(right) < getBandwidth(left) ? right : left));
+  return `between ${from} and ${to}`;
+}
+
+function findLink(fromRegion, toRegion, cluster) {
+  return cluster.links.find((link) => link.from_region === fromRegion && link.to_region === toRegion);
+}
 
 /** Returns a stage's time as consecutive segments. */
 function listSegments(stage) {
@@ -47,11 +74,9 @@ function findCriticalPath(stages) {
 
 /** Returns when the stages were sent: the earliest start, less the way to that stage's node. */
 function estimateDispatchMs(query, cluster) {
-  const getRegion = (nodeId) => cluster.nodes.find((node) => node.id === nodeId)?.region;
   const getOneWayMs = (stage) => {
-    const [from, to] = [getRegion(query.node), getRegion(stage.node)];
-    const link = cluster.links.find((link) => link.from_region === from && link.to_region === to);
-    return from === to ? 0 : (link?.rtt_ms ?? 0) / 2;
+    const [from, to] = [getRegion(query.node, cluster), getRegion(stage.node, cluster)];
+    return from === to ? 0 : (findLink(from, to, cluster)?.rtt_ms ?? 0) / 2;
   };
   return Math.max(0, Math.min(...query.stages.map((stage) => stage.start_ms - getOneWayMs(stage))));
 }
@@ -60,33 +85,36 @@ function estimateDispatchMs(query, cluster) {
  * Sums the critical path by cause. Where a stage overlaps its input, the input's time counts. A gap
  * before a stage is the time of a replaced plan up to the switch, and then network time.
  */
-function attributeTime(path, switches, dispatchMs, elapsedMs) {
+function attributeTime(query, cluster, path, elapsedMs) {
   const totals = new Map(Object.keys(CAUSE_LABELS).map((cause) => [cause, { cause, totalMs: 0, longestMs: 0 }]));
   let coveredMs = 0;
-  const addInterval = (cause, endMs, site) => {
+  const addInterval = (cause, endMs, location) => {
     const durationMs = Math.max(0, Math.min(endMs, elapsedMs) - coveredMs);
     const total = totals.get(cause);
     total.totalMs += durationMs;
     if (durationMs > total.longestMs) {
-      Object.assign(total, { longestMs: durationMs, site });
+      Object.assign(total, { longestMs: durationMs, location });
     }
     coveredMs += durationMs;
   };
-  addInterval("planning", dispatchMs);
-  for (const segment of path.toReversed().flatMap(listSegments)) {
-    const lastSwitch = switches.findLast((planSwitch) => planSwitch.at_ms <= segment.stage.start_ms);
-    addInterval("replaced", lastSwitch?.at_ms ?? 0);
-    addInterval("network", segment.startMs, segment.stage.site);
-    addInterval(segment.cause, segment.endMs, segment.stage.site);
-  }
-  addInterval("delivery", elapsedMs);
+  addInterval("planning", estimateDispatchMs(query, cluster));
+  path.toReversed().forEach((stage, index, stages) => {
+    const [senderNode, receiverNode] = [stages[index - 1]?.node ?? query.node, stages[index + 1]?.node ?? query.node];
+    addInterval("replaced", query.switches.findLast((planSwitch) => planSwitch.at_ms <= stage.start_ms)?.at_ms ?? 0);
+    addInterval("network", stage.start_ms, describeRoute([senderNode, stage.node], cluster));
+    for (const { cause, endMs } of listSegments(stage)) {
+      const route = [stage.site, stage.node, receiverNode];
+      addInterval(cause, endMs, cause === "network" ? describeRoute(route, cluster) : `at ${stage.site}`);
+    }
+  });
+  addInterval(isFinal(query) ? "delivery" : "pending", elapsedMs);
   return [...totals.values()];
 }
 
 function createVerdict(totals, elapsedMs) {
   const largest = totals.reduce((left, right) => (right.totalMs > left.totalMs ? right : left));
   const percent = Math.round((100 * largest.totalMs) / elapsedMs);
-  const location = largest.site ? `, mostly ${largest.cause === "network" ? "to and from" : "at"} ${largest.site}` : "";
+  const location = largest.location ? `, mostly ${largest.location}` : "";
   return [
     createHtml("p", { class: "verdict" }, `${percent}% of the time: ${CAUSE_LABELS[largest.cause]}${location}`),
     createHtml(
@@ -98,7 +126,7 @@ function createVerdict(totals, elapsedMs) {
       "p",
       { class: "legend" },
       "Critical path (bold stages):",
-      totals.filter((total) => total.cause !== "replaced" || total.totalMs > 0).flatMap((total) => [
+      totals.filter((total) => !OPTIONAL_CAUSES.includes(total.cause) || total.totalMs > 0).flatMap((total) => [
         createHtml("span", { class: `swatch ${total.cause}` }),
         `${CAUSE_LABELS[total.cause]} ${formatDuration(total.totalMs)}`,
       ]),
@@ -138,12 +166,13 @@ function createStageRows(query, cluster, path, elapsedMs) {
     const classes = {
       critical: path.includes(stage),
       abandoned: !stage.is_in_final_plan,
-      selected: stage.id === selectedStageId,
+      selected: getStageKey(query, stage) === selectedStageKey,
     };
     return createRow("td", cells, {
       class: Object.keys(classes).filter((name) => classes[name]).join(" "),
+      "data-key": getStageKey(query, stage),
       onSelect: () => {
-        selectedStageId = stage.id === selectedStageId ? null : stage.id;
+        selectedStageKey = classes.selected ? null : getStageKey(query, stage);
         renderDetail(query, cluster);
       },
     });
@@ -156,16 +185,22 @@ function describeSwitch(planSwitch) {
   return `Plan switch at ${formatDuration(planSwitch.at_ms)}: ${planSwitch.reason}. Predicted gain ${gain}.`;
 }
 
+/** Shows `message` instead of a query. */
+export function clearDetail(message) {
+  ["detail-id", "verdict", "detail-error", "switches", "stages"].forEach((id) => updateContent(id));
+  updateContent("detail-sql", message);
+}
+
 export function renderDetail(query, cluster) {
-  const elapsedMs = Math.max(1, getElapsedMs(query));
+  const elapsedMs = Math.max(1, query.elapsed_ms);
   const path = findCriticalPath(query.stages);
-  const totals = attributeTime(path, query.switches, estimateDispatchMs(query, cluster), elapsedMs);
+  const totals = attributeTime(query, cluster, path, elapsedMs);
   const times = `${formatDuration(elapsedMs)}, estimated ${formatDuration(query.estimated_ms)}`;
-  const selectedStage = query.stages.find((stage) => stage.id === selectedStageId);
-  replaceContent("detail-id", `${query.id} · ${query.user} · ${query.state} · ${times}`);
-  replaceContent("verdict", path.length > 0 ? createVerdict(totals, elapsedMs) : []);
-  replaceContent("detail-error", query.error ? formatError(query.error) : "");
-  replaceContent("switches", query.switches.map((planSwitch) => createHtml("li", {}, describeSwitch(planSwitch))));
-  replaceContent("stages", createStageRows(query, cluster, path, elapsedMs));
-  replaceContent("detail-sql", selectedStage ? `-- stage ${selectedStage.id}\n${selectedStage.sql}` : query.sql);
+  const selectedStage = query.stages.find((stage) => getStageKey(query, stage) === selectedStageKey);
+  updateContent("detail-id", `${query.id} · ${query.user} · ${query.state} · ${times}`);
+  updateContent("verdict", path.length > 0 ? createVerdict(totals, elapsedMs) : []);
+  updateContent("detail-error", query.error ? formatError(query.error) : "");
+  updateContent("switches", query.switches.map((planSwitch) => createHtml("li", {}, describeSwitch(planSwitch))));
+  updateContent("stages", createStageRows(query, cluster, path, elapsedMs));
+  updateContent("detail-sql", selectedStage ? `-- stage ${selectedStage.id}\n${selectedStage.sql}` : query.sql);
 }

@@ -1,69 +1,104 @@
-// The SQL box: submits a query, follows its progress and shows the first rows of its result.
+// The SQL box: submits a query, and shows the progress of the selected one and cancels it.
 
-import { fetchJson, formatError, getQueryPath, isFinal } from "./api.js";
-import { createHtml, createRow, formatCount, formatDuration, replaceContent } from "./dom.js";
+import { fetchJson, formatError, getQueryPath, isFinal, retryRequest } from "./api.js";
+import { createHtml, formatCount, formatDuration, updateContent } from "./dom.js";
 
-const MAX_SHOWN_ROW_COUNT = 500;
-const POLL_WAIT_MS = 250;
+/** A submission may wait for analysis, planning and a new leader. */
+const SUBMIT_TIMEOUT_MS = 60000;
 
 const [sqlBox, runButton, cancelButton, progressBar] = ["sql", "run", "cancel", "progress"].map((id) =>
   document.getElementById(id),
 );
 
+/** The text that a saved query also holds. Any other text is a draft, which a selection keeps. */
+let savedSql = "";
+let selectedId = null;
+
 function showStatus(text, className = "") {
-  replaceContent("run-status", createHtml("span", { class: className }, text));
+  updateContent("run-status", createHtml("span", { class: className }, text));
 }
 
-function showRows(page) {
-  const createCell = (value) => createHtml("td", { class: value === null ? "null" : "" }, value ?? "NULL");
-  const rows = page.rows.slice(0, MAX_SHOWN_ROW_COUNT).map((row) => createRow("td", row.map(createCell)));
-  replaceContent("result", createRow("th", page.columns.map((column) => column.name)), rows);
-  return rows.length;
+function showRetry(error) {
+  showStatus(`${error.message} Retrying.`, "error");
 }
 
-async function waitForQuery(id) {
-  const startMs = performance.now();
-  while (true) {
-    const query = await fetchJson(`${getQueryPath(id)}?wait_ms=${POLL_WAIT_MS}`);
-    if (isFinal(query)) {
-      return query;
-    }
-    const elapsedMs = performance.now() - startMs;
-    progressBar.value = Math.min(0.95, elapsedMs / Math.max(1, query.estimated_ms));
-    showStatus(`${query.state}: ${formatDuration(elapsedMs)} of about ${formatDuration(query.estimated_ms)}`);
+/** Shows the error's line and column, and moves the caret there. `position` counts code points from 1. */
+function showSubmissionError(error, sql) {
+  const position = error.details?.position;
+  if (!position) {
+    showStatus(error.message, "error");
+    return;
+  }
+  const prefix = [...sql].slice(0, position - 1).join("");
+  const lines = prefix.split("\n");
+  showStatus(`Line ${lines.length}, column ${[...lines.at(-1)].length + 1}: ${error.message}`, "error");
+  if (sqlBox.value === sql) {
+    sqlBox.focus();
+    sqlBox.setSelectionRange(prefix.length, prefix.length);
   }
 }
 
-async function runQuery(selectQuery) {
-  const { id } = await fetchJson("/v1/queries", {
+async function submitQuery(selectQuery) {
+  const sql = sqlBox.value;
+  // crypto.randomUUID exists only over HTTPS and on localhost.
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const request = {
     method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify({ sql: sqlBox.value }),
-  });
-  cancelButton.onclick = () =>
-    fetchJson(getQueryPath(id), { method: "DELETE" }).catch((error) => showStatus(error.message, "error"));
-  cancelButton.disabled = false;
-  selectQuery(id);
-  const query = await waitForQuery(id);
-  if (query.state !== "succeeded") {
-    throw new Error(query.error ? formatError(query.error) : query.state);
+    headers: { "Content-Type": "application/json", "Idempotency-Key": key },
+    body: JSON.stringify({ sql }),
+  };
+  selectQuery("");
+  showStatus("submitting");
+  runButton.disabled = true;
+  try {
+    const { id } = await retryRequest(() => fetchJson("/v1/queries", request, SUBMIT_TIMEOUT_MS), showRetry);
+    savedSql = sql;
+    selectQuery(id);
+  } catch (error) {
+    showSubmissionError(error, sql);
   }
-  const shownCount = showRows(await fetchJson(`${getQueryPath(id)}/results`));
-  const truncation = shownCount < query.row_count ? `; the first ${shownCount} are shown` : "";
-  progressBar.value = 1;
-  showStatus(`${formatCount(query.row_count)} rows in ${formatDuration(query.actual_ms)}${truncation}`);
+  runButton.disabled = false;
+}
+
+function cancelQuery() {
+  const path = getQueryPath(selectedId);
+  retryRequest(() => fetchJson(path, { method: "DELETE" }), showRetry).catch((error) => showStatus(error.message, "error"));
+}
+
+/** Shows the state of the selected query, which is null if there is none. */
+export function showQueryInEditor(query) {
+  const isNewSelection = (query?.id ?? null) !== selectedId;
+  selectedId = query?.id ?? null;
+  cancelButton.disabled = !query || isFinal(query);
+  if (!query) {
+    progressBar.value = 0;
+    if (location.hash || (isNewSelection && !runButton.disabled)) {
+      showStatus("");
+    }
+    return;
+  }
+  if (isNewSelection && [savedSql, ""].includes(sqlBox.value)) {
+    sqlBox.value = query.sql;
+    savedSql = sqlBox.value;
+  }
+  progressBar.value = isFinal(query) ? 1 : Math.min(0.95, query.elapsed_ms / Math.max(1, query.estimated_ms));
+  if (!isFinal(query)) {
+    showStatus(`${query.state}: ${formatDuration(query.elapsed_ms)} of about ${formatDuration(query.estimated_ms)}`);
+  } else if (query.error) {
+    showStatus(formatError(query.error), "error");
+  } else {
+    showStatus(`${formatCount(query.row_count)} rows in ${formatDuration(query.actual_ms)}`);
+  }
+}
+
+export function insertSql(text) {
+  sqlBox.setRangeText(text, sqlBox.selectionStart, sqlBox.selectionEnd, "end");
+  sqlBox.focus();
 }
 
 export function initializeEditor(selectQuery) {
-  runButton.addEventListener("click", async () => {
-    runButton.disabled = true;
-    progressBar.value = 0;
-    replaceContent("result");
-    showStatus("submitting");
-    await runQuery(selectQuery).catch((error) => showStatus(error.message, "error"));
-    runButton.disabled = false;
-    cancelButton.disabled = true;
-  });
+  runButton.addEventListener("click", () => submitQuery(selectQuery));
+  cancelButton.addEventListener("click", cancelQuery);
   sqlBox.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
       runButton.click();

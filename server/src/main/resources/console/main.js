@@ -1,32 +1,39 @@
 // Polls the node and keeps the panels current. The URL's fragment is the selected query's ID.
 
 import { renderAccuracy } from "./accuracy.js";
-import { fetchJson, getElapsedMs, getQueryPath, isFinal } from "./api.js";
-import { renderDetail } from "./detail.js";
-import { createHtml, createRow, formatCount, formatDuration, replaceContent } from "./dom.js";
-import { initializeEditor } from "./editor.js";
+import { fetchJson, getQueryPath, isFinal, isTransient } from "./api.js";
+import { clearDetail, renderDetail } from "./detail.js";
+import { createHtml, createRow, formatCount, formatDuration, updateContent } from "./dom.js";
+import { initializeEditor, showQueryInEditor } from "./editor.js";
 import { renderMap } from "./map.js";
+import { showResultOf } from "./result.js";
+import { initializeTables } from "./tables.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+const QUERY_WAIT_MS = 400;
 const LISTED_QUERY_COUNT = 200;
 
-/** By panel, the data that it shows. Unchanged data is not drawn again, which keeps selections. */
-const renderedData = new Map();
-let finalQueryId = null;
+let cluster = { nodes: [], servers: [], links: [] };
+let queries = [];
+let isPointerDown = false;
 
-function renderIfChanged(panel, data, render) {
-  const text = JSON.stringify(data);
-  if (renderedData.get(panel) !== text) {
-    renderedData.set(panel, text);
-    render();
-  }
+/** Counts selections, so that a late answer about an earlier one is dropped. */
+let selectionCount = 0;
+
+function getSelectedId() {
+  return location.hash.slice(1);
 }
 
 function selectQuery(id) {
   location.hash = id;
 }
 
-function renderQueries(queries, selectedId) {
+function sleep(milliseconds) {
+  return new Promise((resolve) => setTimeout(resolve, milliseconds));
+}
+
+function renderQueries() {
+  const createOptionalCell = (content) => createHtml("td", { class: "optional" }, content);
   const rows = queries
     .toSorted((left, right) => isFinal(left) - isFinal(right))
     .map((query) =>
@@ -36,58 +43,95 @@ function renderQueries(queries, selectedId) {
           new Date(query.submitted_at).toLocaleTimeString(),
           query.user,
           createHtml("span", { class: query.state }, query.state),
-          formatDuration(query.estimated_ms),
-          formatDuration(getElapsedMs(query)),
-          formatCount(query.row_count),
-          query.plan_switches,
+          createOptionalCell(formatDuration(query.estimated_ms)),
+          formatDuration(query.elapsed_ms),
+          createOptionalCell(formatCount(query.row_count)),
+          createOptionalCell(query.plan_switches),
           createHtml("td", { class: "code" }, query.sql.slice(0, 300)),
         ],
-        { class: query.id === selectedId ? "selected" : "", onSelect: () => selectQuery(query.id) },
+        { "data-key": query.id, class: query.id === getSelectedId() ? "selected" : "", onSelect: () => selectQuery(query.id) },
       ),
     );
   const header = ["Submitted", "User", "State", "Estimated", "Actual", "Rows", "Switches", "SQL"];
-  replaceContent("queries", createRow("th", header), rows);
+  updateContent("queries", createRow("th", header), rows);
   renderAccuracy(queries, selectQuery);
 }
 
-function renderCluster(cluster) {
+function renderCluster() {
   const aliveCount = cluster.nodes.filter((node) => node.state === "alive").length;
   const reachableCount = cluster.servers.filter((server) => server.is_reachable).length;
-  replaceContent(
+  updateContent(
     "cluster-summary",
     `${aliveCount} of ${cluster.nodes.length} nodes up · ${reachableCount} of ${cluster.servers.length} source servers reachable`,
   );
   renderMap(cluster);
 }
 
-async function refreshPanels() {
+async function refreshOverview() {
+  let problem = "";
   try {
-    const [cluster, { queries }] = await Promise.all([
-      fetchJson("/v1/cluster"),
-      fetchJson(`/v1/queries?limit=${LISTED_QUERY_COUNT}`),
-    ]);
-    renderCluster(cluster);
-    const selectedId = location.hash.slice(1) || queries[0]?.id;
-    const elapsedTimes = queries.map(getElapsedMs);
-    renderIfChanged("queries", [queries, elapsedTimes, selectedId], () => renderQueries(queries, selectedId));
-    if (selectedId && selectedId !== finalQueryId) {
-      const query = await fetchJson(getQueryPath(selectedId));
-      finalQueryId = isFinal(query) ? query.id : null;
-      renderDetail(query, cluster);
+    cluster = await fetchJson("/v1/cluster");
+    renderCluster();
+    ({ queries } = await fetchJson(`/v1/queries?limit=${LISTED_QUERY_COUNT}`));
+    // A row that moved between press and release would lose the click.
+    if (!isPointerDown) {
+      renderQueries();
     }
-    replaceContent("connection-error");
   } catch (error) {
-    replaceContent("connection-error", error.message);
+    problem = `${error.message} This page is out of date; retrying.`;
+    if (!error.status) {
+      updateContent("cluster-summary");
+    }
+  }
+  updateContent("connection-error", problem);
+  document.querySelector("main").classList.toggle("offline", problem !== "");
+}
+
+/** Shows `query` in every panel that concerns the selection, or clears them if it is null. */
+function showSelection(query, emptyMessage) {
+  showQueryInEditor(query);
+  showResultOf(query);
+  if (query) {
+    renderDetail(query, cluster);
+  } else {
+    clearDetail(emptyMessage);
   }
 }
 
-async function pollNode() {
-  if (!document.hidden) {
-    await refreshPanels();
+/** Follows the selected query until it is final or another is selected. */
+async function followSelection() {
+  const [id, selection] = [getSelectedId(), ++selectionCount];
+  renderQueries();
+  showSelection(null, id ? "Loading." : "Run a query, or select one from the list.");
+  for (let waitMs = 0; id && selection === selectionCount; waitMs = QUERY_WAIT_MS) {
+    try {
+      const query = await fetchJson(`${getQueryPath(id)}?wait_ms=${waitMs}`);
+      if (selection === selectionCount) {
+        showSelection(query);
+      }
+      if (isFinal(query)) {
+        return;
+      }
+    } catch (error) {
+      if (!isTransient(error) && selection === selectionCount) {
+        showSelection(null, error.status === 404 ? `Query ${id} does not exist, has expired, or belongs to another user.` : error.message);
+        return;
+      }
+      await sleep(REFRESH_INTERVAL_MS);
+    }
   }
-  setTimeout(pollNode, REFRESH_INTERVAL_MS);
 }
 
 initializeEditor(selectQuery);
-addEventListener("hashchange", refreshPanels);
-pollNode();
+initializeTables();
+addEventListener("pointerdown", () => (isPointerDown = true));
+["pointerup", "pointercancel", "contextmenu", "blur"].forEach((type) => addEventListener(type, () => (isPointerDown = false)));
+addEventListener("hashchange", followSelection);
+await refreshOverview();
+followSelection();
+while (true) {
+  await sleep(REFRESH_INTERVAL_MS);
+  if (!document.hidden) {
+    await refreshOverview();
+  }
+}

@@ -1,6 +1,6 @@
 // The map of regions, the links between them and the load of their source servers.
 
-import { createSvg, formatCount, replaceContent } from "./dom.js";
+import { createHtml, createRow, createSvg, formatCount, formatDuration, updateContent } from "./dom.js";
 
 const CENTER = { x: 320, y: 212 };
 const RADIUS = { x: 255, y: 165 };
@@ -8,16 +8,24 @@ const REGION_WIDTH = 116;
 const SERVERS_PER_ROW = 8;
 const SERVER_PITCH = 13;
 const MAX_LABELED_LINK_COUNT = 15;
-const RTT_NOISE_MS = 5;
 
-/** By region pair, the best round trip and bandwidth seen so far. */
-const bestLinks = new Map();
+/** The values at which a measurement is a warning, and bad. They depend on nothing else. */
+const THRESHOLDS = { slowdown: [1.5, 3], rttMs: [250, 400], mbitS: [20, 5], lossRate: [0.01, 0.03] };
+const SEVERITIES = ["good", "warning", "bad"];
 
-function classifySlowdown(slowdown) {
-  if (slowdown >= 3) {
-    return "bad";
-  }
-  return slowdown >= 1.5 ? "warning" : "good";
+/** Bandwidth is measured by transfers, so that of an idle link grows old. */
+const MAX_FRESH_AGE_MS = 30000;
+
+function getSeverity(value, [warning, bad]) {
+  return [warning, bad].filter((threshold) => (bad > warning ? value >= threshold : value <= threshold)).length;
+}
+
+function classifyServer(server) {
+  return server.is_reachable ? SEVERITIES[getSeverity(server.slowdown, THRESHOLDS.slowdown)] : "down";
+}
+
+function describeLoad(server) {
+  return server.is_reachable ? `${server.slowdown.toFixed(1)}× slower than idle` : "unreachable";
 }
 
 /** Merges the two directions of each link into their worse values. */
@@ -28,49 +36,55 @@ function mergeLinks(links) {
     const key = JSON.stringify(regions);
     const other = linksByPair.get(key) ?? link;
     linksByPair.set(key, {
-      key,
       regions,
       rtt_ms: Math.max(link.rtt_ms, other.rtt_ms),
       mbit_s: Math.min(link.mbit_s, other.mbit_s),
+      loss_rate: Math.max(link.loss_rate, other.loss_rate),
+      bandwidth_age_ms: (link.mbit_s <= other.mbit_s ? link : other).bandwidth_age_ms,
     });
   }
   return [...linksByPair.values()];
 }
 
-/** Compares a link with its own best values, and with the median bandwidth of all links. */
-function classifyLink(link, medianBandwidth) {
+function isStale(link) {
+  return link.bandwidth_age_ms > MAX_FRESH_AGE_MS;
+}
+
+function classifyLink(link) {
   if (link.mbit_s === 0) {
     return "down";
   }
-  const previous = bestLinks.get(link.key) ?? link;
-  const best = {
-    rtt_ms: Math.min(previous.rtt_ms, link.rtt_ms),
-    mbit_s: Math.max(previous.mbit_s, link.mbit_s),
-  };
-  bestLinks.set(link.key, best);
-  const bandwidthRatio = Math.max(best.mbit_s, medianBandwidth) / link.mbit_s;
-  return classifySlowdown(Math.max(bandwidthRatio, link.rtt_ms / (best.rtt_ms + RTT_NOISE_MS)));
+  const severity = Math.max(
+    getSeverity(link.rtt_ms, THRESHOLDS.rttMs),
+    getSeverity(link.loss_rate, THRESHOLDS.lossRate),
+    isStale(link) ? 0 : getSeverity(link.mbit_s, THRESHOLDS.mbitS),
+  );
+  return severity === 0 && isStale(link) ? "stale" : SEVERITIES[severity];
 }
 
-function drawLink(link, positions, medianBandwidth) {
+function listLinkLabels(link) {
+  if (link.mbit_s === 0) {
+    return ["down"];
+  }
+  const labels = [`${formatCount(link.rtt_ms)} ms`, `${link.mbit_s.toFixed(link.mbit_s < 10 ? 1 : 0)} Mbit/s`];
+  return isStale(link) ? [...labels, `${formatDuration(link.bandwidth_age_ms)} ago`] : labels;
+}
+
+function drawLink(link, positions) {
   const [from, to] = link.regions.map((region) => positions.get(region));
-  const labels =
-    link.mbit_s === 0
-      ? ["down"]
-      : [`${formatCount(link.rtt_ms)} ms`, `${link.mbit_s.toFixed(link.mbit_s < 10 ? 1 : 0)} Mbit/s`];
-  const line = { x1: from.x, y1: from.y, x2: to.x, y2: to.y, class: `link ${classifyLink(link, medianBandwidth)}` };
+  const labels = listLinkLabels(link);
+  const line = { x1: from.x, y1: from.y, x2: to.x, y2: to.y, class: `link ${classifyLink(link)}` };
   const [x, y] = [(from.x + to.x) / 2, (from.y + to.y) / 2];
   return {
     line: createSvg("line", line, createSvg("title", {}, `${link.regions.join(" ↔ ")}: ${labels.join(", ")}`)),
     label: [
-      createSvg("rect", { x: x - 25, y: y - 12, width: 50, height: 24, fill: "white" }),
+      createSvg("rect", { x: x - 25, y: y - 12, width: 50, height: 2 + 11 * labels.length, fill: "white" }),
       ...labels.map((text, index) => createSvg("text", { x, y: y - 2 + 11 * index, class: "link-label" }, text)),
     ],
   };
 }
 
 function drawServer(server, index) {
-  const load = server.is_reachable ? `${server.slowdown.toFixed(1)}× slower than idle` : "unreachable";
   return createSvg(
     "rect",
     {
@@ -79,9 +93,9 @@ function drawServer(server, index) {
       width: SERVER_PITCH - 2,
       height: SERVER_PITCH - 2,
       rx: 2,
-      class: `mark ${server.is_reachable ? classifySlowdown(server.slowdown) : "down"}`,
+      class: `mark ${classifyServer(server)}`,
     },
-    createSvg("title", {}, `${server.name}: ${load}, ${server.running} running, ${server.queued} queued`),
+    createSvg("title", {}, `${server.name}: ${describeLoad(server)}, ${server.running} running, ${server.queued} queued`),
   );
 }
 
@@ -105,6 +119,25 @@ function drawRegion(region, position, cluster) {
   );
 }
 
+/** The same facts as the map's tooltips, for the keyboard and for screen readers. */
+function renderTables(servers, links) {
+  const createName = (name, severity) => [createHtml("span", { class: `swatch ${severity}` }), name];
+  updateContent(
+    "servers",
+    createRow("th", ["Server", "Region", "Load", "Running", "Queued"]),
+    servers.map((server) =>
+      createRow("td", [createName(server.name, classifyServer(server)), server.region, describeLoad(server), server.running, server.queued]),
+    ),
+  );
+  updateContent(
+    "links",
+    createRow("th", ["Link", "Round trip, bandwidth", "Loss"]),
+    links.map((link) =>
+      createRow("td", [createName(link.regions.join(" ↔ "), classifyLink(link)), listLinkLabels(link).join(", "), `${(100 * link.loss_rate).toFixed(1)}%`]),
+    ),
+  );
+}
+
 export function renderMap(cluster) {
   const links = mergeLinks(cluster.links);
   const regions = [
@@ -121,9 +154,9 @@ export function renderMap(cluster) {
       return [region, { x, y: CENTER.y - scale * RADIUS.y * Math.cos(angle) }];
     }),
   );
-  const bandwidths = links.map((link) => link.mbit_s).sort((left, right) => left - right);
-  const shapes = links.map((link) => drawLink(link, positions, bandwidths[Math.floor(links.length / 2)]));
-  replaceContent(
+  const shapes = links.map((link) => drawLink(link, positions));
+  renderTables(cluster.servers, links);
+  updateContent(
     "map",
     shapes.map((shape) => shape.line),
     links.length <= MAX_LABELED_LINK_COUNT ? shapes.flatMap((shape) => shape.label) : [],

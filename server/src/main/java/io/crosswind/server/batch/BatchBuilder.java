@@ -59,7 +59,7 @@ public final class BatchBuilder {
     int start = offsets[column][rowCount];
     if (start + length > bytes[column].length) {
       bytes[column] =
-          Arrays.copyOf(bytes[column], Math.max(start + length, 2 * bytes[column].length));
+          LargeArrays.copyBytes(bytes[column], Math.max(start + length, 2 * bytes[column].length));
     }
     offsets[column][rowCount + 1] =
         ShortCopies.appendBytes(source, offset, length, bytes[column], start);
@@ -114,14 +114,23 @@ public final class BatchBuilder {
     for (int column = 0; column < bytes.length; column++) {
       columns.add(
           new TextColumn(
-              Arrays.copyOf(bytes[column], offsets[column][rowCount]),
-              Arrays.copyOf(offsets[column], rowCount + 1),
-              nulls[column]));
+              takeBytes(column), Arrays.copyOf(offsets[column], rowCount + 1), nulls[column]));
       nulls[column] = new BitSet();
     }
     Batch batch = new Batch(rowCount, columns);
     rowCount = 0;
     byteCount = 0;
     output.accept(batch);
+  }
+
+  /** Hands over an array that one wide value fills, instead of keeping it beside a copy. */
+  private byte[] takeBytes(int column) {
+    byte[] values = bytes[column];
+    int length = offsets[column][rowCount];
+    if (length == values.length && length > MAX_BYTE_COUNT) {
+      bytes[column] = new byte[0];
+      return values;
+    }
+    return LargeArrays.copyBytes(values, length);
   }
 }

@@ -106,7 +106,7 @@ public final class BatchCodec {
     if (ends.length == 0) {
       return new TextColumn(new byte[0], offsets, nulls);
     }
-    byte[] bytes = new byte[reader.readInt()];
+    byte[] bytes = LargeArrays.allocateBytes(reader.readInt());
     ENCODINGS.get(reader.readInt()).decodeValues(reader, bytes, ends);
     if (ends.length == rowCount) {
       System.arraycopy(ends, 0, offsets, 1, rowCount);

@@ -2,7 +2,6 @@ package io.crosswind.server.batch;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Writes integers and byte sections. Each section is compressed alone, with its own statistics. */
@@ -36,7 +35,7 @@ final class SectionWriter implements AutoCloseable {
       if (compressor == null) {
         compressor = new ZstdCompressCtx().setLevel(level).setContentSize(false).setMagicless(true);
       }
-      byte[] compressed = new byte[Math.toIntExact(Zstd.compressBound(count))];
+      byte[] compressed = LargeArrays.allocateBytes(Math.toIntExact(Zstd.compressBound(count)));
       int compressedCount =
           compressor.compressByteArray(compressed, 0, compressed.length, source, offset, count);
       if (compressedCount < count) {
@@ -81,7 +80,7 @@ final class SectionWriter implements AutoCloseable {
   }
 
   byte[] toByteArray() {
-    return Arrays.copyOf(bytes, length);
+    return length == bytes.length ? bytes : LargeArrays.copyBytes(bytes, length);
   }
 
   @Override
@@ -126,7 +125,7 @@ final class SectionWriter implements AutoCloseable {
 
   private void ensureSpace(int count) {
     if (length + count > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(length + count, 2 * bytes.length));
+      bytes = LargeArrays.copyBytes(bytes, Math.max(length + count, 2 * bytes.length));
     }
   }
 }

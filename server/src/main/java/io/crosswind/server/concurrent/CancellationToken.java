@@ -4,9 +4,13 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +84,31 @@ public final class CancellationToken {
     } catch (RuntimeException failure) {
       throwIfCancelled();
       throw new QueryException(QueryError.fromThrowable(failure), failure);
+    }
+  }
+
+  /**
+   * Runs {@code action} with a token that follows this one, and is also cancelled with {@code
+   * timeoutError} after {@code timeoutMillis}.
+   */
+  public <T> T runWithTimeout(
+      long timeoutMillis,
+      Supplier<QueryError> timeoutError,
+      Function<CancellationToken, T> action) {
+    var child = new CancellationToken();
+    var hasExpired =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS);
+    var _ =
+        hasExpired.thenAccept(isExpired -> {
+          if (isExpired) {
+            child.cancel(timeoutError.get());
+          }
+        });
+    try (var _ = onCancel(() -> child.cancel(Objects.requireNonNull(reason)))) {
+      return action.apply(child);
+    } finally {
+      hasExpired.complete(false);
     }
   }
 

@@ -20,7 +20,9 @@ final class ConsoleAssets {
                   "detail.js",
                   "dom.js",
                   "editor.js",
-                  "map.js"));
+                  "map.js",
+                  "result.js",
+                  "tables.js"));
 
   private ConsoleAssets() {}
 

@@ -128,6 +128,7 @@ public final class HttpServer implements AutoCloseable {
   private static void addQueryRoutes(RoutesConfig routes, QueryEndpoints queries) {
     routes.post("/v1/queries", queries::submitQuery);
     routes.get("/v1/queries", queries::listQueries);
+    routes.get("/v1/tables", queries::listTables);
     routes.get("/v1/queries/{id}", queries::getQuery);
     routes.get("/v1/queries/{id}/results", queries::getResults);
     routes.delete("/v1/queries/{id}", queries::cancelQuery);

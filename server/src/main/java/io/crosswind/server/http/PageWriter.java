@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
+import io.crosswind.server.batch.LargeArrays;
 import io.crosswind.server.batch.ShortCopies;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.query.ResultColumn;
@@ -68,11 +69,11 @@ final class PageWriter {
     int[] escapeByteCounts =
         Stream.of(columns).mapToInt(column -> countEscapeBytes(column, batch.rowCount())).toArray();
     byte[] json =
-        new byte
-            [Math.toIntExact(
+        LargeArrays.allocateBytes(
+            Math.toIntExact(
                 batch.getByteCount()
                     + IntStream.of(escapeByteCounts).sum()
-                    + batch.rowCount() * (3L + (long) NULL.length * columns.length))];
+                    + batch.rowCount() * (3L + (long) NULL.length * columns.length)));
     int end = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
       json[end++] = ',';

@@ -17,21 +17,21 @@ import io.crosswind.server.session.QueryDispatcher;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.jspecify.annotations.Nullable;
 
 /** The handlers under {@code /v1/queries}. */
 final class QueryEndpoints {
   private static final int MAX_BODY_BYTE_COUNT = 8 << 20;
-  private static final int CHUNK_BYTE_COUNT = 8192;
 
   private static final long MAX_WAIT_MILLIS = 600_000;
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
   private static final int DEFAULT_LIST_LENGTH = 100;
+  private static final List<String> FORMATS = List.of("json", "csv", "csv_raw");
 
   private final QueryDispatcher dispatcher;
 
@@ -40,7 +40,7 @@ final class QueryEndpoints {
   }
 
   void submitQuery(Context context) throws IOException {
-    try (MemoryAccount memory = dispatcher.createMemoryAccount()) {
+    try (MemoryAccount memory = dispatcher.createMemoryAccount(RequestGuard.getClient(context))) {
       submitBody(context, memory);
     }
   }
@@ -117,35 +117,72 @@ final class QueryEndpoints {
                   "query %s is %s; wait for it with ?wait_ms=N"
                       .formatted(report.id(), Ascii.toLowerCase(report.state().name())))));
     }
-    ResultPage page =
-        dispatcher
-            .readResultPage(RequestGuard.getClient(context), report, context.queryParam("cursor"))
-            .orElseThrow(() ->
-                new ApiException(
-                    HttpStatus.GONE,
-                    SqlState.UNDEFINED_OBJECT,
-                    "the result of query %s has expired, is lost, or went to a SQL client"
-                        .formatted(report.id())));
-    context.contentType(ContentType.APPLICATION_JSON);
-    PageWriter.writePage(page, context.outputStream());
+    boolean acceptsCsv =
+        Objects.requireNonNullElse(context.header("Accept"), "").startsWith("text/csv");
+    String format =
+        Objects.requireNonNullElse(context.queryParam("format"), acceptsCsv ? "csv" : "json");
+    if (!FORMATS.contains(format)) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "format must be one of %s, got \"%s\"".formatted(FORMATS, format));
+    }
+    ResultPage page = readPage(context, report, context.queryParam("cursor"));
+    if (format.equals("json")) {
+      context.contentType(ContentType.APPLICATION_JSON);
+      PageWriter.writePage(page, context.outputStream());
+    } else {
+      sendCsv(context, report, page, format.equals("csv"));
+    }
+  }
+
+  void listTables(Context context) {
+    context
+        .contentType(ContentType.APPLICATION_JSON)
+        .result(dispatcher.describeTables(RequestGuard.getClient(context)));
+  }
+
+  private void sendCsv(
+      Context context, QueryReport report, ResultPage firstPage, boolean isForSpreadsheet)
+      throws IOException {
+    context
+        .contentType("text/csv; charset=utf-8")
+        .header("Content-Disposition", "attachment; filename=\"%s.csv\"".formatted(report.id()));
+    var writer = new CsvWriter(firstPage.columns(), isForSpreadsheet, context.outputStream());
+    try {
+      ResultPage page = firstPage;
+      writer.writePage(page);
+      while (page.nextCursor() != null) {
+        page = readPage(context, report, page.nextCursor());
+        writer.writePage(page);
+      }
+    } catch (RuntimeException failure) {
+      // CSV has no end marker, so only a broken connection tells the client that rows are missing.
+      ServletContextRequest.getServletContextRequest(context.req())
+          .getServletChannel()
+          .abort(failure);
+    }
+  }
+
+  private ResultPage readPage(Context context, QueryReport report, @Nullable String cursor) {
+    return dispatcher
+        .readResultPage(RequestGuard.getClient(context), report, cursor)
+        .orElseThrow(() ->
+            new ApiException(
+                HttpStatus.GONE,
+                SqlState.UNDEFINED_OBJECT,
+                "the result of query %s has expired, is lost, or went to a SQL client"
+                    .formatted(report.id())));
   }
 
   private static byte[] readBody(Context context, MemoryAccount memory) throws IOException {
-    var body = new ByteArrayOutputStream();
-    InputStream input = context.req().getInputStream();
-    for (byte[] chunk = input.readNBytes(CHUNK_BYTE_COUNT);
-        chunk.length > 0;
-        chunk = input.readNBytes(CHUNK_BYTE_COUNT)) {
-      if (body.size() + chunk.length > MAX_BODY_BYTE_COUNT) {
-        throw new ApiException(
-            HttpStatus.CONTENT_TOO_LARGE,
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "the request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT));
-      }
-      memory.addBytes(chunk.length);
-      body.writeBytes(chunk);
+    byte[] body = memory.readBytes(context.req().getInputStream(), MAX_BODY_BYTE_COUNT + 1);
+    if (body.length > MAX_BODY_BYTE_COUNT) {
+      throw new ApiException(
+          HttpStatus.CONTENT_TOO_LARGE,
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the request body exceeds %d bytes".formatted(MAX_BODY_BYTE_COUNT));
     }
-    return body.toByteArray();
+    return body;
   }
 
   private QueryReport getReport(Context context, long waitMillis) {

@@ -16,6 +16,7 @@ final class ConnectionPool implements AutoCloseable {
   private static final int MAX_USE_COUNT = 10_000;
 
   private final ConnectionOptions options;
+  private final BackendMemoryMonitor memoryMonitor;
   private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
   private final Deque<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
   private int freeSlotCount;
@@ -23,8 +24,9 @@ final class ConnectionPool implements AutoCloseable {
 
   private record IdleConnection(PostgresConnection connection, int useCount) {}
 
-  ConnectionPool(ConnectionOptions options, int slotCount) {
+  ConnectionPool(ConnectionOptions options, int slotCount, BackendMemoryMonitor memoryMonitor) {
     this.options = options;
+    this.memoryMonitor = memoryMonitor;
     freeSlotCount = slotCount;
   }
 
@@ -36,7 +38,7 @@ final class ConnectionPool implements AutoCloseable {
       PostgresConnection connection =
           idle != null ? idle.connection() : PostgresConnection.open(options);
       try {
-        return action.apply(connection);
+        return memoryMonitor.runMonitored(connection, action);
       } finally {
         returnConnection(connection, idle != null ? idle.useCount() + 1 : 1);
       }

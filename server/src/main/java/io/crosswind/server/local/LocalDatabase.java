@@ -9,6 +9,7 @@ import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SemanticResolver;
+import io.crosswind.planner.schema.SemanticResolver.FunctionProperties;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
@@ -266,7 +267,9 @@ public final class LocalDatabase implements AutoCloseable {
     try {
       return runLocked(schemaLock.readLock(), attempt);
     } catch (QueryException failure) {
-      if (failure.getError().kind() != QueryError.Kind.TRANSIENT) {
+      // An interrupt closes the connection, but is a cancellation.
+      if (failure.getError().kind() != QueryError.Kind.TRANSIENT
+          || Thread.currentThread().isInterrupted()) {
         throw failure;
       }
       first.server.awaitPossibleExit();

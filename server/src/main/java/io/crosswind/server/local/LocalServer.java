@@ -29,8 +29,12 @@ final class LocalServer implements AutoCloseable {
   private static final Duration CRASH_EXIT_TIMEOUT = Duration.ofSeconds(1);
   private static final int READER_SLOT_COUNT = 32;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final int ANALYSIS_SLOT_COUNT = Math.clamp(CORE_COUNT, 4, 8);
 
+  /** Callers share the pool fairly and stay below this. Connections open on demand. */
+  private static final int ANALYSIS_SLOT_COUNT = 32;
+
+  private final BackendMemoryMonitor memoryMonitor =
+      new BackendMemoryMonitor(BackendMemoryMonitor.computeDefaultBudget());
   private final PostgresProcess process;
   final DatabaseLocale locale;
   final ConnectionPool ownerPool;
@@ -170,7 +174,7 @@ final class LocalServer implements AutoCloseable {
   }
 
   private ConnectionPool createPool(String login, int slotCount, Map<String, String> parameters) {
-    return new ConnectionPool(createOptions(DATABASE, login, parameters), slotCount);
+    return new ConnectionPool(createOptions(DATABASE, login, parameters), slotCount, memoryMonitor);
   }
 
   private ConnectionOptions createOptions(

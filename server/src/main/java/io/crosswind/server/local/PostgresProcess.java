@@ -44,6 +44,10 @@ public final class PostgresProcess implements AutoCloseable {
   private static final Path SOCKET_PARENT_DIRECTORY = Path.of("/tmp");
 
   private static final String SOCKET_DIRECTORY_PREFIX = "crosswind-postgres-";
+
+  /** Beyond this much private memory, a backend fails its statement with SQLSTATE 53200. */
+  private static final long MAX_PROCESS_BYTE_COUNT = 2L << 30;
+
   private static final int PID_FILE_SOCKET_LINE = 4;
   private static final int PID_FILE_STATUS_LINE = 7;
   private static final Map<String, String> DEFAULT_SETTINGS =
@@ -195,9 +199,11 @@ public final class PostgresProcess implements AutoCloseable {
   }
 
   private Process startProgram(String program, List<String> arguments) {
+    // ulimit fails if the inherited hard limit is lower, which then stays in force.
+    String script =
+        "ulimit -S -d %d 2>/dev/null; exec \"$@\" 9<\"$0\"".formatted(MAX_PROCESS_BYTE_COUNT >> 10);
     List<String> command =
-        new ArrayList<>(
-            List.of("/bin/sh", "-c", "exec \"$@\" 9<\"$0\"", dataDirectory.toString(), "setpriv"));
+        new ArrayList<>(List.of("/bin/sh", "-c", script, dataDirectory.toString(), "setpriv"));
     if (IS_ROOT) {
       command.addAll(List.of("--reuid=" + ACCOUNT, "--regid=" + ACCOUNT, "--clear-groups"));
     }
@@ -254,7 +260,7 @@ public final class PostgresProcess implements AutoCloseable {
   }
 
   /** Returns the contents of a file that exists only while a process runs, or an empty string. */
-  private static String readProcessFile(Path file) {
+  static String readProcessFile(Path file) {
     try {
       return Files.readString(file, StandardCharsets.ISO_8859_1);
     } catch (IOException _) {

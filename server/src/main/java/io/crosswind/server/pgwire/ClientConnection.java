@@ -78,7 +78,7 @@ final class ClientConnection {
     }
     CancelRequest key = services.cancelRegistry().registerSession(session);
     try (session;
-        var messages = new MessageQueue(services.dispatcher().createMemoryAccount());
+        var messages = new MessageQueue(services.dispatcher().createMemoryAccount(login.client()));
         var _ =
             services
                 .shutdown()
@@ -115,7 +115,7 @@ final class ClientConnection {
 
   private void readMessages(MessageQueue messages, Session session) {
     try {
-      messages.readMessages(socket.getInput());
+      messages.readMessages(socket);
     } catch (IOException disconnect) {
       session.cancelAllRequests(
           QueryError.ofCancellation("canceling statement because the client disconnected"));

@@ -1,7 +1,10 @@
 package io.crosswind.server.pgwire;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,6 +26,9 @@ final class ClientSocket {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientSocket.class);
   private static final int INPUT_BUFFER_BYTE_COUNT = 4096;
+  private static final int TLS_HANDSHAKE_RECORD = 0x16;
+  private static final String APPLICATION_PROTOCOL = "postgresql";
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Socket tcpSocket;
   private Socket socket;
@@ -62,9 +68,35 @@ final class ClientSocket {
     };
   }
 
+  /** Performs the handshake if the client opens with one ({@code sslnegotiation=direct}). */
+  void acceptDirectTls(SSLContext context) throws IOException {
+    input.mark(1);
+    int firstByte = input.read();
+    input.reset();
+    if (firstByte == TLS_HANDSHAKE_RECORD) {
+      performHandshake(context, input.readNBytes(input.available()));
+      // Without ALPN the handshake may have been meant for another protocol's server.
+      if (!APPLICATION_PROTOCOL.equals(((SSLSocket) socket).getApplicationProtocol())) {
+        throw new QueryException(
+            SqlState.PROTOCOL_VIOLATION,
+            "a direct TLS connection requires the ALPN protocol " + APPLICATION_PROTOCOL);
+      }
+    }
+  }
+
   /** Performs the handshake. Plaintext that was already buffered is discarded, never executed. */
   void startTls(SSLContext context) throws IOException {
-    var tlsSocket = (SSLSocket) context.getSocketFactory().createSocket(tcpSocket, null, true);
+    performHandshake(context, new byte[0]);
+  }
+
+  private void performHandshake(SSLContext context, byte[] consumedBytes) throws IOException {
+    var tlsSocket =
+        (SSLSocket)
+            context
+                .getSocketFactory()
+                .createSocket(tcpSocket, new ByteArrayInputStream(consumedBytes), true);
+    tlsSocket.setHandshakeApplicationProtocolSelector(
+        (_, offered) -> offered.contains(APPLICATION_PROTOCOL) ? APPLICATION_PROTOCOL : null);
     tlsSocket.startHandshake();
     socket = tlsSocket;
     input = openInput(tlsSocket);
@@ -115,9 +147,28 @@ final class ClientSocket {
     }
   }
 
+  /**
+   * Closes the connection. Under TLS it first sends close_notify, without which libpq reports an
+   * error.
+   */
+  void close() {
+    setTimeout(CLOSE_TIMEOUT);
+    try {
+      socket.shutdownOutput();
+    } catch (IOException failure) {
+      LOGGER.debug("Ending the output to a client failed", failure);
+    }
+    abort();
+  }
+
+  /** Limits the time that one read may block; zero for no limit. */
+  void setReadTimeout(Duration timeout) throws IOException {
+    tcpSocket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
+  }
+
   /** Ends the output and discards what the client still sends, so that no reset loses an error. */
   void drainInput() throws IOException {
-    setTimeout(Duration.ofSeconds(2));
+    setTimeout(CLOSE_TIMEOUT);
     socket.shutdownOutput();
     input.transferTo(OutputStream.nullOutputStream());
   }

@@ -20,15 +20,16 @@ final class FrontendMessage {
   private final char type;
   private final ByteBuffer body;
 
-  private FrontendMessage(char type, byte[] body) {
+  FrontendMessage(char type, byte[] body) {
     this.type = type;
     this.body = ByteBuffer.wrap(body);
   }
 
   /** Reads the length and body of a message of the login, which follow its type if it has one. */
   static FrontendMessage readLoginMessage(DataInputStream input) throws IOException {
-    return readBody(
-        '\0', input, readLength(input, MAX_LOGIN_BYTE_COUNT, SqlState.PROTOCOL_VIOLATION));
+    byte[] body = new byte[readLength(input, MAX_LOGIN_BYTE_COUNT, SqlState.PROTOCOL_VIOLATION)];
+    input.readFully(body);
+    return new FrontendMessage('\0', body);
   }
 
   /** Reads a length word and returns the length of the body. */
@@ -41,12 +42,6 @@ final class FrontendMessage {
           "invalid message length %d: expected 4 to %d bytes".formatted(length, maxLength));
     }
     return length - Integer.BYTES;
-  }
-
-  static FrontendMessage readBody(char type, DataInputStream input, int length) throws IOException {
-    byte[] body = new byte[length];
-    input.readFully(body);
-    return new FrontendMessage(type, body);
   }
 
   char getType() {

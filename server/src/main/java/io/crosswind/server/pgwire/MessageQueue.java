@@ -8,6 +8,7 @@ import io.crosswind.server.session.MemoryAccount;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,6 +28,9 @@ final class MessageQueue implements AutoCloseable {
   /** What a waiting message counts at least, which bounds their number. */
   private static final int MIN_CHARGED_BYTE_COUNT = 128;
 
+  /** How long a client may pause within a message, which holds memory. */
+  private static final Duration MESSAGE_STALL_TIMEOUT = Duration.ofSeconds(60);
+
   private final BlockingQueue<Optional<FrontendMessage>> messages = new LinkedBlockingQueue<>();
   private final Semaphore freeBytes = new Semaphore(READ_AHEAD_BYTE_COUNT);
   private final MemoryAccount memory;
@@ -41,7 +45,8 @@ final class MessageQueue implements AutoCloseable {
   }
 
   /** Fills the queue until the client disconnects or the queue is closed. */
-  void readMessages(DataInputStream input) throws IOException {
+  void readMessages(ClientSocket socket) throws IOException {
+    DataInputStream input = socket.getInput();
     try {
       while (!isClosed) {
         char type = (char) input.readUnsignedByte();
@@ -49,8 +54,13 @@ final class MessageQueue implements AutoCloseable {
             FrontendMessage.readLength(
                 input, MAX_MESSAGE_BYTE_COUNT, SqlState.PROGRAM_LIMIT_EXCEEDED);
         freeBytes.acquireUninterruptibly(getChargedByteCount(length));
-        memory.addBytes(length);
-        messages.add(Optional.of(FrontendMessage.readBody(type, input, length)));
+        socket.setReadTimeout(MESSAGE_STALL_TIMEOUT);
+        byte[] body = memory.readBytes(input, length);
+        if (body.length < length) {
+          throw new EOFException();
+        }
+        messages.add(Optional.of(new FrontendMessage(type, body)));
+        socket.setReadTimeout(Duration.ZERO);
       }
     } catch (QueryException failure) {
       fatalError = failure;

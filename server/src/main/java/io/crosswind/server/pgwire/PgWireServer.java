@@ -111,7 +111,7 @@ public final class PgWireServer implements AutoCloseable {
     try {
       new ClientConnection(socket, services).serveClient();
     } finally {
-      socket.abort();
+      socket.close();
       sockets.remove(socket);
     }
   }

@@ -58,6 +58,9 @@ final class StartupHandler {
 
   /** Returns empty if the connection only carried a cancel request. */
   Optional<Login> acceptClient(Consumer<CancelRequest> cancelHandler) throws IOException {
+    if (tlsContext != null) {
+      socket.acceptDirectTls(tlsContext);
+    }
     Set<Integer> negotiatedCodes = new HashSet<>();
     while (true) {
       var message = FrontendMessage.readLoginMessage(socket.getInput());
@@ -69,7 +72,7 @@ final class StartupHandler {
       if ((code != SSL_REQUEST_CODE && code != GSS_REQUEST_CODE) || !negotiatedCodes.add(code)) {
         return Optional.of(logIn(readParameters(code, message)));
       }
-      if (code == SSL_REQUEST_CODE && tlsContext != null) {
+      if (code == SSL_REQUEST_CODE && tlsContext != null && !socket.isEncrypted()) {
         socket.createOutput().write('S');
         socket.startTls(tlsContext);
       } else {

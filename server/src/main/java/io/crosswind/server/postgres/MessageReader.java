@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.BatchBuilder;
+import io.crosswind.server.batch.LargeArrays;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -129,7 +130,10 @@ final class MessageReader {
     }
     boolean wasFull = dataEnd == buffer.capacity();
     int capacity = Math.max(byteCount, wasFull ? STREAMING_CAPACITY : 0);
-    ByteBuffer target = capacity > buffer.capacity() ? ByteBuffer.allocate(capacity) : buffer;
+    ByteBuffer target =
+        capacity > buffer.capacity()
+            ? ByteBuffer.wrap(LargeArrays.allocateBytes(capacity))
+            : buffer;
     System.arraycopy(buffer.array(), buffer.position(), target.array(), 0, unreadCount);
     buffer = target.position(0);
     dataEnd = unreadCount;

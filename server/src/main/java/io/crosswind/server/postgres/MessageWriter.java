@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.batch.LargeArrays;
 import io.crosswind.server.batch.ShortCopies;
 import io.crosswind.server.batch.TextColumn;
 import java.io.IOException;
@@ -19,11 +20,15 @@ public final class MessageWriter {
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY);
   private int lengthOffset;
 
+  /** Where the latest message starts in the buffer. */
+  private int messageOffset;
+
   public MessageWriter(OutputStream output) {
     this.output = output;
   }
 
   public MessageWriter startMessage(char type) {
+    messageOffset = buffer.position();
     return writeByte(type).startUntypedMessage();
   }
 
@@ -89,6 +94,7 @@ public final class MessageWriter {
 
   public void flush() throws IOException {
     output.write(buffer.array(), 0, buffer.position());
+    messageOffset = 0;
     buffer =
         buffer.capacity() > MAX_RETAINED_CAPACITY
             ? ByteBuffer.allocate(INITIAL_CAPACITY)
@@ -105,7 +111,13 @@ public final class MessageWriter {
   private ByteBuffer reserveBytes(int byteCount) {
     if (buffer.remaining() < byteCount) {
       int capacity = Math.max(2 * buffer.capacity(), buffer.position() + byteCount + 1024);
-      buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+      try {
+        buffer = ByteBuffer.wrap(LargeArrays.allocateBytes(capacity)).put(buffer.flip());
+      } catch (QueryException refusal) {
+        // The error that follows must start at a message boundary.
+        buffer.position(messageOffset);
+        throw refusal;
+      }
     }
     return buffer;
   }

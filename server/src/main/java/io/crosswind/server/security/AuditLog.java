@@ -5,6 +5,7 @@ import ch.qos.logback.core.encoder.EchoEncoder;
 import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
 import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
+import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,6 +25,10 @@ final class AuditLog implements AutoCloseable {
   private final RollingFileAppender<String> appender = new RollingFileAppender<>();
 
   AuditLog(Path file) {
+    this(file, MAX_FILE_BYTE_COUNT);
+  }
+
+  AuditLog(Path file, long maxFileByteCount) {
     var context = new ContextBase();
     appender.setContext(context);
     appender.setFile(file.toString());
@@ -42,7 +47,9 @@ final class AuditLog implements AutoCloseable {
     rollingPolicy.start();
     var triggeringPolicy = new SizeBasedTriggeringPolicy<String>();
     triggeringPolicy.setContext(context);
-    triggeringPolicy.setMaxFileSize(new FileSize(MAX_FILE_BYTE_COUNT));
+    triggeringPolicy.setMaxFileSize(new FileSize(maxFileByteCount));
+    // By default the size is checked once a minute.
+    triggeringPolicy.setCheckIncrement(Duration.buildByMilliseconds(0));
     triggeringPolicy.start();
     appender.setRollingPolicy(rollingPolicy);
     appender.setTriggeringPolicy(triggeringPolicy);

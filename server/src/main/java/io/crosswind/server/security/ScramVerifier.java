@@ -2,6 +2,7 @@ package io.crosswind.server.security;
 
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 
+import com.google.common.primitives.Bytes;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +19,7 @@ public final class ScramVerifier {
   private static final int SALT_LENGTH = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final byte[] MOCK_SALT_KEY = ScramFunctions.salt(32, RANDOM);
+  private static final byte[] DIGEST_KEY = ScramFunctions.salt(32, RANDOM);
   private static final Pattern FORMAT =
       Pattern.compile("SCRAM-SHA-256\\$([1-9]\\d{0,6}):([^$]+)\\$([^:]{44}):(.{44})");
 
@@ -25,6 +27,9 @@ public final class ScramVerifier {
   final byte[] salt;
   final byte[] storedKey;
   final byte[] serverKey;
+
+  /** A keyed hash of the password once it has matched, which spares deriving the keys again. */
+  private volatile byte[] verifiedDigest = new byte[0];
 
   private ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
     this.iterationCount = iterationCount;
@@ -61,8 +66,22 @@ public final class ScramVerifier {
   }
 
   boolean matchesPassword(String password) {
-    return !password.isEmpty()
-        && MessageDigest.isEqual(storedKey, deriveKeys(password, salt, iterationCount).storedKey);
+    byte[] digest =
+        ScramFunctions.hmac(
+            SCRAM_SHA_256,
+            DIGEST_KEY,
+            Bytes.concat(salt, password.getBytes(StandardCharsets.UTF_8)));
+    if (MessageDigest.isEqual(digest, verifiedDigest)) {
+      return true;
+    }
+    boolean isMatch =
+        !password.isEmpty()
+            && MessageDigest.isEqual(
+                storedKey, deriveKeys(password, salt, iterationCount).storedKey);
+    if (isMatch) {
+      verifiedDigest = digest;
+    }
+    return isMatch;
   }
 
   String formatText() {

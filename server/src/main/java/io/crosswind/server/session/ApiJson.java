@@ -10,6 +10,7 @@ import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.telemetry.ClusterStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The JSON form of reports, shared by the HTTP API and the system tables. */
@@ -26,6 +27,12 @@ public final class ApiJson {
     json.put("submitted_at", Instant.ofEpochMilli(report.submittedEpochMs()).toString());
     json.put("state", Ascii.toLowerCase(report.state().name()));
     json.put("plan_switches", report.switches().size());
+    // A client's clock may differ from the cluster's.
+    json.put(
+        "elapsed_ms",
+        Objects.requireNonNullElse(
+            report.actualMs(),
+            Math.max(0, System.currentTimeMillis() - report.submittedEpochMs())));
     for (JsonNode planSwitch : json.path("switches")) {
       if (planSwitch.hasNonNull("kind")) {
         ((ObjectNode) planSwitch).put("kind", Ascii.toLowerCase(planSwitch.get("kind").asText()));

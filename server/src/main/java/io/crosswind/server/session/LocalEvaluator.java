@@ -2,9 +2,6 @@ package io.crosswind.server.session;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -14,19 +11,18 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryRequest;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 
 /** Has the private PostgreSQL evaluate what needs no source: queries, parameters and formats. */
 public final class LocalEvaluator {
@@ -35,10 +31,11 @@ public final class LocalEvaluator {
   private static final long CATALOG_TIMEOUT_MILLIS = 30_000;
   private static final int MAX_CACHED_SETTING_COUNT = 1000;
   private static final int MAX_SETTING_LENGTH = 1024;
-  private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(200);
 
-  /** Keeps one user's long queries from taking every connection that catalog browsing needs. */
-  private static final int SLOT_COUNT_PER_USER = 12;
+  /** Together with the reserved slots, these are the connections for source-free statements. */
+  private static final int SHARED_SLOT_COUNT = 12;
+
+  private static final int RESERVED_SLOT_COUNT = 16;
 
   /** The column count, type OID and length that precede the value in record_send's output. */
   private static final int RECORD_HEADER_BYTE_COUNT = 12;
@@ -47,10 +44,7 @@ public final class LocalEvaluator {
 
   private final LocalDatabase database;
   private final SpoolFactory spoolFactory;
-  private final LoadingCache<String, Semaphore> slotsByUser =
-      CacheBuilder.newBuilder()
-          .weakValues()
-          .build(CacheLoader.from(() -> new Semaphore(SLOT_COUNT_PER_USER, true)));
+  private final FairSemaphore slots = new FairSemaphore(SHARED_SLOT_COUNT, RESERVED_SLOT_COUNT);
   private final Cache<Assignment, String> normalizedValues =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_SETTING_COUNT).build();
 
@@ -108,6 +102,24 @@ public final class LocalEvaluator {
         .toList();
   }
 
+  String describeTables(String user, SessionSettings settings) {
+    String sql =
+        """
+        SELECT json_build_object('tables', coalesce(json_agg(json_build_object(
+          'schema', nspname, 'name', relname, 'sql_name', c.oid::regclass::text, 'is_view', relkind = 'v',
+          'columns', (SELECT coalesce(json_agg(json_build_object('name', attname, 'sql_name', quote_ident(attname),
+              'type', format_type(atttypid, atttypmod)) ORDER BY attnum), '[]')
+            FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
+          ORDER BY nspname <> 'public', nspname, relname), '[]'))
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relkind IN ('r', 'v') AND nspname !~ '^(pg_|information_schema$)' AND has_table_privilege(c.oid, 'SELECT')\
+        """;
+    return executeInUserSlot(
+            Command.of(sql), listParameters(settings), user, new CancellationToken())
+        .getFirstRow()
+        .getString(0);
+  }
+
   /** Returns {@code value} as SHOW would print it after SET, or throws PostgreSQL's error. */
   String normalizeSetting(String name, String value, SessionSettings settings) {
     if (value.length() > MAX_SETTING_LENGTH) {
@@ -161,19 +173,13 @@ public final class LocalEvaluator {
         .toList();
   }
 
-  private void executeInUserSlot(
+  private CommandResult executeInUserSlot(
       Command command,
       Map<String, String> parameters,
       String user,
       CancellationToken cancellation) {
-    Semaphore slots = slotsByUser.getUnchecked(user);
-    while (!Uninterruptibles.tryAcquireUninterruptibly(slots, CANCELLATION_CHECK_INTERVAL)) {
-      cancellation.throwIfCancelled();
-    }
-    try {
-      database.executeDirect(command, parameters, user, cancellation);
-    } finally {
-      slots.release();
+    try (var _ = slots.acquirePermit(user, cancellation)) {
+      return database.executeDirect(command, parameters, user, cancellation);
     }
   }
 

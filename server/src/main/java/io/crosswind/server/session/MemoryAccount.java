@@ -1,24 +1,29 @@
 package io.crosswind.server.session;
 
-import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.batch.ByteBudget;
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Counts the bytes that one client makes the node hold: its messages, statements and parameters.
- * Beyond a small allowance they come from a budget that all clients share. Thread-safe.
+ * Beyond a small allowance they come from the share of its user. Thread-safe.
  */
 public final class MemoryAccount implements AutoCloseable {
   /** Ordinary requests stay within it, so they never fail because of another client. */
   private static final long ALLOWANCE_BYTE_COUNT = 64 * 1024;
 
-  private final ByteBudget budget;
+  private static final int CHUNK_BYTE_COUNT = 16 * 1024;
+
+  private final ClientMemory memory;
+  private final String user;
   private long byteCount;
   private boolean isClosed;
 
-  MemoryAccount(ByteBudget budget) {
-    this.budget = budget;
+  MemoryAccount(ClientMemory memory, String user) {
+    this.memory = memory;
+    this.user = user;
   }
 
   /** Adds {@code change}, which may be negative. Throws SQLSTATE 53200 if it does not fit. */
@@ -27,17 +32,26 @@ public final class MemoryAccount implements AutoCloseable {
       return;
     }
     long chargeChange = getCharge(byteCount + change) - getCharge(byteCount);
-    if (chargeChange <= 0) {
-      budget.release(-chargeChange);
-    } else if (!budget.tryReserve(chargeChange)) {
-      throw new QueryException(
-          QueryError.ofRefusal(
-              SqlState.OUT_OF_MEMORY,
-              "no memory for a request of %d bytes: large requests and prepared statements of all clients are limited to %d bytes on this node"
-                  .formatted(change, budget.getMaxByteCount()),
-              1000));
+    if (chargeChange != 0) {
+      memory.addBytes(user, chargeChange);
     }
     byteCount += change;
+  }
+
+  /** Reads up to {@code maxByteCount} bytes and adds them as they arrive, never in advance. */
+  public byte[] readBytes(InputStream input, int maxByteCount) throws IOException {
+    List<byte[]> chunks = new ArrayList<>();
+    for (int remainingCount = maxByteCount;
+        remainingCount > 0;
+        remainingCount -= CHUNK_BYTE_COUNT) {
+      byte[] chunk = input.readNBytes(Math.min(remainingCount, CHUNK_BYTE_COUNT));
+      addBytes(chunk.length);
+      chunks.add(chunk);
+      if (chunk.length < CHUNK_BYTE_COUNT) {
+        break;
+      }
+    }
+    return chunks.size() == 1 ? chunks.getFirst() : Bytes.concat(chunks.toArray(byte[][]::new));
   }
 
   @Override

@@ -2,21 +2,15 @@ package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
-import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.lexer.SqlFragment;
-import io.crosswind.server.lexer.SqlLexer;
-import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.query.AnalyzedQuery;
-import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
@@ -26,15 +20,11 @@ import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
 import io.crosswind.server.telemetry.ClusterStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The one path from a client to the query service. It checks grants and writes the audit log. */
@@ -44,17 +34,14 @@ public final class QueryDispatcher {
   /** Low enough that the copies which decoding and analysis make of a request also fit. */
   private static final int HEAP_BYTES_PER_CLIENT_BYTE = 16;
 
-  /** Undefined table, undefined column, and a source that has not been imported yet. */
-  private static final Set<String> UNKNOWN_NAME_STATES = Set.of("42P01", "42703", "57P03");
-
-  private final ByteBudget clientMemory =
-      new ByteBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CLIENT_BYTE);
+  private final ClientMemory clientMemory =
+      new ClientMemory(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CLIENT_BYTE);
   private final Supplier<ClusterConfig> config;
   private final QueryService queryService;
-  private final LocalDatabase database;
+
   private final AccessControl accessControl;
   private final LocalEvaluator evaluator;
-  private final SystemTables systemTables;
+  private final RequestFactory requests;
   private final Supplier<String> serverVersion;
 
   public QueryDispatcher(
@@ -66,21 +53,27 @@ public final class QueryDispatcher {
       Supplier<ClusterStatus> clusterStatus) {
     this.config = config;
     this.queryService = queryService;
-    this.database = database;
+
     this.accessControl = accessControl;
     evaluator = new LocalEvaluator(database, spoolFactory);
-    systemTables =
+    var systemTables =
         new SystemTables(user -> listReports(user, MAX_LISTED_QUERY_COUNT), clusterStatus);
+    requests =
+        new RequestFactory(config, queryService, database, accessControl, evaluator, systemTables);
     serverVersion =
         Suppliers.memoize(
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));
     database.addSetupStatement(SystemTables.formatDefinitions());
     database.setGrants(accessControl::getGrants);
-    queryService.setRequestBuilder(this::rebuildRequest);
+    queryService.setRequestBuilder(requests::rebuildRequest);
   }
 
-  public MemoryAccount createMemoryAccount() {
-    return new MemoryAccount(clientMemory);
+  public MemoryAccount createMemoryAccount(Client client) {
+    return new MemoryAccount(clientMemory, client.userName());
+  }
+
+  RequestFactory getRequests() {
+    return requests;
   }
 
   public LocalEvaluator getEvaluator() {
@@ -99,13 +92,12 @@ public final class QueryDispatcher {
       Map<String, String> parameters,
       @Nullable String idempotencyKey,
       long receivedNanos) {
-    if (!(StatementParser.parseSingleStatement(sql) instanceof Statement.Select select)) {
-      throw new QueryException(SqlState.FEATURE_NOT_SUPPORTED, "sql must be one SELECT statement");
-    }
+    SqlFragment text = StatementParser.parseQuery(sql);
     SessionParameters session = createParameters(client, parameters);
-    AnalyzedQuery query = analyzeQuery(client, select.query(), List.of(), session.toSettings());
+    AnalyzedQuery query =
+        requests.analyzeQuery(client, text, List.of(), session, new CancellationToken());
     QueryRequest request =
-        completeRequest(
+        requests.completeRequest(
             client, session.createRequest(client, query, parameterValues, receivedNanos));
     QueryReport report = queryService.submitQuery(request, idempotencyKey);
     recordQuery("query", client, query, report.id());
@@ -119,6 +111,11 @@ public final class QueryDispatcher {
         queryService.findReport(id, 0).filter(found -> user.canSeeQueriesOf(found.user()));
     boolean needsWait = waitMillis > 0 && report.isPresent() && !report.get().state().isFinal();
     return needsWait ? queryService.findReport(id, waitMillis) : report;
+  }
+
+  /** Returns the tables and views that the client may read, with their columns, as JSON. */
+  public String describeTables(Client client) {
+    return evaluator.describeTables(accessControl.getUser(client).name(), createDefaultSettings());
   }
 
   /** Returns the recent queries that the client may see, newest first. */
@@ -161,62 +158,13 @@ public final class QueryDispatcher {
     return parameters;
   }
 
-  AnalyzedQuery analyzeQuery(
-      Client client, SqlFragment text, List<Integer> parameterTypeOids, SessionSettings settings) {
-    AnalyzedQuery query;
-    try {
-      query =
-          queryService.admitAnalysis(
-              client.userName(),
-              text.sql(),
-              () ->
-                  analyzeWithRefresh(
-                      text.sql(),
-                      () ->
-                          database.analyzeQuery(
-                              text.sql(), parameterTypeOids, settings, client.userName())));
-    } catch (QueryException failure) {
-      throw text.relocateError(failure);
-    }
-    accessControl.checkGrants(client, query);
-    return query;
-  }
-
-  private AnalyzedQuery analyzeWithRefresh(String sql, Supplier<AnalyzedQuery> analysis) {
-    try {
-      return analysis.get();
-    } catch (QueryException failure) {
-      if (!UNKNOWN_NAME_STATES.contains(failure.getError().sqlState())) {
-        throw failure;
-      }
-      queryService.refreshSchema(sql);
-      return analysis.get();
-    }
-  }
-
-  /** Returns {@code query} with a LIMIT; empty if it has one already or reads no source. */
-  Optional<AnalyzedQuery> addLimit(
-      Client client, AnalyzedQuery query, long rowCount, SessionSettings settings) {
-    int depth = 0;
-    for (SqlToken token : SqlLexer.tokenizeSql(query.canonicalSql())) {
-      depth += token.getDepthChange();
-      if (depth == 0 && (token.matches("limit") || token.matches("fetch"))) {
-        return Optional.empty();
-      }
-    }
-    var text = new SqlFragment(query.sql() + "\nLIMIT " + rowCount, 0);
-    return query.tables().isEmpty()
-        ? Optional.empty()
-        : Optional.of(analyzeQuery(client, text, query.parameterTypeOids(), settings));
-  }
-
   /** Starts a query whose rows stream to the client. {@code reporter} gets the two notices. */
   RowStream startQuery(
       Client client,
       QueryRequest request,
       CancellationToken cancellation,
       Consumer<String> reporter) {
-    QueryRequest authorized = authorizeRequest(client, request);
+    QueryRequest authorized = requests.authorizeRequest(client, request);
     if (authorized.query().tables().isEmpty()) {
       long maxMillis = config.get().limits().queryTimeoutMs();
       long timeoutMillis =
@@ -250,97 +198,9 @@ public final class QueryDispatcher {
 
   List<String> explainQuery(
       Client client, QueryRequest request, boolean isAnalyze, CancellationToken cancellation) {
-    QueryRequest authorized = authorizeRequest(client, request);
+    QueryRequest authorized = requests.authorizeRequest(client, request);
     recordQuery(isAnalyze ? "explain_analyze" : "explain", client, request.query(), "");
     return queryService.explainQuery(authorized, isAnalyze, cancellation);
-  }
-
-  /** The query was admitted at its submission, so its analysis is not refused under overload. */
-  private QueryRequest rebuildRequest(ClientQuery origin) {
-    AnalyzedQuery query =
-        analyzeWithRefresh(
-            origin.sql(),
-            () ->
-                database.analyzeQuery(
-                    origin.sql(), origin.parameterTypeOids(), origin.settings(), origin.user()));
-    return completeRequest(
-        new Client(origin.user(), "cluster", ""),
-        new QueryRequest(origin, query, origin.parameterValues()));
-  }
-
-  /** Turns an analyzed query into the request that a coordinator runs. */
-  private QueryRequest completeRequest(Client client, QueryRequest analyzed) {
-    AnalyzedQuery query = analyzed.query();
-    if (analyzed.parameterValues().size() != query.parameterTypeOids().size()) {
-      throw new QueryException(
-          SqlState.UNDEFINED_PARAMETER,
-          "the query has %d parameters, got %d values"
-              .formatted(query.parameterTypeOids().size(), analyzed.parameterValues().size()));
-    }
-    QueryRequest request = authorizeRequest(client, analyzed);
-    return query.tables().isEmpty()
-            && !query.columns().isEmpty()
-            && CatalogRewriter.mayReadCatalog(query)
-        ? materializeCatalogQuery(request)
-        : request;
-  }
-
-  /** Checks the grants as they are now, and rewrites references to the catalog. */
-  private QueryRequest authorizeRequest(Client client, QueryRequest request) {
-    AnalyzedQuery query = request.query();
-    accessControl.checkGrants(client, query);
-    User user = accessControl.getUser(client);
-    var rewriter = new CatalogRewriter(query, user);
-    Optional<String> rewrittenSql = rewriter.rewriteSql();
-    if (rewriter.dependsOnRole() && !query.tables().isEmpty()) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a query cannot read both source tables and a catalog that depends on grants, such as information_schema");
-    }
-    if (rewrittenSql.isEmpty()) {
-      return request;
-    }
-    List<@Nullable String> parameterValues = new ArrayList<>(request.parameterValues());
-    rewriter
-        .getSystemTableNames()
-        .forEach(table -> parameterValues.add(systemTables.formatRows(table, user)));
-    return replaceQuery(
-        request, rewrittenSql.get(), rewriter.listParameterTypeOids(), parameterValues);
-  }
-
-  /**
-   * Replaces a catalog query with one that returns its rows from parameters. A stage could not run
-   * it, because stages do not run under the user's role.
-   */
-  private QueryRequest materializeCatalogQuery(QueryRequest request) {
-    List<String> arrays = evaluator.readColumnArrays(request);
-    String columns =
-        IntStream.rangeClosed(1, arrays.size())
-            .mapToObj("unnest($%d::text[])"::formatted)
-            .collect(Collectors.joining(", "));
-    return replaceQuery(request, "SELECT " + columns, List.of(), new ArrayList<>(arrays));
-  }
-
-  /** Returns a request that runs {@code sql}, but reports the client's text and columns. */
-  private QueryRequest replaceQuery(
-      QueryRequest request,
-      String sql,
-      List<Integer> parameterTypeOids,
-      List<@Nullable String> parameterValues) {
-    AnalyzedQuery query = request.query();
-    AnalyzedQuery replacement =
-        database.analyzeQuery(sql, parameterTypeOids, request.settings(), request.user());
-    return new QueryRequest(
-        request.origin(),
-        new AnalyzedQuery(
-            query.sql(),
-            replacement.canonicalSql(),
-            query.columns(),
-            replacement.parameterTypeOids(),
-            replacement.parameterTypes(),
-            replacement.tables(),
-            replacement.catalog()),
-        parameterValues);
   }
 
   private List<QueryReport> listReports(User user, long maxCount) {

@@ -3,7 +3,6 @@ package io.crosswind.server.session;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -28,7 +27,7 @@ public final class Session implements AutoCloseable {
   static final QueryError CANCELLED_BY_USER =
       QueryError.ofCancellation("canceling statement due to user request");
 
-  private static final int TEXT_OID = 25;
+  static final int TEXT_OID = 25;
 
   private final QueryDispatcher dispatcher;
   private final Client client;
@@ -49,7 +48,7 @@ public final class Session implements AutoCloseable {
     this.dispatcher = dispatcher;
     this.client = client;
     this.notices = notices;
-    objects = new SessionObjects(dispatcher.createMemoryAccount());
+    objects = new SessionObjects(dispatcher.createMemoryAccount(client));
     initialParameters = dispatcher.createParameters(client, startupParameters);
     transaction = new Transaction(initialParameters, notices, objects::closeTransactionPortals);
   }
@@ -94,12 +93,21 @@ public final class Session implements AutoCloseable {
 
   public PreparedStatement prepareStatement(Statement statement, List<Integer> parameterTypeOids) {
     transaction.requireNotFailed(statement);
-    SessionSettings settings = getParameters().toSettings();
+
+    if (statement instanceof Statement.CallFunctions calls) {
+      return new PreparedStatement(
+          statement,
+          SessionFunctions.inferParameterTypes(calls, parameterTypeOids),
+          null,
+          receivedNanos);
+    }
     if (!(statement instanceof Statement.WithQuery withQuery)) {
       return new PreparedStatement(statement, parameterTypeOids, null, receivedNanos);
     }
     AnalyzedQuery query =
-        dispatcher.analyzeQuery(client, withQuery.query(), parameterTypeOids, settings);
+        dispatcher
+            .getRequests()
+            .analyzeQuery(client, withQuery.query(), parameterTypeOids, getParameters(), request);
     return new PreparedStatement(statement, query.parameterTypeOids(), query, receivedNanos);
   }
 
@@ -108,6 +116,7 @@ public final class Session implements AutoCloseable {
     return Optional.ofNullable(
         switch (prepared.statement()) {
           case Statement.Select _ -> prepared.getQuery().columns();
+          case Statement.CallFunctions calls -> SessionFunctions.describeColumns(calls);
           case Statement.Explain _ -> createTextColumns("QUERY PLAN");
           case Statement.Show(String name) ->
               createTextColumns(SessionParameters.getDisplayName(name));
@@ -171,6 +180,10 @@ public final class Session implements AutoCloseable {
     Optional<String> commandTag =
         switch (statement) {
           case Statement.Select _ -> executeSelect(portal, maxRowCount, isFinalRead, sink);
+          case Statement.CallFunctions _ ->
+              Optional.of(sendRows(portal, maxRowCount, sink))
+                  .filter(rowCount -> rowCount < maxRowCount)
+                  .map("SELECT %d"::formatted);
           case Statement.Copy _ -> Optional.of("COPY " + sendRows(portal, Long.MAX_VALUE, sink));
           case Statement.Explain _ ->
               Optional.of("EXPLAIN").filter(_ -> sendRows(portal, maxRowCount, sink) < maxRowCount);
@@ -215,8 +228,10 @@ public final class Session implements AutoCloseable {
     long readLimit = maxRowCount;
     if (isFinalRead && portal.rows == null) {
       Optional<AnalyzedQuery> limitedQuery =
-          dispatcher.addLimit(
-              client, portal.prepared.getQuery(), maxRowCount, portal.getSettings());
+          dispatcher
+              .getRequests()
+              .addLimit(
+                  client, portal.prepared.getQuery(), maxRowCount, portal.parameters, request);
       if (limitedQuery.isPresent()) {
         portal.rows = startQuery(portal, limitedQuery.get());
         readLimit = Long.MAX_VALUE;
@@ -238,6 +253,12 @@ public final class Session implements AutoCloseable {
 
   private RowStream openRows(Portal portal) {
     return switch (portal.getStatement()) {
+      case Statement.CallFunctions calls ->
+          SessionFunctions.evaluateCalls(
+              calls,
+              portal.parameterValues,
+              this::changeState,
+              name -> dispatcher.getEvaluator().readParameter(name, getParameters()));
       case Statement.Explain explain -> {
         QueryRequest query = createRequest(portal, portal.prepared.getQuery());
         List<String> lines = dispatcher.explainQuery(client, query, explain.isAnalyze(), request);
@@ -376,8 +397,10 @@ public final class Session implements AutoCloseable {
   }
 
   private static List<ResultColumn> createTextColumns(String... names) {
-    return Arrays.stream(names)
-        .map(name -> new ResultColumn(name, ValueType.of("text"), TEXT_OID, (short) -1, -1))
-        .toList();
+    return Arrays.stream(names).map(Session::createTextColumn).toList();
+  }
+
+  static ResultColumn createTextColumn(String name) {
+    return new ResultColumn(name, ValueType.of("text"), TEXT_OID, (short) -1, -1);
   }
 }

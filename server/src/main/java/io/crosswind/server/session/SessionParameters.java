@@ -134,7 +134,7 @@ public record SessionParameters(Map<String, String> values) {
         getValue(FORCE_SWITCHES).equals("on"));
   }
 
-  private long getTimeoutMillis() {
+  long getTimeoutMillis() {
     String timeout = getValue("statement_timeout");
     String unit = timeout.replaceFirst("\\d+", "");
     long count = Long.parseLong(timeout, 0, timeout.length() - unit.length(), 10);

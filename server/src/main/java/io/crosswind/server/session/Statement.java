@@ -1,6 +1,7 @@
 package io.crosswind.server.session;
 
 import io.crosswind.server.lexer.SqlFragment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a client. Only the private PostgreSQL parses the text of a query. */
@@ -22,6 +23,17 @@ public sealed interface Statement {
   record NoOperation(String commandTag) implements StateChange {}
 
   record Select(SqlFragment query) implements WithQuery {}
+
+  /**
+   * A SELECT of only {@code set_config}, {@code current_setting} and {@code
+   * pg_advisory_unlock_all}.
+   */
+  record CallFunctions(List<FunctionCall> calls) implements Statement {}
+
+  record FunctionCall(String function, List<Argument> arguments, String columnName) {}
+
+  /** A parameter's number, or 0 and a constant. */
+  record Argument(String constant, int parameterNumber) {}
 
   record Explain(SqlFragment query, boolean isAnalyze) implements WithQuery {}
 

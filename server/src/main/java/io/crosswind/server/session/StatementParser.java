@@ -98,6 +98,17 @@ public final class StatementParser {
     return statements.isEmpty() ? new Statement.Empty() : parseStatement(statements.getFirst());
   }
 
+  /** Returns the text of the one query in {@code sql}, for a client that has no session. */
+  static SqlFragment parseQuery(String sql) {
+    return switch (parseSingleStatement(sql)) {
+      case Statement.Select select -> select.query();
+      case Statement.CallFunctions _ -> splitStatements(sql).getFirst();
+      default ->
+          throw new QueryException(
+              SqlState.FEATURE_NOT_SUPPORTED, "sql must be one SELECT statement");
+    };
+  }
+
   /** Parses an element of {@link #splitStatements}. */
   public static Statement parseStatement(SqlFragment text) {
     return new StatementParser(text).parseStatement();
@@ -151,9 +162,10 @@ public final class StatementParser {
           case "rollback", "abort" -> parseEnd(false);
           case "savepoint" -> new Statement.Savepoint(tokens.readIdentifier());
           case "release" -> new Statement.Release(readSavepointName());
-          default -> new Statement.Select(text);
+          default -> SessionFunctionParser.parseSelect(text).orElse(new Statement.Select(text));
         };
-    if (!(statement instanceof Statement.WithQuery)) {
+    if (!(statement instanceof Statement.WithQuery
+        || statement instanceof Statement.CallFunctions)) {
       tokens.expectEnd();
     }
     return statement;

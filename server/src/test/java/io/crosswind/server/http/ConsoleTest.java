@@ -7,17 +7,28 @@ import com.google.common.base.Splitter;
 import com.sun.security.auth.module.UnixSystem;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -56,11 +67,11 @@ class ConsoleTest {
         new ChromeDriver(
             new ChromeDriverService.Builder().usingDriverExecutable(driver.get().toFile()).build(),
             options);
-    browser.get(
-        "https://analyst:%s@127.0.0.1:%d/"
-            .formatted(
-                URLEncoder.encode(TestCluster.PASSWORD, StandardCharsets.UTF_8),
-                TestCluster.getSecured().getNode(0).httpPort()));
+  }
+
+  @BeforeEach
+  void signIn() {
+    openPage("analyst", 0, "");
   }
 
   @AfterAll
@@ -74,8 +85,8 @@ class ConsoleTest {
   void assertNoScriptError() {
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
         .map(LogEntry::getMessage)
-        .allMatch(message -> message.contains("status of 400"));
-    assertThat(getText("connection-error")).isEmpty();
+        .allMatch(message -> message.contains("Failed to load resource"));
+    TestPostgres.waitUntil(() -> getText("connection-error").isEmpty());
   }
 
   @Test
@@ -105,12 +116,227 @@ class ConsoleTest {
   }
 
   @Test
-  void cancelsRunningQuery() {
+  void cancelsRunningQueryAfterReloadAndKeepsFocusAndIgnoresBrowserClock() {
     runSql("TABLE sales.slow_rows");
     waitForText("run-status", "of about");
+    browser.navigate().refresh();
+    browser.executeScript("const now = Date.now; Date.now = () => now() + 3600000");
+    waitForText("run-status", "of about");
+    waitForText("queries", "running");
+    WebElement row = browser.findElement(By.cssSelector("#queries tr.selected"));
+    browser.executeScript("arguments[0].focus()", row);
+    String rowText = row.getText();
+    TestPostgres.waitUntil(() -> !row.getText().equals(rowText));
+    assertThat(browser.switchTo().activeElement()).isEqualTo(row);
+    assertThat(getText("detail-id")).doesNotContain(" min,");
+    assertThat(getText("verdict")).doesNotContain("% of the time: saving");
     browser.findElement(By.id("cancel")).click();
     waitForText("detail-id", "cancelled");
     TestPostgres.waitUntil(() -> TestCluster.getSecured().countSlowStatements() == 0);
+  }
+
+  @Test
+  void pagesThroughResultAndOffersDownload() {
+    runSql("SELECT id, repeat('x', 1500) FROM orders WHERE id <= 1200 ORDER BY id");
+    for (String range : List.of("1 to 500", "501 to 1,000")) {
+      waitForText("row-range", "Rows " + range + " of 1,200");
+      clickElement("next-rows");
+    }
+    waitForText("row-range", "1,001 to 1,200");
+    clickElement("previous-rows");
+    waitForText("row-range", "501 to 1,000");
+    assertThat(
+            browser.executeScript(
+                "return [...document.querySelectorAll('#result td:first-child')].map(cell => cell.textContent)"))
+        .isEqualTo(IntStream.rangeClosed(501, 1000).mapToObj(Integer::toString).toList());
+    assertThat(
+            browser.executeScript(
+                "return fetch(document.getElementById('download').href).then(response => response.text()).then(text => text.split('\\r\\n').length)"))
+        .isEqualTo(1202L);
+  }
+
+  @Test
+  void showsSqlRowsAndStageOfSelectedQueryOnly() {
+    String firstSql = "SELECT name FROM customers WHERE id = 7";
+    runSql(firstSql);
+    waitForText("result", "customer 7");
+    String firstId = getSelectedId();
+    runSql("SELECT name FROM customers WHERE id = 8");
+    waitForText("result", "customer 8");
+    browser.findElement(By.cssSelector("#stages tr[data-key]")).click();
+    waitForText("detail-sql", "-- stage");
+    waitForText("queries", firstSql);
+    browser
+        .findElement(By.cssSelector("#queries tr[data-key='%s']".formatted(firstId)))
+        .sendKeys(Keys.ENTER);
+    waitForText("result", "customer 7");
+    assertThat(getText("detail-sql")).isEqualTo(firstSql);
+
+    openPage("analyst", 0, firstId);
+    waitForText("result", "customer 7");
+    assertThat(browser.findElement(By.id("sql")).getDomProperty("value")).isEqualTo(firstSql);
+  }
+
+  @Test
+  void hidesLinkedQueryFromOtherUserButNotFromAdministrator() throws Exception {
+    openPage("root", 1, "");
+    runSql("SELECT 'secret' FROM salaries");
+    waitForText("result", "secret");
+    openPage("analyst", 0, getSelectedId());
+    waitForText("detail-sql", "belongs to another user");
+    assertThat(browser.getPageSource()).doesNotContain("secret");
+
+    runSql("SELECT 'shared' FROM customers LIMIT 1");
+    waitForText("result", "shared");
+    openPage("root", 1, getSelectedId());
+    waitForText("result", "shared");
+  }
+
+  @Test
+  void showsLineColumnAndDetailOfError() {
+    runSql("\n-- note\nSELECT id,\n  name,, tier\nFROM customers");
+    waitForText("run-status", "Line 4, column 8: syntax error");
+    runSql("SELECT '{1'::int[]");
+    waitForText("run-status", "Unexpected end of input");
+  }
+
+  @Test
+  void browsesGrantedTablesAndColumns() {
+    waitForText("tables", "sales.orders");
+    assertThat(getText("tables")).doesNotContain("salaries");
+    browser.findElement(By.id("table-filter")).sendKeys("joined");
+    TestPostgres.waitUntil(() -> !getText("tables").contains("orders"));
+    browser.findElement(By.cssSelector("#tables summary")).click();
+    browser.findElement(By.xpath("//button[text()='joined_on']")).click();
+    assertThat(browser.findElement(By.id("sql")).getDomProperty("value")).isEqualTo("joined_on");
+  }
+
+  @Test
+  void resumesAfterLostResponseWithoutSubmittingTwice() {
+    browser.executeScript(
+        """
+        const send = fetch;
+        let lostCount = 0;
+        window.fetch = (url, options) => send(url, options).then((response) =>
+          url.pathname.startsWith("/v1/queries") && url.search === "" && lostCount++ < 2 ? Promise.reject(new TypeError()) : response);
+        """);
+    runSql("SELECT 'submitted once' FROM customers LIMIT 1");
+    waitForText("result", "submitted once");
+    waitForText("queries", "submitted once");
+    assertThat(getText("queries")).containsOnlyOnce("submitted once");
+  }
+
+  @Test
+  void warnsWhileNodeDoesNotAnswerAndThenResumes() {
+    runSql("TABLE sales.slow_rows");
+    waitForText("run-status", "of about");
+    setLatency(600_000);
+    waitForText("connection-error", "No answer from");
+    assertThat(getText("cluster-summary")).isEmpty();
+    setLatency(0);
+    waitForText("cluster-summary", "2 of 2 nodes up");
+    clickElement("cancel");
+    waitForText("detail-id", "cancelled");
+    TestPostgres.waitUntil(() -> TestCluster.getSecured().countSlowStatements() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "30, 90, 1000, good, 90 Mbit/s",
+    "600, 90, 1000, bad, 600 ms",
+    "30, 2, 1000, bad, 2.0 Mbit/s",
+    "30, 90, 300000, stale, 5 min ago"
+  })
+  void classifiesLinkByItsOwnMeasurements(
+      int rttMs, int mbitS, int ageMs, String expectedClass, String expectedLabel) {
+    Object link =
+        browser.executeScript(
+            """
+            const [rtt_ms, mbit_s, bandwidth_age_ms] = arguments;
+            return import("/console/map.js").then(({ renderMap }) => {
+              renderMap({ nodes: [], servers: [], links: [{ from_region: "a", to_region: "b", rtt_ms, mbit_s, loss_rate: 0, bandwidth_age_ms }] });
+              return document.querySelector("#map line").getAttribute("class") + " " + document.getElementById("links").textContent;
+            });
+            """,
+            rttMs,
+            mbitS,
+            ageMs);
+    assertThat(link).asString().startsWith("link " + expectedClass).contains(expectedLabel);
+  }
+
+  @Test
+  void namesBothRegionsOfSlowTransfer() {
+    Object verdict =
+        browser.executeScript(
+            """
+            const stage = { id: 1, site: "db", node: "n1", inputs: [], is_in_final_plan: true, start_ms: 0, queue_ms: 0, source_ms: 10, network_ms: 900, actual_ms: 910 };
+            const query = { id: "q", node: "n0", state: "succeeded", elapsed_ms: 1000, stages: [stage], switches: [] };
+            const nodes = [{ id: "n0", region: "us" }, { id: "n1", region: "eu" }];
+            return import("/console/detail.js").then(({ renderDetail }) => {
+              renderDetail(query, { nodes, servers: [{ name: "db", region: "eu" }], links: [] });
+              return document.getElementById("verdict").textContent;
+            });
+            """);
+    assertThat(verdict).asString().startsWith("90% of the time: network, mostly between eu and us");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {390, 920, 1400})
+  void keepsSqlOfListedQueriesReadable(int width) throws IOException {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", 1700, "deviceScaleFactor", 1, "mobile", false));
+    try {
+      runSql(
+          "SELECT c.name, sum(amount) FROM orders o JOIN customers c ON c.id = o.customer_id GROUP BY 1");
+      waitForText("queries", "sum(amount)");
+      waitForText("result", "customer");
+      assertThat(browser.findElement(By.cssSelector("#queries td.code")).getSize().getWidth())
+          .isGreaterThan(280);
+      assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
+          .isLessThanOrEqualTo(width);
+      Files.write(
+          Path.of("target", "console-%d.png".formatted(width)),
+          browser.getScreenshotAs(OutputType.BYTES));
+    } finally {
+      browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+  }
+
+  /** The browser keeps a user's credentials for each node. */
+  private static void openPage(String user, int nodeIndex, String queryId) {
+    browser.get("about:blank");
+    browser.get(
+        "https://%s:%s@127.0.0.1:%d/#%s"
+            .formatted(
+                user,
+                URLEncoder.encode(TestCluster.PASSWORD, StandardCharsets.UTF_8),
+                TestCluster.getSecured().getNode(nodeIndex).httpPort(),
+                queryId));
+    waitForText("cluster-summary", "nodes up");
+  }
+
+  private static void setLatency(int latencyMillis) {
+    browser.executeCdpCommand("Network.enable", Map.of());
+    browser.executeCdpCommand(
+        "Network.emulateNetworkConditions",
+        Map.of(
+            "offline",
+            false,
+            "latency",
+            latencyMillis,
+            "downloadThroughput",
+            -1,
+            "uploadThroughput",
+            -1));
+  }
+
+  private static String getSelectedId() {
+    return URI.create(browser.getCurrentUrl()).getFragment();
+  }
+
+  private static void clickElement(String id) {
+    browser.findElement(By.id(id)).click();
   }
 
   private static void runSql(String sql) {

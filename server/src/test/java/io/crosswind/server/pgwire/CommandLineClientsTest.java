@@ -106,6 +106,25 @@ class CommandLineClientsTest {
         .isEqualTo("['id']\n{'gold': 6}\n800020000\n");
   }
 
+  @Test
+  void runsAsyncpgWithPoolAndTypeIntrospection() {
+    String script =
+        """
+        import asyncio, asyncpg
+        async def main():
+            async with asyncpg.create_pool(password=f"p{chr(228)}:ss word", min_size=1, max_size=1) as pool:
+                for _ in range(2):
+                    print(tuple(await pool.fetchrow("SELECT tier, ARRAY[tier] FROM customers WHERE id = $1", 3)))
+                async with pool.acquire() as connection:
+                    await connection.execute("SELECT set_config('TimeZone', $1, $2)", "asia/tokyo", False)
+                    print(await connection.fetchval("SELECT ordered_at::text FROM orders WHERE id = 1"))
+                print(await pool.fetchval("SELECT current_setting('TimeZone')"))
+        asyncio.run(main())
+        """;
+    assertThat(TestCluster.runProcess(createClient("analyst", findPython(), "-"), script))
+        .isEqualTo("('gold', ['gold'])\n".repeat(2) + "2024-03-01 10:00:00+09\nUTC\n");
+  }
+
   private static String findPython() {
     Path python = Path.of(System.getProperty("crosswind.home"), ".tools/python/bin/python3");
     assumeTrue(Files.exists(python), "run scripts/setup --tests to install the Python drivers");

@@ -21,7 +21,18 @@ class AccessControlTest {
   private final TestCluster cluster = TestCluster.getSecured();
 
   @Test
+  void acceptsDirectTls() throws SQLException {
+    try (Connection connection =
+        cluster.connect(0, "analyst", "sslNegotiation=direct", "channelBinding=require")) {
+      assertThat(queryRows(connection, "SELECT 1")).containsExactly("1");
+    }
+  }
+
+  @Test
   void requiresTlsAndPassword() throws Exception {
+    try (var client = new ApiClient(cluster, 0, "analyst", PASSWORD)) {
+      assertThat(client.getPath("/v1/cluster").status()).isEqualTo(200);
+    }
     cluster.connect(0, "analyst", "channelBinding=require").close();
     cluster.connect(0, "analyst", "channelBinding=disable").close();
     assertThatThrownBy(() -> cluster.connect(0, "analyst", "sslmode=disable"))

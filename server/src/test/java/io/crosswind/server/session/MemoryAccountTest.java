@@ -3,20 +3,25 @@ package io.crosswind.server.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crosswind.server.batch.ByteBudget;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class MemoryAccountTest {
-  private final ByteBudget budget = new ByteBudget(1 << 20);
+  private final ClientMemory budget = new ClientMemory(2 << 20);
 
   @Test
-  void refusesLargeRequestsButNotSmallOnesWhenBudgetIsUsed() {
-    var first = new MemoryAccount(budget);
-    var second = new MemoryAccount(budget);
+  void refusesUserBeyondShareButNotSmallRequestsOrOtherUsers() {
+    var first = new MemoryAccount(budget, "ana");
+    var second = new MemoryAccount(budget, "ana");
     first.addBytes((1 << 20) + (64 << 10));
     second.addBytes(64 << 10);
     assertThatThrownBy(() -> second.addBytes(1)).hasMessageContaining("limited to 1048576 bytes");
+    try (var other = new MemoryAccount(budget, "bob")) {
+      other.addBytes(500_000);
+    }
     first.close();
     first.addBytes(1 << 20);
     second.addBytes(1);
@@ -24,8 +29,18 @@ class MemoryAccountTest {
   }
 
   @Test
+  void chargesOnlyBytesThatHaveArrived() throws IOException {
+    byte[] bytes = new byte[100_000];
+    new Random(1).nextBytes(bytes);
+    assertThat(
+            new MemoryAccount(budget, "ana").readBytes(new ByteArrayInputStream(bytes), 16 << 20))
+        .isEqualTo(bytes);
+    assertThat(budget.getUsedByteCount()).isEqualTo(bytes.length - (64 << 10));
+  }
+
+  @Test
   void chargesSessionForStatementsUntilTheyAreRemoved() {
-    var objects = new SessionObjects(new MemoryAccount(budget));
+    var objects = new SessionObjects(new MemoryAccount(budget, "ana"));
     var statement =
         new PreparedStatement(new Statement.Show("x".repeat(200_000)), List.of(), null, 0);
     String name = "n".repeat(200_000);

@@ -1,0 +1,110 @@
+package io.crosswind.server.concurrent;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+
+/**
+ * Runs users' CPU-bound tasks on a bounded number of platform threads. The kernel preempts these,
+ * whereas a virtual thread would keep its carrier from health checks, heartbeats and other users.
+ * See journal/clients-isolation.md.
+ */
+public final class FairExecutor {
+  private static final Duration MIN_QUEUE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_TASK_TIME = Duration.ofSeconds(30);
+  private static final QueryError STATEMENT_TIMEOUT =
+      QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+
+  /** Parsers and rewrites recurse over a query's nesting. The stack is committed on demand. */
+  private static final long STACK_BYTE_COUNT = 16L << 20;
+
+  private final String activity;
+  private final FairSemaphore permits;
+  private final ExecutorService threads;
+
+  /** {@code activity}, such as "planning", names the threads and appears in refusals. */
+  public FairExecutor(String activity, FairSemaphore permits) {
+    this.activity = activity;
+    this.permits = permits;
+    threads =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform()
+                .daemon()
+                .stackSize(STACK_BYTE_COUNT)
+                .name(activity + "-", 0)
+                .factory());
+  }
+
+  /**
+   * Waits for the user's turn and for the result of {@code task}. A cancellation is thrown at once
+   * and interrupts the task, which counts against the user until it returns.
+   *
+   * @param maxQueueMillis the wait after which the task is refused with SQLSTATE 53000
+   * @param statementTimeoutMillis what is left of the session's {@code statement_timeout}; 0 for
+   *     none
+   */
+  public <T> T runTask(
+      String user,
+      long maxQueueMillis,
+      long statementTimeoutMillis,
+      CancellationToken cancellation,
+      Supplier<T> task) {
+    if (statementTimeoutMillis > 0) {
+      return cancellation.runWithTimeout(
+          statementTimeoutMillis,
+          () -> STATEMENT_TIMEOUT,
+          token -> runTask(user, maxQueueMillis, 0, token, task));
+    }
+    long timeoutMillis = Math.max(MIN_QUEUE_TIMEOUT.toMillis(), maxQueueMillis);
+    FairSemaphore.Permit permit =
+        cancellation.runWithTimeout(
+            timeoutMillis,
+            () ->
+                QueryError.ofRefusal(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    "the node is overloaded: the query waited %d ms for %s"
+                        .formatted(timeoutMillis, activity),
+                    timeoutMillis),
+            token -> permits.acquirePermit(user, token));
+    var result = new CompletableFuture<T>();
+    // Unlike Thread.interrupt, cancelling a FutureTask cannot reach the thread's next task.
+    var interruptible = new FutureTask<>(() -> completeResult(result, task), true);
+    threads.execute(() -> {
+      try (permit) {
+        interruptible.run();
+      }
+    });
+    try {
+      return cancellation.runWithTimeout(
+          MAX_TASK_TIME.toMillis(),
+          () ->
+              QueryError.of(
+                  SqlState.STATEMENT_TOO_COMPLEX,
+                  "the query is too complex: %s took more than %d s"
+                      .formatted(activity, MAX_TASK_TIME.toSeconds())),
+          token -> token.await(result));
+    } finally {
+      if (!result.isDone()) {
+        interruptible.cancel(true);
+      }
+    }
+  }
+
+  private <T> void completeResult(CompletableFuture<T> result, Supplier<T> task) {
+    try {
+      result.complete(task.get());
+    } catch (StackOverflowError _) {
+      result.completeExceptionally(
+          new QueryException(
+              SqlState.STATEMENT_TOO_COMPLEX, "the query nests too deeply for " + activity));
+    } catch (RuntimeException | Error failure) {
+      result.completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.crosswind.server.concurrent;
+
+import io.crosswind.planner.error.QueryException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Permits that users share. A free permit goes to the waiting user who holds the fewest, and some
+ * are kept for users who hold none, so that nobody waits for another user's long task.
+ */
+public final class FairSemaphore {
+  private final int sharedPermitCount;
+  private final int maxPermitCount;
+
+  /** The users who hold or await a permit, the least recently served first. */
+  private final Map<String, UserState> users = new LinkedHashMap<>();
+
+  private int heldPermitCount;
+
+  private static final class UserState {
+    final Set<Permit> waitingPermits = new LinkedHashSet<>();
+    int heldPermitCount;
+  }
+
+  /** Closing a permit releases it. Only the first call has an effect. */
+  public final class Permit implements AutoCloseable {
+    private final String user;
+    private final CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    private boolean isClosed;
+
+    private Permit(String user) {
+      this.user = user;
+    }
+
+    @Override
+    public void close() {
+      releasePermit(this);
+    }
+  }
+
+  /**
+   * @param sharedPermitCount once this many are held, only a user who holds none gets another
+   * @param reservedPermitCount how many such users get one
+   */
+  public FairSemaphore(int sharedPermitCount, int reservedPermitCount) {
+    this.sharedPermitCount = sharedPermitCount;
+    maxPermitCount = sharedPermitCount + reservedPermitCount;
+  }
+
+  /** Waits for a permit, or throws the reason of {@code cancellation}. */
+  public Permit acquirePermit(String user, CancellationToken cancellation) {
+    var permit = new Permit(user);
+    synchronized (this) {
+      users.computeIfAbsent(user, _ -> new UserState()).waitingPermits.add(permit);
+      grantPermits();
+    }
+    try {
+      cancellation.await(permit.grant);
+      return permit;
+    } catch (QueryException failure) {
+      permit.close();
+      throw failure;
+    }
+  }
+
+  /** Returns whether a further permit is available to any user at once. */
+  public synchronized boolean hasSharedPermit() {
+    return heldPermitCount < sharedPermitCount;
+  }
+
+  public synchronized int getWaitingCount() {
+    return users.values().stream().mapToInt(state -> state.waitingPermits.size()).sum();
+  }
+
+  private synchronized void releasePermit(Permit permit) {
+    if (permit.isClosed) {
+      return;
+    }
+    permit.isClosed = true;
+    UserState state = Objects.requireNonNull(users.get(permit.user));
+    if (!state.waitingPermits.remove(permit)) {
+      state.heldPermitCount--;
+      heldPermitCount--;
+    }
+    if (state.heldPermitCount == 0 && state.waitingPermits.isEmpty()) {
+      users.remove(permit.user);
+    }
+    grantPermits();
+  }
+
+  private void grantPermits() {
+    while (heldPermitCount < maxPermitCount) {
+      UserState next =
+          users.values().stream()
+              .filter(state -> !state.waitingPermits.isEmpty())
+              .min(Comparator.comparingInt(state -> state.heldPermitCount))
+              .orElse(null);
+      if (next == null || (next.heldPermitCount > 0 && !hasSharedPermit())) {
+        return;
+      }
+      Permit permit = next.waitingPermits.iterator().next();
+      next.waitingPermits.remove(permit);
+      next.heldPermitCount++;
+      heldPermitCount++;
+      users.remove(permit.user);
+      users.put(permit.user, next);
+      permit.grant.complete(true);
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.crosswind.server.session;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.FairExecutor;
+import io.crosswind.server.concurrent.FairSemaphore;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.lexer.SqlFragment;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ClientQuery;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.QueryService;
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.security.Client;
+import io.crosswind.server.security.User;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes a client's query, checks its grants, and builds the request that a coordinator runs. */
+final class RequestFactory {
+  /** Undefined table, undefined column, and a source that has not been imported yet. */
+  private static final Set<String> UNKNOWN_NAME_STATES = Set.of("42P01", "42703", "57P03");
+
+  private static final int SHARED_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
+  private static final int RESERVED_THREAD_COUNT = 8;
+
+  private final FairExecutor executor =
+      new FairExecutor("analysis", new FairSemaphore(SHARED_THREAD_COUNT, RESERVED_THREAD_COUNT));
+  private final Supplier<ClusterConfig> config;
+  private final QueryService queryService;
+  private final LocalDatabase database;
+  private final AccessControl accessControl;
+  private final LocalEvaluator evaluator;
+  private final SystemTables systemTables;
+
+  RequestFactory(
+      Supplier<ClusterConfig> config,
+      QueryService queryService,
+      LocalDatabase database,
+      AccessControl accessControl,
+      LocalEvaluator evaluator,
+      SystemTables systemTables) {
+    this.config = config;
+    this.queryService = queryService;
+    this.database = database;
+    this.accessControl = accessControl;
+    this.evaluator = evaluator;
+    this.systemTables = systemTables;
+  }
+
+  AnalyzedQuery analyzeQuery(
+      Client client,
+      SqlFragment text,
+      List<Integer> parameterTypeOids,
+      SessionParameters parameters,
+      CancellationToken cancellation) {
+    String user = client.userName();
+    Supplier<AnalyzedQuery> analysis =
+        () -> database.analyzeQuery(text.sql(), parameterTypeOids, parameters.toSettings(), user);
+    AnalyzedQuery query;
+    try {
+      query =
+          queryService.admitAnalysis(
+              user,
+              text.sql(),
+              () ->
+                  analyzeWithRefresh(
+                      text.sql(),
+                      () ->
+                          executor.runTask(
+                              user,
+                              config.get().limits().maxQueueMs(),
+                              parameters.getTimeoutMillis(),
+                              cancellation,
+                              analysis)));
+    } catch (QueryException failure) {
+      throw text.relocateError(failure);
+    }
+    accessControl.checkGrants(client, query);
+    return query;
+  }
+
+  private AnalyzedQuery analyzeWithRefresh(String sql, Supplier<AnalyzedQuery> analysis) {
+    try {
+      return analysis.get();
+    } catch (QueryException failure) {
+      if (!UNKNOWN_NAME_STATES.contains(failure.getError().sqlState())) {
+        throw failure;
+      }
+      queryService.refreshSchema(sql);
+      return analysis.get();
+    }
+  }
+
+  /** Returns {@code query} with a LIMIT; empty if it has one already or reads no source. */
+  Optional<AnalyzedQuery> addLimit(
+      Client client,
+      AnalyzedQuery query,
+      long rowCount,
+      SessionParameters parameters,
+      CancellationToken cancellation) {
+    int depth = 0;
+    for (SqlToken token : SqlLexer.tokenizeSql(query.canonicalSql())) {
+      depth += token.getDepthChange();
+      if (depth == 0 && (token.matches("limit") || token.matches("fetch"))) {
+        return Optional.empty();
+      }
+    }
+    var text = new SqlFragment(query.sql() + "\nLIMIT " + rowCount, 0);
+    return query.tables().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            analyzeQuery(client, text, query.parameterTypeOids(), parameters, cancellation));
+  }
+
+  /** The query was admitted at its submission, so its analysis is not refused under overload. */
+  QueryRequest rebuildRequest(ClientQuery origin) {
+    AnalyzedQuery query =
+        analyzeWithRefresh(
+            origin.sql(),
+            () ->
+                database.analyzeQuery(
+                    origin.sql(), origin.parameterTypeOids(), origin.settings(), origin.user()));
+    return completeRequest(
+        new Client(origin.user(), "cluster", ""),
+        new QueryRequest(origin, query, origin.parameterValues()));
+  }
+
+  /** Turns an analyzed query into the request that a coordinator runs. */
+  QueryRequest completeRequest(Client client, QueryRequest analyzed) {
+    AnalyzedQuery query = analyzed.query();
+    if (analyzed.parameterValues().size() != query.parameterTypeOids().size()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_PARAMETER,
+          "the query has %d parameters, got %d values"
+              .formatted(query.parameterTypeOids().size(), analyzed.parameterValues().size()));
+    }
+    QueryRequest request = authorizeRequest(client, analyzed);
+    return query.tables().isEmpty()
+            && !query.columns().isEmpty()
+            && CatalogRewriter.mayReadCatalog(query)
+        ? materializeCatalogQuery(request)
+        : request;
+  }
+
+  /** Checks the grants as they are now, and rewrites references to the catalog. */
+  QueryRequest authorizeRequest(Client client, QueryRequest request) {
+    AnalyzedQuery query = request.query();
+    accessControl.checkGrants(client, query);
+    User user = accessControl.getUser(client);
+    var rewriter = new CatalogRewriter(query, user);
+    Optional<String> rewrittenSql = rewriter.rewriteSql();
+    if (rewriter.dependsOnRole() && !query.tables().isEmpty()) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a query cannot read both source tables and a catalog that depends on grants, such as information_schema");
+    }
+    if (rewrittenSql.isEmpty()) {
+      return request;
+    }
+    List<@Nullable String> parameterValues = new ArrayList<>(request.parameterValues());
+    rewriter
+        .getSystemTableNames()
+        .forEach(table -> parameterValues.add(systemTables.formatRows(table, user)));
+    return replaceQuery(
+        request, rewrittenSql.get(), rewriter.listParameterTypeOids(), parameterValues);
+  }
+
+  /**
+   * Replaces a catalog query with one that returns its rows from parameters. A stage could not run
+   * it, because stages do not run under the user's role.
+   */
+  private QueryRequest materializeCatalogQuery(QueryRequest request) {
+    List<String> arrays = evaluator.readColumnArrays(request);
+    String columns =
+        IntStream.rangeClosed(1, arrays.size())
+            .mapToObj("unnest($%d::text[])"::formatted)
+            .collect(Collectors.joining(", "));
+    return replaceQuery(request, "SELECT " + columns, List.of(), new ArrayList<>(arrays));
+  }
+
+  /** Returns a request that runs {@code sql}, but reports the client's text and columns. */
+  private QueryRequest replaceQuery(
+      QueryRequest request,
+      String sql,
+      List<Integer> parameterTypeOids,
+      List<@Nullable String> parameterValues) {
+    AnalyzedQuery query = request.query();
+    AnalyzedQuery replacement =
+        database.analyzeQuery(sql, parameterTypeOids, request.settings(), request.user());
+    return new QueryRequest(
+        request.origin(),
+        new AnalyzedQuery(
+            query.sql(),
+            replacement.canonicalSql(),
+            query.columns(),
+            replacement.parameterTypeOids(),
+            replacement.parameterTypes(),
+            replacement.tables(),
+            replacement.catalog()),
+        parameterValues);
+  }
+}

@@ -1,0 +1,88 @@
+// The rows of the selected query, a few hundred at a time, and their download.
+
+import { fetchJson, getQueryPath, retryRequest } from "./api.js";
+import { createHtml, createRow, formatCount, updateContent } from "./dom.js";
+
+const VIEW_ROW_COUNT = 500;
+const MAX_SHOWN_VALUE_LENGTH = 2000;
+const PAGE_TIMEOUT_MS = 120000;
+
+const [pager, previousButton, nextButton, downloadLink] = ["pager", "previous-rows", "next-rows", "download"].map((id) =>
+  document.getElementById(id),
+);
+
+/**
+ * The shown result, or null: its query, the cursor and first row index of each known page of the
+ * API, the one page that is loaded, and the index of the first shown row.
+ */
+let result = null;
+
+/** Returns the page that holds row `rowIndex`, which is at most one past the known pages. */
+async function loadPage(state, rowIndex) {
+  const start = state.pageStarts.findLast((pageStart) => pageStart.rowIndex <= rowIndex);
+  if (state.page?.start !== start) {
+    const path = `${getQueryPath(state.query.id)}/results${start.cursor ? `?cursor=${encodeURIComponent(start.cursor)}` : ""}`;
+    const page = await retryRequest(() => fetchJson(path, {}, PAGE_TIMEOUT_MS), () => {});
+    if (page.next_cursor && start === state.pageStarts.at(-1)) {
+      state.pageStarts.push({ cursor: page.next_cursor, rowIndex: start.rowIndex + page.rows.length });
+    }
+    state.page = { ...page, start };
+  }
+  return state.page;
+}
+
+function createCell(value) {
+  if (value === null) {
+    return createHtml("td", { class: "null" }, "NULL");
+  }
+  const omittedCount = value.length - MAX_SHOWN_VALUE_LENGTH;
+  const note = omittedCount > 0 ? createHtml("span", { class: "null" }, ` … ${formatCount(omittedCount)} more characters`) : [];
+  return createHtml("td", {}, value.slice(0, MAX_SHOWN_VALUE_LENGTH), note);
+}
+
+async function showRows(firstIndex) {
+  const state = result;
+  if (state.isLoading) {
+    return;
+  }
+  const endIndex = Math.min(firstIndex + VIEW_ROW_COUNT, state.query.row_count);
+  const rows = [];
+  state.isLoading = true;
+  try {
+    let page;
+    do {
+      page = await loadPage(state, firstIndex + rows.length);
+      rows.push(...page.rows.slice(firstIndex + rows.length - page.start.rowIndex, endIndex - page.start.rowIndex));
+    } while (firstIndex + rows.length < endIndex && page.next_cursor);
+    if (state === result) {
+      state.firstIndex = firstIndex;
+      const header = createRow("th", page.columns.map((column) => column.name));
+      updateContent("result", header, rows.map((row) => createRow("td", row.map(createCell))));
+      document.getElementById("result").parentElement.scrollTop = 0;
+      const range = `${formatCount(Math.min(firstIndex + 1, endIndex))} to ${formatCount(endIndex)}`;
+      updateContent("row-range", `Rows ${range} of ${formatCount(state.query.row_count)}`);
+      previousButton.disabled = firstIndex === 0;
+      nextButton.disabled = endIndex === state.query.row_count;
+      pager.hidden = false;
+    }
+  } catch (error) {
+    if (state === result) {
+      updateContent("result", createRow("td", [createHtml("td", { class: "null" }, error.message)]));
+    }
+  }
+  state.isLoading = false;
+}
+
+/** Shows the rows of `query` if it has succeeded, and otherwise none. */
+export function showResultOf(query) {
+  updateContent("result");
+  pager.hidden = true;
+  result = query?.state === "succeeded" ? { query, pageStarts: [{ cursor: null, rowIndex: 0 }] } : null;
+  if (result) {
+    downloadLink.href = new URL(`${getQueryPath(query.id)}/results?format=csv`, location.origin);
+    showRows(0);
+  }
+}
+
+previousButton.addEventListener("click", () => showRows(result.firstIndex - VIEW_ROW_COUNT));
+nextButton.addEventListener("click", () => showRows(result.firstIndex + VIEW_ROW_COUNT));

@@ -1,0 +1,48 @@
+package io.crosswind.server.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.ConnectionOptions;
+import io.crosswind.server.postgres.Endpoint;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackendMemoryMonitorTest {
+  @Test
+  void endsLargestBackendOnlyAndLimitsEachProcess(@TempDir Path directory) {
+    try (var process =
+            PostgresProcess.start(PostgresInstallation.findBinaryDirectory(), directory, Map.of());
+        var pool =
+            new ConnectionPool(
+                new ConnectionOptions(
+                    new Endpoint.UnixSocket(process.getSocketPath()),
+                    "postgres",
+                    PostgresProcess.SUPERUSER,
+                    null,
+                    Map.of()),
+                2,
+                new BackendMemoryMonitor(64 << 20))) {
+      String limits =
+          pool.useConnection(
+              new CancellationToken(),
+              bystander -> {
+                assertThatThrownBy(() ->
+                        pool.useConnection(
+                            new CancellationToken(),
+                            connection ->
+                                connection.execute(
+                                    "WITH RECURSIVE r(n) AS (SELECT 1::int8 UNION SELECT n + 1 FROM r) SELECT count(*) FROM r")))
+                    .hasMessageContaining("exceeded its limit of 64 MB");
+                return bystander
+                    .execute("SELECT pg_read_file('/proc/self/limits')")
+                    .getFirstRow()
+                    .getString(0);
+              });
+      assertThat(limits).containsPattern("Max data size +\\d+ ");
+    }
+  }
+}
