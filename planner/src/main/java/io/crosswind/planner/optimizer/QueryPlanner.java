@@ -4,6 +4,7 @@ import io.crosswind.planner.optimizer.context.PlanningRequest;
 import io.crosswind.planner.optimizer.context.QueryContext;
 import io.crosswind.planner.optimizer.context.Rewrite;
 import io.crosswind.planner.optimizer.context.Shippability;
+import io.crosswind.planner.optimizer.context.TimeZoneDependence;
 import io.crosswind.planner.optimizer.rewrite.BlockSimplifier;
 import io.crosswind.planner.optimizer.rewrite.ColumnPruner;
 import io.crosswind.planner.optimizer.rewrite.CommonTableCopier;
@@ -93,9 +94,18 @@ public final class QueryPlanner {
 
   private static Query bindQuery(QueryContext context) {
     PlanningRequest request = context.request;
-    return new QueryBinder(context)
-        .bindQuery(
-            SqlParser.parseQuery(request.canonicalSql(), request.catalog(), context.aliases));
+    Query query =
+        new QueryBinder(context)
+            .bindQuery(
+                SqlParser.parseQuery(
+                    request.canonicalSql(),
+                    request.catalog(),
+                    context.aliases,
+                    context.functions::isAggregate));
+    if (!new TimeZoneDependence(context).agreesOnSessionZone(query)) {
+      context.markSettingsNotPortable();
+    }
+    return query;
   }
 
   private static PlanSpace createPlanSpace(QueryContext context, Query boundQuery) {

@@ -25,7 +25,7 @@ public record SessionSettings(
   public SessionSettings toPortable() {
     return new SessionSettings(
         timeZone,
-        dateStyle.startsWith("ISO") ? dateStyle : "ISO, MDY",
+        "ISO" + dateStyle.substring(dateStyle.indexOf(',')),
         intervalStyle,
         Math.max(1, extraFloatDigits),
         byteaOutput,

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,10 @@ final class ExpressionParser {
           "minute",
           "second",
           "to");
+
+  private static final Pattern TYPE_WITH_MODIFIER =
+      Pattern.compile(
+          "(character varying|character|numeric|timestamp|time)\\([-0-9,]+\\)([a-z ]*)");
 
   private final TokenStream tokens;
   private final Scope scope;
@@ -160,7 +166,7 @@ final class ExpressionParser {
       }
       case STRING -> {
         String text = tokens.next().value();
-        yield new Constant(text, tokens.accept("::") ? parseTypeName() : "unknown");
+        yield createLiteral(text, tokens.accept("::") ? parseTypeName() : "unknown");
       }
       case PARAMETER -> new Parameter(parseParameterNumber());
       case NAME -> parseName();
@@ -168,6 +174,16 @@ final class ExpressionParser {
       case PUNCTUATION -> token.matches("(") ? parseParenthesized() : null;
       case OPERATOR, END -> null;
     };
+  }
+
+  /** PostgreSQL prints a literal before its type modifier has truncated or rounded it. */
+  private static Expression createLiteral(String text, String type) {
+    Matcher modifier = TYPE_WITH_MODIFIER.matcher(type);
+    if (!modifier.matches()) {
+      return new Constant(text, type);
+    }
+    String baseType = modifier.group(1) + modifier.group(2);
+    return new Cast(new Constant(text, baseType.equals("character") ? "bpchar" : baseType), type);
   }
 
   private int parseParameterNumber() {

@@ -74,7 +74,8 @@ final class ExpressionSequence {
                   && (isRow(template) || !isFollowedByKeyword)
                   && template.texts().getFirst().startsWith("(")
                   && template.texts().getLast().endsWith(")"));
-      if (parenthesizedFlags.get(i) && !printsParentheses) {
+      boolean isArgument = allTexts.get(i).endsWith("COLLATION FOR ");
+      if (parenthesizedFlags.get(i) && (isArgument || !printsParentheses)) {
         allTexts.set(i, allTexts.get(i) + "(");
         allTexts.set(i + 1, ")" + allTexts.get(i + 1));
       }

@@ -52,8 +52,14 @@ public record FromEntry(
   /** What a FROM entry reads. */
   public sealed interface Relation {}
 
-  /** A table of the logical schema; {@code sample} is its TABLESAMPLE clause. */
-  public record Table(TableName name, @Nullable Expression sample) implements Relation {}
+  /**
+   * A table of the logical schema.
+   *
+   * @param isOnly whether ONLY excludes its inheritance children
+   * @param sample its TABLESAMPLE clause
+   */
+  public record Table(TableName name, boolean isOnly, @Nullable Expression sample)
+      implements Relation {}
 
   /** A table of the private PostgreSQL's own catalog; {@code name} is SQL text. */
   public record SystemTable(String name) implements Relation {}

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses one FROM clause. It replaces USING with equalities and join aliases with their columns.
@@ -68,7 +69,7 @@ final class FromParser {
 
   private Item parseItem() {
     tokens.accept("LATERAL");
-    tokens.accept("ONLY");
+    boolean isOnly = tokens.accept("ONLY");
     if (parser.isAtSubquery()) {
       Query query = parser.parseSubquery();
       List<String> names = lastOutputNames.get();
@@ -83,10 +84,10 @@ final class FromParser {
     if (tokens.peek().kind() == Kind.KEYWORD || tokens.peek(nameLength).matches("(")) {
       return parseFunction();
     }
-    return parseTable();
+    return parseTable(isOnly);
   }
 
-  private Item parseTable() {
+  private Item parseTable(boolean isOnly) {
     int start = tokens.getPosition();
     String firstName = tokens.readName();
     boolean isQualified = tokens.accept(".");
@@ -114,23 +115,22 @@ final class FromParser {
       return defineEntry(alias, new SystemTable(SqlText.quoteTableName(name)), writtenNames);
     }
     List<String> names = table.columns().stream().map(column -> column.name()).toList();
-    FromEntry entry = FromEntry.of(aliases.createAlias(alias), parseSample(name), names);
+    FromEntry entry =
+        FromEntry.of(aliases.createAlias(alias), new Table(name, isOnly, parseSample()), names);
     return bindEntry(alias, entry, writtenNames.isEmpty() ? names : writtenNames);
   }
 
-  private Table parseSample(TableName name) {
+  private @Nullable Expression parseSample() {
     if (!tokens.accept("TABLESAMPLE")) {
-      return new Table(name, null);
+      return null;
     }
     String method = tokens.next().text();
     Expression percentage = parseRequiredOperand();
-    return new Table(
-        name,
-        tokens.accept("REPEATABLE")
-            ? new Template(
-                List.of("TABLESAMPLE " + method + " (", ") REPEATABLE (", ")"),
-                List.of(percentage, parseRequiredOperand()))
-            : new Template(List.of("TABLESAMPLE " + method + " (", ")"), List.of(percentage)));
+    return tokens.accept("REPEATABLE")
+        ? new Template(
+            List.of("TABLESAMPLE " + method + " (", ") REPEATABLE (", ")"),
+            List.of(percentage, parseRequiredOperand()))
+        : new Template(List.of("TABLESAMPLE " + method + " (", ")"), List.of(percentage));
   }
 
   private Expression parseRequiredOperand() {

@@ -4,31 +4,37 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.sql.Expression.*;
+import io.crosswind.planner.sql.Expression.Cast;
 import io.crosswind.planner.sql.FromEntry.*;
 import io.crosswind.planner.sql.Query.*;
 import io.crosswind.planner.sql.TokenStream.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the clauses of a canonical SELECT and resolves its names. A block gets a {@link Grouping}
- * only for GROUP BY or HAVING, because the text does not say which functions are aggregates.
+ * for GROUP BY, HAVING or an aggregate in WINDOW; the binder adds it for other aggregates.
  */
 public final class SqlParser {
   private final TokenStream tokens;
   private final Catalog catalog;
   private final AliasGenerator aliases;
+  private final Predicate<Expression> isAggregate;
 
   /** The output column names of the query that was parsed last. */
   private List<String> outputNames = List.of();
 
-  private SqlParser(String sql, Catalog catalog, AliasGenerator aliases) {
+  private SqlParser(
+      String sql, Catalog catalog, AliasGenerator aliases, Predicate<Expression> isAggregate) {
+    this.isAggregate = isAggregate;
     this.tokens = new TokenStream(sql);
     this.catalog = catalog;
     this.aliases = aliases;
@@ -39,8 +45,9 @@ public final class SqlParser {
    *
    * @throws QueryException with SQLSTATE 0A000 for syntax that it does not support
    */
-  public static Query parseQuery(String sql, Catalog catalog, AliasGenerator aliases) {
-    SqlParser parser = new SqlParser(sql, catalog, aliases);
+  public static Query parseQuery(
+      String sql, Catalog catalog, AliasGenerator aliases, Predicate<Expression> isAggregate) {
+    SqlParser parser = new SqlParser(sql, catalog, aliases, isAggregate);
     Query query = parser.parseQuery(null);
     parser.tokens.accept(";");
     if (parser.tokens.peek().kind() != Kind.END) {
@@ -92,18 +99,37 @@ public final class SqlParser {
   /** Parses SEARCH and CYCLE, and appends the columns that they define to {@code columnNames}. */
   private @Nullable Expression parseSearchClauses(List<String> columnNames) {
     int start = tokens.getPosition();
+    StringBuilder text = new StringBuilder();
     while (tokens.isAt("SEARCH") || tokens.isAt("CYCLE")) {
       boolean isCycle = tokens.isAt("CYCLE");
       tokens.skipTo(Set.of("SET"));
       tokens.expect("SET");
       columnNames.add(tokens.readName());
       if (isCycle) {
-        tokens.skipTo(Set.of("USING"));
+        // TO and DEFAULT accept a typed literal, but not the cast that PostgreSQL prints.
+        while (tokens.accept("TO") || tokens.accept("DEFAULT")) {
+          text.append(tokens.getTextSince(start)).append(' ');
+          text.append(formatTypedLiteral(createExpressionParser(new Scope(null)).parseOperand()));
+          start = tokens.getPosition();
+        }
         tokens.expect("USING");
         columnNames.add(tokens.readName());
       }
     }
-    return tokens.getPosition() == start ? null : Template.ofText(tokens.getTextSince(start));
+    text.append(tokens.getTextSince(start));
+    return text.isEmpty() ? null : Template.ofText(text.toString());
+  }
+
+  private String formatTypedLiteral(@Nullable Expression literal) {
+    return switch (literal) {
+      case Constant(String text, var type) when text != null ->
+          type + " " + SqlText.quoteLiteral(text) + " ";
+      case Constant _ -> "NULL ";
+      case Cast(Constant constant, var type) ->
+          formatTypedLiteral(new Constant(constant.text(), type));
+      case Cast(Cast inner, var _) -> formatTypedLiteral(inner);
+      case null, default -> throw tokens.createSyntaxError();
+    };
   }
 
   private Query parseQueryBody(@Nullable Scope parent) {
@@ -200,6 +226,10 @@ public final class SqlParser {
         tokens.expect("AS");
         scope.windows.put(name, parser.parseWindow());
       } while (tokens.accept(","));
+      // An unused window is dropped, but its aggregate still makes the block return one row.
+      if (select.grouping() == null && hasAggregateInWindow(scope, select)) {
+        select = select.withGrouping(Grouping.of(List.of()));
+      }
     }
     select = ownsOrder ? parseOrderAndLimit(select, scope) : select;
     int end = tokens.getPosition();
@@ -210,6 +240,19 @@ public final class SqlParser {
     }
     tokens.setPosition(end);
     return fromParser.finishBlock(select);
+  }
+
+  private boolean hasAggregateInWindow(Scope scope, Select select) {
+    Set<String> ownAliases = new HashSet<>();
+    Expressions.listEntries(select).forEach(entry -> ownAliases.add(entry.alias()));
+    Predicate<Expression> isOwnAggregate =
+        isAggregate.and(node -> {
+          Set<String> used = Expressions.findFreeAliases(node);
+          return used.isEmpty() || !Collections.disjoint(used, ownAliases);
+        });
+    return scope.windows.values().stream()
+        .anyMatch(window ->
+            Expressions.containsShallow(Call.of("rank").withWindow(window), isOwnAggregate));
   }
 
   private void skipTargets() {

@@ -145,7 +145,8 @@ public class SqlPrinter {
 
   private void appendEntry(FromEntry entry, boolean isFirst) {
     switch (entry.relation()) {
-      case Table table -> output.append(formatTableName(table.name()));
+      case Table table ->
+          output.append(table.isOnly() ? "ONLY " : "").append(formatTableName(table.name()));
       case SystemTable(var name) -> output.append(name);
       case CommonTableReference(var name) -> output.append(SqlText.quoteIdentifier(name));
       case FragmentReference(var fragmentId) -> appendFragment(entry, fragmentId);
@@ -262,7 +263,13 @@ public class SqlPrinter {
   private void appendSublink(Sublink link) {
     boolean isComparison = !link.operands().isEmpty();
     if (isComparison) {
-      appendEnclosed("((", link.operands(), ", ", ") " + link.symbol() + " ");
+      // Without the outer ROW, a single row operand would be compared field by field.
+      boolean isNestedRow =
+          link.operands().size() == 1
+              && link.operands().getFirst() instanceof Call call
+              && call.name().equals("ROW");
+      appendEnclosed(
+          isNestedRow ? "(ROW(" : "((", link.operands(), ", ", ") " + link.symbol() + " ");
     }
     if (link.kind() != SublinkKind.SCALAR && link.kind() != SublinkKind.ROW) {
       output.append(link.kind()).append(' ');

@@ -197,8 +197,8 @@ public final class Trees {
             yield mapped == query ? entry.relation() : new Derived(mapped);
           }
           case FunctionScan(var call, var types) -> new FunctionScan(mapper.apply(call), types);
-          case Table(var name, var sample) when sample != null ->
-              new Table(name, mapper.apply(sample));
+          case Table(var name, var isOnly, var sample) when sample != null ->
+              new Table(name, isOnly, mapper.apply(sample));
           case Table _, SystemTable _, CommonTableReference _, FragmentReference _ ->
               entry.relation();
         };

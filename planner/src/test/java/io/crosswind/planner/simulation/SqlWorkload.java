@@ -15,6 +15,7 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TimeZoneAgreement;
 import io.crosswind.planner.schema.ValueType;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -120,6 +121,11 @@ final class SqlWorkload {
     }
 
     @Override
+    public int getMajorVersion() {
+      return 15;
+    }
+
+    @Override
     public boolean isDeterministicCollation(String collation) {
       return true;
     }
@@ -138,7 +144,8 @@ final class SqlWorkload {
             Instant.EPOCH,
             PlannerOptions.DEFAULT,
             CATALOG,
-            new Resolver()));
+            new Resolver(),
+            TimeZoneAgreement.ALWAYS));
   }
 
   /** Each column is "name distinct_count". Columns whose name ends in "id" are indexed. */

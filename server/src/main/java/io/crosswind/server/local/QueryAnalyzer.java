@@ -64,9 +64,17 @@ final class QueryAnalyzer {
     if (!viewSelects.isEmpty()) {
       String expandedSql = CanonicalText.expandViews(tree.canonicalSql(), viewSelects);
       checkLength("query with its views expanded", expandedSql, MAX_CANONICAL_LENGTH);
-      // A second analysis makes the aliases of the query and of the views distinct.
+
       settings.put("search_path", "pg_catalog");
-      tree = analyzeSelect(connection, expandedSql, parameterTypes, settings);
+      // Deparsed text can have another meaning when it is analyzed, so the planner gets the first.
+      tree =
+          new QueryTree(
+              analyzeSelect(connection, expandedSql, parameterTypes, settings).nodeText(),
+              expandedSql);
+    } else if (DeparseCheck.mayLoseQuotes(tree)) {
+      settings.put("search_path", "pg_catalog");
+      DeparseCheck.checkSameRelations(
+          tree, analyzeSelect(connection, tree.canonicalSql(), parameterTypes, settings));
     }
     Set<TableName> tables = schema.findTables(tree.listValues("relid"));
     if (!tables.isEmpty() && tree.listValues("varattno").stream().anyMatch(number -> number < 0)) {
@@ -144,6 +152,7 @@ final class QueryAnalyzer {
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "Crosswind is read-only: FOR UPDATE and FOR SHARE cannot lock rows");
     }
+    DeparseCheck.checkExtractFields(tree);
     GroupingSetCheck.checkTree(tree);
     tree.listValues("funcid").forEach(functions::checkAllowed);
     checkLength("analyzed query", tree.canonicalSql(), MAX_CANONICAL_LENGTH);

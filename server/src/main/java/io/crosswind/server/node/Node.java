@@ -7,8 +7,10 @@ import io.crosswind.server.admission.AdmissionController;
 import io.crosswind.server.balancing.ReplicaBalancer;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.catalog.CatalogService;
+import io.crosswind.server.catalog.TimeZoneComparison;
 import io.crosswind.server.cluster.Cluster;
 import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.TcpExchange;
@@ -23,6 +25,7 @@ import io.crosswind.server.operator.Operators;
 import io.crosswind.server.results.ReplicatedResultStore;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.postgresql.PostgresDriver;
+import io.crosswind.server.source.postgresql.TimeZoneDigest;
 import io.crosswind.server.telemetry.ClusterTelemetry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -132,6 +135,20 @@ public final class Node implements AutoCloseable {
                 resultStore,
                 catalogService,
                 localDatabase,
+                new TimeZoneComparison(
+                    () -> config,
+                    membership,
+                    exchange,
+                    gateway,
+                    zone ->
+                        localDatabase
+                            .executeDirect(
+                                TimeZoneDigest.createCommand(),
+                                TimeZoneDigest.listSettings(zone),
+                                "",
+                                new CancellationToken())
+                            .getFirstRow()
+                            .getString(0)),
                 telemetry,
                 admission,
                 worker,

@@ -13,6 +13,9 @@ public interface SchemaReader {
 
   SourceSchema importSchema();
 
+  /** Returns a value that is equal on two servers if their rules for {@code zone} are. */
+  String readTimeZoneDigest(String zone);
+
   /**
    * Scans {@code table} for a row whose {@code column} is none of {@code values}, and returns that
    * row's value as an SQL literal.

@@ -55,7 +55,8 @@ class CanonicalSqlFuzzTest {
       for (String sql : QUERIES) {
         AnalyzedQuery query = database.analyzeQuery(sql, List.of(), LocalFixtures.SETTINGS, "ann");
         assertThat(
-                SqlParser.parseQuery(query.canonicalSql(), catalog, new AliasGenerator())
+                SqlParser.parseQuery(
+                        query.canonicalSql(), catalog, new AliasGenerator(), _ -> false)
                     .getColumnCount())
             .isEqualTo(query.columns().size());
         corpus.add(TOKEN.matcher(query.canonicalSql()).results().map(MatchResult::group).toList());
@@ -66,7 +67,8 @@ class CanonicalSqlFuzzTest {
     for (int index = 0; index < MUTATION_COUNT; index++) {
       String sql = mutateText(corpus, random);
       try {
-        new SqlPrinter().printQuery(SqlParser.parseQuery(sql, catalog, new AliasGenerator()));
+        new SqlPrinter()
+            .printQuery(SqlParser.parseQuery(sql, catalog, new AliasGenerator(), _ -> false));
       } catch (QueryException refusal) {
         assertThat(refusal.getError().sqlState()).as(sql).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
       } catch (RuntimeException crash) {

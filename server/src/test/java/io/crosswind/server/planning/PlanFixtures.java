@@ -21,6 +21,7 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TimeZoneAgreement;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.local.LocalDatabase;
 import java.time.Instant;
@@ -57,7 +58,8 @@ final class PlanFixtures {
             Instant.parse("2027-01-02T03:04:05Z"),
             new PlannerOptions(disabledRewrites, 0, false),
             catalog,
-            database.getResolver()));
+            database.getResolver(),
+            TimeZoneAgreement.ALWAYS));
   }
 
   static Catalog createCatalog() {

@@ -44,7 +44,9 @@ public final class Fleet implements AutoCloseable {
             .toAbsolutePath();
     Commands.runCommand("mkdir", "-p", logDirectory.toString());
     context = new FleetContext(spec, scope, ports, startNetwork(spec, scope), logDirectory);
-    var installation = new PostgresInstallation(scope.getDirectory().resolve("postgres"));
+    var installation =
+        new PostgresInstallation(scope.getDirectory().resolve("postgres"), spec.binaryDirectory());
+    Map<Path, PostgresInstallation> otherInstallations = new HashMap<>();
     reference =
         new PostgresServer(
             context,
@@ -55,10 +57,19 @@ public final class Fleet implements AutoCloseable {
             /* usesReplication= */ false);
     var primaries = new ArrayList<>(List.of(reference));
     for (SourceSpec source : spec.sources()) {
-      primaries.add(addServer(installation, source, source.name(), source.region()));
+      PostgresInstallation own =
+          source.binaryDirectory() == null
+              ? installation
+              : otherInstallations.computeIfAbsent(
+                  source.binaryDirectory(),
+                  directory ->
+                      new PostgresInstallation(
+                          scope.getDirectory().resolve("postgres-" + otherInstallations.size()),
+                          directory));
+      primaries.add(addServer(own, source, source.name(), source.region()));
       source
           .replicas()
-          .forEach(replica -> addServer(installation, source, replica.name(), replica.region()));
+          .forEach(replica -> addServer(own, source, replica.name(), replica.region()));
     }
     Parallel.runForEach(primaries, PostgresServer::createPrimary);
   }

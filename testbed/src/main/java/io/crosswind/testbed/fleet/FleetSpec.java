@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param nodeCores the cores that all nodes share; empty for no pinning
  * @param logDirectory where logs are kept; if null, they are deleted with the fleet
  * @param firstPort the port of the reference, which the sources follow in order; 0 for free ports
+ * @param binaryDirectory the PostgreSQL programs of the reference and of each source without its
+ *     own; null for the machine's
  */
 public record FleetSpec(
     Topology topology,
@@ -29,7 +31,8 @@ public record FleetSpec(
     List<Integer> sourceCores,
     List<Integer> nodeCores,
     @Nullable Path logDirectory,
-    int firstPort) {
+    int firstPort,
+    @Nullable Path binaryDirectory) {
   static final String REFERENCE_NAME = "reference";
 
   public FleetSpec {
@@ -70,6 +73,7 @@ public record FleetSpec(
     private List<Integer> nodeCores = List.of();
     private @Nullable Path logDirectory;
     private int firstPort;
+    private @Nullable Path binaryDirectory;
 
     private Builder(List<SourceSpec> sources) {
       this.sources = List.copyOf(sources);
@@ -115,6 +119,11 @@ public record FleetSpec(
       return this;
     }
 
+    public Builder setBinaryDirectory(@Nullable Path value) {
+      binaryDirectory = value;
+      return this;
+    }
+
     public FleetSpec build() {
       return new FleetSpec(
           topology,
@@ -125,7 +134,8 @@ public record FleetSpec(
           sourceCores,
           nodeCores,
           logDirectory,
-          firstPort);
+          firstPort,
+          binaryDirectory);
     }
   }
 }

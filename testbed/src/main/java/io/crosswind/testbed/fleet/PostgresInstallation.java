@@ -12,18 +12,21 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machine's PostgreSQL programs, and the initialized data directory that servers copy. */
 final class PostgresInstallation {
   /** PostgreSQL refuses to run as root, so root runs it as the user {@code nobody}. */
   private static final String UNPRIVILEGED_ID = "65534";
 
-  private final Path binaryDirectory = findBinaryDirectory();
+  private final Path binaryDirectory;
   private final String adminPassword = UUID.randomUUID().toString();
   private final Path rootDirectory;
   private final Path templateDirectory;
 
-  PostgresInstallation(Path rootDirectory) {
+  /** Uses the machine's programs if {@code binaryDirectory} is null. */
+  PostgresInstallation(Path rootDirectory, @Nullable Path binaryDirectory) {
+    this.binaryDirectory = binaryDirectory != null ? binaryDirectory : findBinaryDirectory();
     this.rootDirectory = rootDirectory;
     templateDirectory = rootDirectory.resolve(".template");
     Commands.runCommand("mkdir", "-m", "700", rootDirectory.toString());

@@ -3,6 +3,7 @@ package io.crosswind.planner.optimizer.context;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SemanticResolver;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.TimeZoneAgreement;
 import io.crosswind.planner.schema.ValueType;
 import java.time.Instant;
 import java.util.List;
@@ -23,7 +24,8 @@ public record PlanningRequest(
     Instant now,
     PlannerOptions options,
     Catalog catalog,
-    SemanticResolver resolver) {
+    SemanticResolver resolver,
+    TimeZoneAgreement timeZones) {
   /** A bound parameter; {@code text} is null for NULL. */
   public record Parameter(ValueType type, @Nullable String text) {}
 }

@@ -34,8 +34,11 @@ public final class QueryContext {
   public final FunctionTraits functions;
   public final TypeResolver types;
 
-  /** The largest value of each rank whose rows can pass the filters on it. */
-  public final Map<Call, Long> rankLimits = new HashMap<>();
+  /**
+   * The largest value of each rank whose rows can pass the filters on it, by the alias of an entry
+   * of the rank's block and the call. Calls without columns are equal in every block.
+   */
+  public final Map<Map.Entry<String, Call>, Long> rankLimits = new HashMap<>();
 
   private final EnumSet<Rewrite> enabledRewrites = EnumSet.allOf(Rewrite.class);
   private final List<KeySource> keySources = new ArrayList<>();
@@ -44,6 +47,7 @@ public final class QueryContext {
   private final Map<Map.Entry<String, Expression>, Column> exposedColumns = new HashMap<>();
 
   private boolean dependsOnNode;
+  private boolean hasPortableSettings = true;
 
   public QueryContext(PlanningRequest request) {
     this.request = request;
@@ -52,13 +56,19 @@ public final class QueryContext {
     Set<String> disabledNames = request.options().disabledRewrites();
     enabledRewrites.removeIf(rewrite ->
         disabledNames.contains("all") || disabledNames.contains(rewrite.getOptionName()));
-    if (!hasPortableSettings()) {
-      keepOnlyFilterPushdown();
+    if (!request.settings().equals(request.settings().toPortable())) {
+      markSettingsNotPortable();
     }
   }
 
+  /** Returns whether every source prints values as the private PostgreSQL does for the client. */
   public boolean hasPortableSettings() {
-    return request.settings().equals(request.settings().toPortable());
+    return hasPortableSettings;
+  }
+
+  public void markSettingsNotPortable() {
+    hasPortableSettings = false;
+    keepOnlyFilterPushdown();
   }
 
   public void keepOnlyFilterPushdown() {

@@ -8,6 +8,7 @@ import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.schema.VersionIndependence;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.ArrayComparison;
 import io.crosswind.planner.sql.Expression.ArrayConstructor;
@@ -103,40 +104,32 @@ public final class Shippability {
           "date_trunc",
           "date_part");
 
-  /** The otherwise shippable functions that the oldest supported source, version 14, lacks. */
-  private static final Map<Integer, Set<String>> FUNCTIONS_BY_FIRST_VERSION =
-      Map.of(
-          15, Set.of("regexp_count", "regexp_instr", "regexp_like", "regexp_substr"),
-          16, Set.of("any_value", "erf", "erfc"),
-          17,
-              Set.of(
-                  "to_bin",
-                  "to_oct",
-                  "uuid_extract_timestamp",
-                  "uuid_extract_version",
-                  "unicode_assigned",
-                  "xmltext"),
-          18,
-              Set.of(
-                  "array_reverse", "array_sort", "casefold", "crc32", "crc32c", "gamma", "lgamma"));
-
   private static final Pattern LOCAL_WORDS =
       Pattern.compile("USER|JSON|CURRENT_[A-Z]|SELECT|OPERATOR|COLLAT(?!E \"C\")");
+  private static final Pattern VERSION_DEPENDENT_WORDS =
+      Pattern.compile("NORMALIZED|SIMILAR|DOCUMENT|AT LOCAL|\\|/");
   private static final Pattern DATE_FORMAT_WITHOUT_LOCALE =
       Pattern.compile("(?!.*[Tt][Mm])(?=.*(YY|MM|DD|HH|Mon|Day|Dy|Q|IW)).*");
 
   private final QueryContext context;
+  private final TimeZoneDependence timeZones;
+  private final Set<String> sourcesWithOtherVersion = new HashSet<>();
   private final Set<String> sourcesWithOtherLocale = new HashSet<>();
 
   /** {@code tables} are the logical tables of the query. */
   public Shippability(QueryContext context, Set<TableName> tables) {
     this.context = context;
+    timeZones = new TimeZoneDependence(context);
+    int majorVersion = context.request.resolver().getMajorVersion();
     for (TableName name : tables) {
       LogicalTable table = context.getTable(name);
       sourcesWithOtherLocale.addAll(
           SOURCES_WITH_OTHER_TYPES.computeIfAbsent(table, Shippability::listSourcesWithOtherTypes));
       for (Partition partition : table.partitions()) {
         SourceProfile profile = context.request.catalog().sources().get(partition.table().source());
+        if (profile == null || profile.majorVersion() != majorVersion) {
+          sourcesWithOtherVersion.add(partition.table().source());
+        }
         if (profile == null || !profile.hasLogicalLocale()) {
           sourcesWithOtherLocale.add(partition.table().source());
         }
@@ -199,32 +192,45 @@ public final class Shippability {
         && (!Types.isString(type.name()) || hasLogicalLocale(sources));
   }
 
+  private boolean isVersionIndependent(Expression node) {
+    return switch (node) {
+      case Constant(var text, var type) ->
+          text == null || VersionIndependence.includesConstant(type, text);
+      case Cast(var operand, var type) ->
+          operand instanceof Constant
+              || !Types.isString(context.types.getType(operand).name().replace("[]", ""))
+              || VersionIndependence.includesCastFromString(
+                  Types.getBaseName(type.replace("[]", "")));
+      case Operator operator -> VersionIndependence.includesOperator(operator.symbol());
+      case ArrayComparison comparison -> VersionIndependence.includesOperator(comparison.symbol());
+      case Call call ->
+          FunctionTraits.isSpecialSyntax(call)
+              || VersionIndependence.includesFunction(call.name().replace("\"", ""));
+      case Template template ->
+          template.texts().stream().noneMatch(VERSION_DEPENDENT_WORDS.asPredicate());
+      default -> true;
+    };
+  }
+
   private boolean isShippableNode(Expression node, List<String> sources) {
+    boolean hasOtherVersion =
+        !sourcesWithOtherVersion.isEmpty()
+            && sources.stream().anyMatch(sourcesWithOtherVersion::contains);
+    if ((hasOtherVersion && !isVersionIndependent(node))
+        || (!sources.isEmpty() && !timeZones.isShippableNode(node, sources))) {
+      return false;
+    }
     return switch (node) {
       case Constant constant -> isShippableType(constant.type(), sources);
       case Cast cast -> isShippableType(cast.type(), sources);
       case Operator operator -> !operator.symbol().equals("@@");
-      case Call call -> isShippableCall(call) && existsAtSources(call, sources);
+      case Call call -> isShippableCall(call);
       case Template template ->
           template.texts().stream()
               .noneMatch(text -> text.length() > 3 && LOCAL_WORDS.matcher(text).find());
       case Parameter _ -> false;
       default -> true;
     };
-  }
-
-  private boolean existsAtSources(Call call, List<String> sources) {
-    boolean hasPosition =
-        call.name().equals("regexp_replace")
-            && call.arguments().size() > 3
-            && Types.isInteger(context.types.getType(call.arguments().get(3)).name());
-    String name = hasPosition ? "regexp_instr" : call.name(); // Those overloads are as recent.
-    return FUNCTIONS_BY_FIRST_VERSION.entrySet().stream()
-        .filter(entry -> entry.getValue().contains(name))
-        .allMatch(entry ->
-            sources.stream()
-                .map(context.request.catalog().sources()::get)
-                .allMatch(profile -> profile != null && profile.majorVersion() >= entry.getKey()));
   }
 
   private boolean isShippableCall(Call call) {
@@ -262,10 +268,12 @@ public final class Shippability {
 
   /** The session's date style and float digits affect literals and conversions to text. */
   private boolean dependsOnSettings(Expression node) {
-    return node instanceof Constant(var text, var type)
-        && text != null
-        && (type.startsWith("date") || type.startsWith("time"))
-        && !text.matches("[0-9]{4}-[0-9]{2}-[0-9]{2}( [-+0-9:.]+)?");
+    return (!context.request.settings().timeZone().equals("UTC")
+            && timeZones.dependsOnSessionZone(node))
+        || (node instanceof Constant(var text, var type)
+            && text != null
+            && (type.startsWith("date") || type.startsWith("time"))
+            && !text.matches("[0-9]{4}-[0-9]{2}-[0-9]{2}( [-+0-9:.]+)?"));
   }
 
   private boolean isLocaleIndependent(Query query, List<String> sources) {

@@ -124,7 +124,7 @@ public final class TypeResolver {
         .toList();
   }
 
-  ValueType getOutputType(Query query, int index) {
+  public ValueType getOutputType(Query query, int index) {
     return switch (query) {
       case Select select -> getType(select.targets().get(index));
       case With with -> getOutputType(with.body(), index);
@@ -215,6 +215,13 @@ public final class TypeResolver {
       }
       return Types.UNKNOWN;
     }
+  }
+
+  /** Returns whether GROUP BY accepts values of {@code type}. */
+  public boolean hasEquality(ValueType type) {
+    return Types.isOrderedScalar(type.name())
+        || !describeQuery(selectOne(createNull(type)).withDistinctOn(List.of()))
+            .equals(Types.UNKNOWN);
   }
 
   public boolean isDeterministic(ValueType type) {

@@ -138,7 +138,7 @@ final class BlockSplitter {
     double rowCount = 0;
     for (FromEntry entry :
         Expressions.listEntries(Select.of(List.of(), group.members, List.of()))) {
-      if (entry.relation() instanceof Table(var name, var _)) {
+      if (entry.relation() instanceof Table(var name, var _, var _)) {
         List<String> sources = context.listSources(entry.alias(), name);
         rowCount += context.getPartition(name, sources.getFirst()).rowCount() * sources.size();
       }

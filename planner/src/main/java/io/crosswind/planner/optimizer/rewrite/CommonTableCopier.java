@@ -3,6 +3,7 @@ package io.crosswind.planner.optimizer.rewrite;
 import io.crosswind.planner.optimizer.context.QueryContext;
 import io.crosswind.planner.optimizer.context.Rewrite;
 import io.crosswind.planner.optimizer.context.Types;
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
@@ -84,7 +85,7 @@ public final class CommonTableCopier {
                       .allMatch(context.types::isByteComparable)
                   && select.from().stream()
                       .noneMatch(entry ->
-                          entry.relation() instanceof Table table && table.sample() != null));
+                          entry.relation() instanceof Table table && !isRepeatable(table)));
           return select;
         });
     return !results.contains(false)
@@ -92,6 +93,12 @@ public final class CommonTableCopier {
         && !context.functions.isVolatile(query)
         && !Expressions.contains(
             query, node -> node instanceof Call call && dependsOnRowOrder(call));
+  }
+
+  /** A view may call a volatile function, or return other rows of a tie each time. */
+  private boolean isRepeatable(Table table) {
+    return table.sample() == null
+        && context.getPartitions(table.name()).values().stream().allMatch(SourceTable::isHeap);
   }
 
   private static boolean hasWithOrDistinctSet(Query query) {

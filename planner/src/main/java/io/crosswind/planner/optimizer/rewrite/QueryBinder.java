@@ -27,11 +27,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Makes a parsed query independent of its session and of the constraints of its tables. */
 public final class QueryBinder {
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS'+00'").withZone(ZoneOffset.UTC);
+  private static final Pattern GROUPING_SETS = Pattern.compile("ROLLUP|CUBE|GROUPING SETS");
   private static final Set<String> NOW_FUNCTIONS =
       Set.of("now", "transaction_timestamp", "statement_timestamp");
   private static final Map<String, String> CLOCK_KEYWORD_TYPES =
@@ -42,6 +44,9 @@ public final class QueryBinder {
           "CURRENT_TIME", "time%s with time zone",
           "LOCALTIME", "time%s without time zone");
 
+  private static final Set<String> SET_FUNCTIONS = Set.of("ROLLUP", "CUBE", "ROW");
+  private static final Pattern SET_SYNTAX = Pattern.compile("(GROUPING SETS|[(), ])*+");
+
   private final QueryContext context;
   private final Constant now;
 
@@ -51,12 +56,30 @@ public final class QueryBinder {
   }
 
   public Query bindQuery(Query parsed) {
-    Query query = Trees.rewrite(parsed, this::bindNode);
+    Query query = Trees.rewrite(separateParameters(parsed), this::bindNode);
     context.types.defineEntries(query);
     if (Expressions.contains(query, node -> node instanceof Call call && isAgeFromToday(call))) {
       query = Trees.rewrite(query, this::bindAge);
     }
     return Trees.rewriteBlocks(query, select -> groupDependentColumns(markAggregation(select)));
+  }
+
+  /**
+   * Keeps parameters with equal values syntactically distinct, because grouping sets identify their
+   * expressions by syntax. PostgreSQL folds the CASE after it has resolved them.
+   */
+  private Query separateParameters(Query query) {
+    List<PlanningRequest.Parameter> parameters = context.request.parameters();
+    if (!GROUPING_SETS.matcher(context.request.canonicalSql()).find()) {
+      return query;
+    }
+    return Trees.rewrite(
+        query,
+        node ->
+            node instanceof Parameter(var number)
+                    && parameters.indexOf(parameters.get(number - 1)) < number - 1
+                ? Template.format("CASE WHEN " + number + " > 0 THEN ? END", node)
+                : node);
   }
 
   private Expression bindNode(Expression node) {
@@ -145,13 +168,27 @@ public final class QueryBinder {
     Set<Expression> keys = new LinkedHashSet<>(grouping.keys());
     Set<Expression> grouped = new HashSet<>(keys);
     if (grouping.hasSets()) {
-      keys.forEach(key -> Expressions.visitShallow(key, grouped::add));
+      keys.forEach(key -> addSetMembers(key, grouped));
     }
     Select result =
         Trees.mapOutputExpressions(
             select, output -> groupColumns(output, keyedAliases, grouped, keys));
     return result.withGrouping(
         Objects.requireNonNull(result.grouping()).withKeys(List.copyOf(keys)));
+  }
+
+  /** Adds the grouping expressions under ROLLUP, CUBE and GROUPING SETS, but not their operands. */
+  private static void addSetMembers(Expression key, Set<Expression> members) {
+    members.add(key);
+    boolean isList =
+        switch (key) {
+          case Call call -> SET_FUNCTIONS.contains(call.name());
+          case Template(var texts, var _) -> texts.stream().allMatch(SET_SYNTAX.asMatchPredicate());
+          default -> false;
+        };
+    if (isList) {
+      Expressions.forEachOperand(key, operand -> addSetMembers(operand, members));
+    }
   }
 
   private Expression groupColumns(
@@ -161,9 +198,17 @@ public final class QueryBinder {
     }
     if (expression instanceof Column column && aliases.contains(column.relation())) {
       ValueType type = context.types.getType(column);
-      if (Types.isOrderedScalar(type.name()) || type.equals(Types.UNKNOWN)) {
+      // Under other settings, the text of a date or a float may not parse back to its value.
+      boolean isTextExact =
+          context.request.settings().equals(context.request.settings().toPortable());
+      if (Types.isOrderedScalar(type.name())
+          || type.equals(Types.UNKNOWN)
+          || (!isTextExact && context.types.hasEquality(type))) {
         keys.add(column);
         return column;
+      }
+      if (!isTextExact && !type.name().endsWith("[]")) {
+        return Template.format("(?)[1]", Call.of("array_agg", column));
       }
       return new Cast(Call.of("min", new Cast(column, "text")), type.name());
     }

@@ -19,6 +19,7 @@ import io.crosswind.planner.sql.Query.Limit;
 import io.crosswind.planner.sql.Query.Select;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -58,7 +59,10 @@ public final class TopNPushdown {
         && column.relation().equals(entry.alias())
         && select.targets().get(entry.listColumns().indexOf(column)) instanceof Call call
         && RANK_FUNCTIONS.contains(call.name())) {
-      Blocks.readCount(bound).ifPresent(count -> context.rankLimits.merge(call, count, Math::min));
+      for (String alias : Blocks.listAliases(select)) {
+        Blocks.readCount(bound)
+            .ifPresent(count -> context.rankLimits.merge(Map.entry(alias, call), count, Math::min));
+      }
     }
   }
 
@@ -105,7 +109,7 @@ public final class TopNPushdown {
   }
 
   private Optional<UnaryOperator<Select>> limitByRank(Call rank) {
-    Long rowCount = context.rankLimits.get(rank);
+    Long rowCount = context.rankLimits.get(Map.entry(group.getAlias(), rank));
     Window window = Objects.requireNonNull(rank.window());
     return rowCount != null
             && block.where().isEmpty()

@@ -2,6 +2,7 @@ package io.crosswind.planner.optimizer.step;
 
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.optimizer.context.ByteEquality;
 import io.crosswind.planner.optimizer.context.QueryContext;
 import io.crosswind.planner.optimizer.context.Rewrite;
 import io.crosswind.planner.optimizer.context.Types;
@@ -75,6 +76,12 @@ public final class PartitionSelector {
             && PartitionPruner.isColumn(context.types, operand, column)
             && PartitionPruner.hasLiteralValues(context.types, type)
             && !Types.getBaseName(type).equals("bpchar")
+            && ByteEquality.hasByteEquality(
+                context.types,
+                type,
+                context.types.getType(
+                    ByteEquality.removeLosslessCast(
+                        context.types, context.listKeySources().get(id).expression())))
             && context.listKeySources().get(id).symbol().equals("=")
             && !context.listKeySources().get(id).keepsNulls()) {
           filters.add(new PartitionFilter(id, table, Types.isInteger(type.name())));

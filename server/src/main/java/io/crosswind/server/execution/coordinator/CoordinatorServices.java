@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.planner.schema.TimeZoneAgreement;
 import io.crosswind.server.admission.AdmissionController;
 import io.crosswind.server.catalog.CatalogService;
 import io.crosswind.server.cluster.Membership;
@@ -21,6 +22,7 @@ public record CoordinatorServices(
     ResultStore resultStore,
     CatalogService catalogService,
     LocalDatabase localDatabase,
+    TimeZoneAgreement timeZones,
     Telemetry telemetry,
     AdmissionController admission,
     Worker worker,

@@ -59,7 +59,8 @@ record PlannedQuery(
                 now,
                 options,
                 query.catalog(),
-                services.localDatabase().getResolver()));
+                services.localDatabase().getResolver(),
+                services.timeZones()));
     PlannerConfig config = services.config().get().planner();
     RandomGenerator random = createRandom(options, config);
     return PlanningGate.runSearch(

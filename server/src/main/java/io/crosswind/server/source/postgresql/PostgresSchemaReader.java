@@ -14,6 +14,7 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceSchema;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -73,6 +74,16 @@ record PostgresSchemaReader(
     return executeCommands(settings, Command.of(sql)).getLast().getRows().stream()
         .map(row -> row.getString(0))
         .findFirst();
+  }
+
+  @Override
+  public String readTimeZoneDigest(String zone) {
+    List<Command> commands = new ArrayList<>();
+    TimeZoneDigest.listSettings(zone)
+        .forEach((name, value) ->
+            commands.add(Command.of("SELECT pg_catalog.set_config($1, $2, true)", name, value)));
+    commands.add(TimeZoneDigest.createCommand());
+    return connection.executePipeline(commands, cancellation).getLast().getFirstRow().getString(0);
   }
 
   @Override
