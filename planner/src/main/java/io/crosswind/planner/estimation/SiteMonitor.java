@@ -361,6 +361,9 @@ public final class SiteMonitor {
   }
 
   private void learnSample(double nowSeconds, Sample sample, boolean isTimeReliable) {
+    if (sample.work().shape() == WorkEstimate.UNLEARNED_SHAPE) {
+      return;
+    }
     if (isTimeReliable
         && sample.work().expected().idleSeconds() > 3 * TIMING_NOISE_SECONDS
         && computeDeviation(sample) < MAX_LOAD_SAMPLE_DEVIATION) {

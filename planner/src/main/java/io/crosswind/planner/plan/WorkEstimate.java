@@ -10,6 +10,13 @@ package io.crosswind.planner.plan;
  * @param expected the figures after the work model's correction
  */
 public record WorkEstimate(long shape, long logicalKey, Work prior, Work expected) {
+  /** The shape of a stage from which no model learns. */
+  public static final long UNLEARNED_SHAPE = Long.MIN_VALUE;
+
+  public WorkEstimate withoutLearning() {
+    return new WorkEstimate(UNLEARNED_SHAPE, logicalKey, prior, expected);
+  }
+
   /**
    * An amount of work.
    *

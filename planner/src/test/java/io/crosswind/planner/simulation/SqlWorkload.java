@@ -121,11 +121,6 @@ final class SqlWorkload {
     }
 
     @Override
-    public int getMajorVersion() {
-      return 15;
-    }
-
-    @Override
     public boolean isDeterministicCollation(String collation) {
       return true;
     }

@@ -5,6 +5,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One read-only SELECT, with names and types resolved by the private PostgreSQL.
@@ -21,4 +22,12 @@ public record AnalyzedQuery(
     List<Integer> parameterTypeOids,
     List<ValueType> parameterTypes,
     Set<TableName> tables,
-    Catalog catalog) {}
+    Catalog catalog) {
+  /** Returns whether ONLY would omit the rows of inheritance children from one of its tables. */
+  public boolean readsInheritanceParent() {
+    return tables.stream()
+        .flatMap(name -> Stream.ofNullable(catalog.tables().get(name)))
+        .flatMap(table -> table.partitions().stream())
+        .anyMatch(partition -> partition.table().traits().isInheritanceParent());
+  }
+}

@@ -43,7 +43,16 @@ final class CopyParser {
 
   /** Parses the tokens after COPY. */
   Statement parseCopy() {
-    SqlFragment query = tokens.isAt("(") ? tokens.readParenthesized() : parseTableAsQuery();
+    SqlFragment query;
+    SqlFragment parentQuery = null;
+    if (tokens.isAt("(")) {
+      query = tokens.readParenthesized();
+    } else {
+      String table = joinQuoted(tokens.readIdentifiers("."), ".");
+      String columns = tokens.isAt("(") ? joinQuoted(readColumnList(), ", ") : "*";
+      query = new SqlFragment("SELECT %s FROM %s".formatted(columns, table), 0);
+      parentQuery = new SqlFragment("SELECT %s FROM ONLY %s".formatted(columns, table), 0);
+    }
     if (tokens.isAt("from")) {
       throw StatementParser.createReadOnlyError("COPY FROM");
     }
@@ -64,13 +73,7 @@ final class CopyParser {
     while (!tokens.isAtEnd()) {
       parseKeywordOption();
     }
-    return new Statement.Copy(query, createOptions());
-  }
-
-  private SqlFragment parseTableAsQuery() {
-    String table = joinQuoted(tokens.readIdentifiers("."), ".");
-    String columns = tokens.isAt("(") ? joinQuoted(readColumnList(), ", ") : "*";
-    return new SqlFragment("SELECT %s FROM %s".formatted(columns, table), 0);
+    return new Statement.Copy(query, parentQuery, createOptions());
   }
 
   private List<String> readColumnList() {

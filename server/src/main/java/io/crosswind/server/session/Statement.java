@@ -37,7 +37,9 @@ public sealed interface Statement {
 
   record Explain(SqlFragment query, boolean isAnalyze) implements WithQuery {}
 
-  record Copy(SqlFragment query, CopyOptions options) implements WithQuery {}
+  /** {@code parentQuery} replaces {@code query} if COPY names a table with inheritance children. */
+  record Copy(SqlFragment query, @Nullable SqlFragment parentQuery, CopyOptions options)
+      implements WithQuery {}
 
   record Declare(SqlFragment query, String cursor, boolean isBinary, boolean isHeld)
       implements WithQuery {}

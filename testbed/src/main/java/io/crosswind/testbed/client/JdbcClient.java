@@ -98,7 +98,8 @@ public final class JdbcClient implements QueryClient, AutoCloseable {
     return connection;
   }
 
-  private static Answer readAnswer(ResultSet resultSet) throws SQLException {
+  /** Reads all rows, with each value as text. */
+  public static Answer readAnswer(ResultSet resultSet) throws SQLException {
     int columnCount = resultSet.getMetaData().getColumnCount();
     var columnNames = new ArrayList<String>();
     var columnTypeOids = new ArrayList<Integer>();

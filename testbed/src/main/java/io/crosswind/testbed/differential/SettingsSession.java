@@ -6,14 +6,24 @@ import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.client.QueryOutcome;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGStatement;
 
 /** One connection that runs each query under the given settings and no others. */
 final class SettingsSession implements AutoCloseable {
+  /** Precedes a string literal that is sent as a bound parameter. */
+  static final String PARAMETER_MARKER = "/*bound*/";
+
+  private static final Pattern PARAMETER =
+      Pattern.compile(Pattern.quote(PARAMETER_MARKER) + "'((?:[^']|'')*+)'");
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(5);
   private static final int FIRST_USER_OID = 16_384;
 
   private final JdbcClient.Connector connector;
@@ -28,15 +38,37 @@ final class SettingsSession implements AutoCloseable {
 
   /** Reports the OID of a user-defined type as 0, because it differs from server to server. */
   QueryOutcome executeQuery(String sql, Map<String, String> settings) {
-    QueryOutcome outcome =
-        new JdbcClient(() -> prepareConnection(settings), 1, timeout).executeQuery(sql);
-    if (outcome instanceof QueryOutcome.Succeeded(Answer answer, var timing)) {
+    try {
+      Answer answer = readAnswer(prepareConnection(settings), sql);
       List<Integer> typeOids =
           answer.columnTypeOids().stream().map(oid -> oid < FIRST_USER_OID ? oid : 0).toList();
       return new QueryOutcome.Succeeded(
-          new Answer(answer.columnNames(), typeOids, answer.rows()), timing);
+          new Answer(answer.columnNames(), typeOids, answer.rows()), null);
+    } catch (SQLException failure) {
+      return new QueryOutcome.Failed(
+          Objects.requireNonNullElse(failure.getSQLState(), "08006"),
+          String.valueOf(failure.getMessage()));
     }
-    return outcome;
+  }
+
+  private Answer readAnswer(Connection openConnection, String sql) throws SQLException {
+    List<String> values =
+        PARAMETER.matcher(sql).results().map(match -> match.group(1).replace("''", "'")).toList();
+    if (values.isEmpty()) {
+      try (var statement = openConnection.createStatement()) {
+        statement.setEscapeProcessing(false);
+        statement.setQueryTimeout((int) timeout.toSeconds());
+        return JdbcClient.readAnswer(statement.executeQuery(sql));
+      }
+    }
+    try (var statement = openConnection.prepareStatement(PARAMETER.matcher(sql).replaceAll("?"))) {
+      statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+      statement.setQueryTimeout((int) timeout.toSeconds());
+      for (int index = 0; index < values.size(); index++) {
+        statement.setObject(index + 1, values.get(index), Types.OTHER);
+      }
+      return JdbcClient.readAnswer(statement.executeQuery());
+    }
   }
 
   @Override
@@ -49,6 +81,7 @@ final class SettingsSession implements AutoCloseable {
   private Connection prepareConnection(Map<String, String> settings) throws SQLException {
     if (connection == null || connection.isClosed()) {
       connection = connector.openConnection();
+      connection.setNetworkTimeout(Runnable::run, (int) timeout.plus(CANCEL_TIMEOUT).toMillis());
       currentSettings.clear();
     }
     try (var statement = connection.createStatement()) {

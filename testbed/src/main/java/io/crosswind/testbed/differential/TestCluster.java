@@ -99,7 +99,7 @@ final class TestCluster {
     server.executeSql(script);
   }
 
-  private static void recreateDatabase(PostgresServer server, String options) {
+  static void recreateDatabase(PostgresServer server, String options) {
     String database = PostgresServer.DATABASE;
     try (Connection connection = server.openAdminConnection("template1");
         var statement = connection.createStatement()) {

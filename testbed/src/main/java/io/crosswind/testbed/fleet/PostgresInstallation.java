@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The machine's PostgreSQL programs, and the initialized data directory that servers copy. */
-final class PostgresInstallation {
+public final class PostgresInstallation {
   /** PostgreSQL refuses to run as root, so root runs it as the user {@code nobody}. */
   private static final String UNPRIVILEGED_ID = "65534";
 
@@ -101,7 +101,8 @@ final class PostgresInstallation {
     return command;
   }
 
-  private static Path findBinaryDirectory() {
+  /** Returns the directory of the machine's PostgreSQL programs. */
+  public static Path findBinaryDirectory() {
     Stream<Path> pathDirectories =
         Arrays.stream(System.getenv().getOrDefault("PATH", "").split(":", -1)).map(Path::of);
     File[] debianVersions = new File("/usr/lib/postgresql").listFiles();

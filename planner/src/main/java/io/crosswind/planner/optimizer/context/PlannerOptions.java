@@ -13,4 +13,11 @@ import java.util.Set;
 public record PlannerOptions(
     Set<String> disabledRewrites, long randomPlanSeed, boolean forceSwitches) {
   public static final PlannerOptions DEFAULT = new PlannerOptions(Set.of(), 0, false);
+
+  /**
+   * Returns whether the plan is not the planner's own choice, so that no model may learn from it.
+   */
+  public boolean isPlanForced() {
+    return !equals(DEFAULT);
+  }
 }

@@ -120,14 +120,14 @@ public final class Shippability {
   public Shippability(QueryContext context, Set<TableName> tables) {
     this.context = context;
     timeZones = new TimeZoneDependence(context);
-    int majorVersion = context.request.resolver().getMajorVersion();
+
     for (TableName name : tables) {
       LogicalTable table = context.getTable(name);
       sourcesWithOtherLocale.addAll(
           SOURCES_WITH_OTHER_TYPES.computeIfAbsent(table, Shippability::listSourcesWithOtherTypes));
       for (Partition partition : table.partitions()) {
         SourceProfile profile = context.request.catalog().sources().get(partition.table().source());
-        if (profile == null || profile.majorVersion() != majorVersion) {
+        if (!context.request.catalog().hasSameMajorVersion(partition.table().source())) {
           sourcesWithOtherVersion.add(partition.table().source());
         }
         if (profile == null || !profile.hasLogicalLocale()) {

@@ -3,7 +3,6 @@ package io.crosswind.planner.optimizer.rewrite;
 import io.crosswind.planner.optimizer.context.QueryContext;
 import io.crosswind.planner.optimizer.context.Rewrite;
 import io.crosswind.planner.optimizer.context.Types;
-import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
@@ -98,7 +97,9 @@ public final class CommonTableCopier {
   /** A view may call a volatile function, or return other rows of a tie each time. */
   private boolean isRepeatable(Table table) {
     return table.sample() == null
-        && context.getPartitions(table.name()).values().stream().allMatch(SourceTable::isHeap);
+        && context.getPartitions(table.name()).values().stream()
+            .allMatch(partition ->
+                partition.traits().isDeterministic() && !partition.traits().readsClock());
   }
 
   private static boolean hasWithOrDistinctSet(Query query) {

@@ -33,7 +33,9 @@ import java.util.regex.Pattern;
 public final class QueryBinder {
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS'+00'").withZone(ZoneOffset.UTC);
-  private static final Pattern GROUPING_SETS = Pattern.compile("ROLLUP|CUBE|GROUPING SETS");
+
+  private static final Pattern CLOCK_TYPE =
+      Pattern.compile("date|time(stamp)? with(out)? time zone");
   private static final Set<String> NOW_FUNCTIONS =
       Set.of("now", "transaction_timestamp", "statement_timestamp");
   private static final Map<String, String> CLOCK_KEYWORD_TYPES =
@@ -65,19 +67,29 @@ public final class QueryBinder {
   }
 
   /**
-   * Keeps parameters with equal values syntactically distinct, because grouping sets identify their
-   * expressions by syntax. PostgreSQL folds the CASE after it has resolved them.
+   * Keeps the parameters of grouping sets distinct from equal values, because the sets identify
+   * their expressions by syntax. PostgreSQL folds the CASE after it has resolved them.
    */
   private Query separateParameters(Query query) {
-    List<PlanningRequest.Parameter> parameters = context.request.parameters();
-    if (!GROUPING_SETS.matcher(context.request.canonicalSql()).find()) {
+    if (context.request.parameters().isEmpty()) {
       return query;
     }
+    Set<Expression> groupingOperands = new HashSet<>();
+    Trees.rewriteBlocks(
+        query,
+        select -> {
+          if (select.grouping() != null && select.grouping().hasSets()) {
+            select
+                .grouping()
+                .keys()
+                .forEach(key -> Expressions.visitShallow(key, groupingOperands::add));
+          }
+          return select;
+        });
     return Trees.rewrite(
         query,
         node ->
-            node instanceof Parameter(var number)
-                    && parameters.indexOf(parameters.get(number - 1)) < number - 1
+            node instanceof Parameter(var number) && groupingOperands.contains(node)
                 ? Template.format("CASE WHEN " + number + " > 0 THEN ? END", node)
                 : node);
   }
@@ -86,7 +98,12 @@ public final class QueryBinder {
     return switch (node) {
       case Parameter(var number) -> {
         PlanningRequest.Parameter parameter = context.request.parameters().get(number - 1);
-        yield new Constant(parameter.text(), parameter.type().name());
+        String type = parameter.type().name();
+        yield parameter.text() != null
+                && parameter.text().strip().equalsIgnoreCase("now")
+                && CLOCK_TYPE.matcher(type).matches()
+            ? new Cast(now, type)
+            : new Constant(parameter.text(), type);
       }
       case Call call when NOW_FUNCTIONS.contains(call.name()) -> now;
       case Call call

@@ -274,7 +274,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
         attempt
             .getPublication()
             .thenAccept(finalReport -> {
-              if (finalReport.state() == QueryState.SUCCEEDED && finalReport.actualMs() != null) {
+              if (finalReport.state() == QueryState.SUCCEEDED
+                  && finalReport.actualMs() != null
+                  && !request.options().isPlanForced()) {
                 services.telemetry().recordQuery(estimate, finalReport.actualMs() / 1e3);
               }
             });

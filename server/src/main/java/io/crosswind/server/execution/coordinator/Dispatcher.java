@@ -65,14 +65,14 @@ final class Dispatcher {
    * Sends each node its part of the current plan, if that has changed. Returns false, and sends
    * nothing, if the plan uses a process that was given up and may still hold older assignments.
    */
-  boolean dispatchPlan(StageGraph graph, Catalog catalog) {
+  boolean dispatchPlan(StageGraph graph, Catalog catalog, boolean isPlanForced) {
     Map<String, List<Assignment.StageTask>> stagesByNode = new HashMap<>();
     graph
         .listActiveStages()
         .forEach(entry ->
             stagesByNode
                 .computeIfAbsent(entry.stage.site().node(), _ -> new ArrayList<>())
-                .add(entry.toTask(catalog)));
+                .add(entry.toTask(catalog, isPlanForced)));
     Map<String, List<Assignment.TransferTask>> transfersByNode = new HashMap<>();
     graph
         .listNeededStreams()

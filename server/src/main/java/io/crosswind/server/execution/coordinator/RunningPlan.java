@@ -175,7 +175,8 @@ final class RunningPlan {
 
   /** Throws a transient error if a stage needs a node that has lost its state. */
   void dispatchStages() {
-    if (!dispatcher.dispatchPlan(graph, request.query().catalog())) {
+    if (!dispatcher.dispatchPlan(
+        graph, request.query().catalog(), request.options().isPlanForced())) {
       throw new QueryException(
           QueryError.of(
                   SqlState.CONNECTION_FAILURE,

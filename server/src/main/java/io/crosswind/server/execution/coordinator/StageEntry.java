@@ -160,10 +160,18 @@ final class StageEntry {
         : List.of();
   }
 
-  Assignment.StageTask toTask(Catalog catalog) {
+  Assignment.StageTask toTask(Catalog catalog, boolean isPlanForced) {
     return new Assignment.StageTask(
         number,
-        stage,
+        isPlanForced
+            ? new Stage(
+                stage.id(),
+                stage.site(),
+                stage.operation(),
+                stage.inputs(),
+                stage.columnCount(),
+                stage.work().withoutLearning())
+            : stage,
         inputs.stream().map(input -> input.stream().map(stream -> stream.id).toList()).toList(),
         listTableVersions(stage, catalog),
         listProducers().stream().map(producer -> producer.number).toList(),

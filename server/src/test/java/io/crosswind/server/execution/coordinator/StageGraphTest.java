@@ -178,7 +178,7 @@ class StageGraphTest {
         executionId,
         List.of(
             new StageOffer.OfferedStage(
-                entry.toTask(CATALOG), new StageProgress(state, 1, 1, 0, 0, 1, 0))),
+                entry.toTask(CATALOG, false), new StageProgress(state, 1, 1, 0, 0, 1, 0))),
         entry.stage.site() instanceof Site.Server ? Set.of(entry.stage.site()) : Set.of(),
         Map.of());
   }

@@ -1,0 +1,135 @@
+package io.crosswind.testbed.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.process.Commands;
+import io.crosswind.testbed.process.Parallel;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicContainer;
+import org.junit.jupiter.api.DynamicNode;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/**
+ * Compares a node with one PostgreSQL on cases in which a rewrite or a printer can lose meaning.
+ */
+class CasesTest {
+  private static final int CONNECTION_COUNT = 4;
+  private static final String CASE_FILE = System.getProperty("caseFile", "queries.sql");
+  private static final List<PlanVariant> VARIANTS =
+      List.of(
+          PlanVariant.CHOSEN,
+          PlanVariant.RANDOM,
+          PlanVariant.RANDOM,
+          PlanVariant.FORCED_SWITCHES,
+          PlanVariant.FALLBACK);
+
+  @TestFactory
+  Stream<DynamicNode> serversOfOneVersion() {
+    return listTests(PostgresVersions.SAME);
+  }
+
+  @TestFactory
+  Stream<DynamicNode> serversOfSeveralVersions() {
+    return listTests(PostgresVersions.MIXED);
+  }
+
+  private static Stream<DynamicNode> listTests(PostgresVersions versions) {
+    assumeTrue(
+        versions.isInstalled(), "PostgreSQL 18 is not installed; run 'scripts/setup --tests'");
+    Fleet fleet = CaseFleet.startFleet(versions);
+    Stream<DynamicTest> scripts =
+        CaseFleet.readBlocks(CASE_FILE).stream()
+            .map(script ->
+                DynamicTest.dynamicTest(
+                    script.lines().findFirst().orElseThrow(), () -> compareScript(fleet, script)));
+    return Stream.of(
+            DynamicContainer.dynamicContainer("scripts", scripts),
+            DynamicTest.dynamicTest(
+                "bound parameters", () -> compareQueries(fleet, listParameterQueries())),
+            DynamicTest.dynamicTest(
+                "hostile strings", () -> compareQueries(fleet, HostileStrings.listQueries())))
+        .onClose(fleet::close);
+  }
+
+  private static List<String> listParameterQueries() {
+    return Stream.of(
+            "SELECT k + $'1' AS x, k + $'1' AS y, count(*) FROM people GROUP BY ROLLUP (1, 2)",
+            "SELECT k + $'1' AS x, k + 1 AS y, count(*) FROM people, other GROUP BY CUBE (1, 2)",
+            "SELECT count(*) FROM other JOIN people USING (id) WHERE $'now'::timestamptz = now()",
+            "SELECT id FROM codes WHERE code = CAST($'us-east' AS char(2))",
+            "SELECT count(*) FROM orders WHERE branch = $' +02 '::int",
+            "SELECT count(*) FROM orders WHERE branch = ANY ($'{ 2 , NULL}'::int[])")
+        .map(sql -> sql.replace("$", SettingsSession.PARAMETER_MARKER))
+        .toList();
+  }
+
+  private static void compareScript(Fleet fleet, String script) {
+    Multiset<String> expected = runPsql(fleet.getReference().getAdminUrl(), script);
+    assertThat(expected).as(script).noneMatch(line -> line.contains("ERROR:  42"));
+    var choices = new Choices(script.hashCode());
+    for (PlanVariant variant : VARIANTS) {
+      var settings = new StringBuilder("SET crosswind.notices = off;");
+      variant
+          .createSettings(choices)
+          .forEach((name, value) -> settings.append(" SET %s = '%s';".formatted(name, value)));
+      Multiset<String> actual = runPsql(fleet.getNodes().getFirst().getSqlUrl(), settings + script);
+      assertThat(actual.equals(expected))
+          .withFailMessage(
+              "%s%n%s%nmissing lines %s, unexpected lines %s",
+              settings,
+              script,
+              Iterables.limit(Multisets.difference(expected, actual), 6),
+              Iterables.limit(Multisets.difference(actual, expected), 6))
+          .isTrue();
+    }
+  }
+
+  /** Returns the lines of the results, with the SQLSTATE of each error. */
+  private static Multiset<String> runPsql(String url, String script) {
+    List<String> command =
+        List.of(
+            "timeout",
+            "120",
+            "psql",
+            "--no-psqlrc",
+            "--quiet",
+            "--csv",
+            "--set=VERBOSITY=sqlstate",
+            url);
+    return HashMultiset.create(Commands.runCommand(command, script).lines().toList());
+  }
+
+  private static void compareQueries(Fleet fleet, List<String> queries) {
+    Queue<String> differences = new ConcurrentLinkedQueue<>();
+    Parallel.runForEach(
+        Lists.partition(queries, Math.ceilDiv(queries.size(), CONNECTION_COUNT)),
+        part -> {
+          try (var checker = new QueryChecker(fleet.getReference(), fleet.getNodes().getFirst())) {
+            for (String sql : part) {
+              var choices = new Choices(sql.hashCode());
+              Map<String, String> planSettings = choices.pickItem(VARIANTS).createSettings(choices);
+              checker
+                  .findDifference(
+                      sql, checker.executeOnReference(sql, Map.of()), Map.of(), planSettings)
+                  .ifPresent(difference -> differences.add("\n" + difference.formatScript()));
+            }
+          } catch (SQLException failure) {
+            throw new IllegalStateException(failure);
+          }
+        });
+    assertThat(String.join("", differences)).isEmpty();
+  }
+}

@@ -1,0 +1,33 @@
+-- Cases that need a planner on PostgreSQL's analyzed tree.
+
+-- A view's now() is the query's.
+SELECT count(*) FROM stamped WHERE at = now();
+
+-- A whole row keeps duplicate field names.
+SELECT to_jsonb(s) FROM (SELECT p.id, o.id + 10 AS id FROM people p JOIN other o USING (id) WHERE p.id = 1) s;
+SELECT to_json(s) FROM (SELECT * FROM people p JOIN other o ON p.id = o.id) s;
+
+-- A USING alias has field names.
+SELECT to_json(x) FROM people JOIN other USING (id) AS x;
+
+-- A merged column is another grouping expression than the equal COALESCE.
+SELECT id, coalesce(p.id, o.id), count(*) FROM people p FULL JOIN other o USING (id) GROUP BY ROLLUP (1, 2);
+
+-- Equal output columns are distinct members of a grouping set.
+SELECT k, k, count(*) FROM people GROUP BY ROLLUP (1, 2);
+
+-- Equal volatile sort keys are evaluated separately.
+SELECT count(*) FROM (SELECT gen_random_uuid() x, gen_random_uuid() y FROM people ORDER BY x, y) s WHERE x = y;
+
+-- A subquery that PostgreSQL never runs raises no error.
+SELECT id FROM people WHERE id > 0 OR id = (SELECT sum(x.val::int) FROM attributes x JOIN attributes y ON x.id < y.id);
+
+-- A row that the join removes raises no error.
+SELECT code FROM lookups JOIN latin_attributes USING (code) WHERE 10 / divisor > 0;
+
+-- TABLESAMPLE accepts a subquery.
+SELECT count(*) FROM orders TABLESAMPLE BERNOULLI ((SELECT 100 FROM other LIMIT 1));
+
+-- The literal 'now' is the query's now().
+SELECT count(*) FROM other WHERE 'now'::timestamptz = now();
+SELECT count(*) FROM other JOIN people USING (id) WHERE timestamp 'now' = localtimestamp;

@@ -1,0 +1,104 @@
+-- Each block is a psql script that must print the same lines on Crosswind and on the reference.
+
+-- Run-time keys of another type select the right partitions.
+SELECT count(*), sum(orders.id) FROM orders JOIN homes USING (branch);
+SELECT orders.id FROM orders JOIN homes USING (branch);
+SELECT visits.id FROM visits JOIN homes USING (region);
+SELECT orders.id FROM orders JOIN homes ON orders.branch = homes.weight;
+SELECT codes.id FROM codes JOIN homes ON codes.code = homes.region;
+
+-- A type modifier applies to a constant before partitions are pruned.
+SELECT id FROM codes WHERE code = CAST('us-east' AS char(2));
+SELECT id FROM codes WHERE code IN ('us-east'::char(2), 'xx');
+SELECT id FROM codes WHERE code <> 'eu-west'::char(2);
+SELECT count(*) FROM visits WHERE region = 'us-east'::varchar(2);
+SELECT count(*) FROM orders WHERE branch = '1.6'::numeric(2,0);
+SELECT sum(o.id * '1.55'::numeric(3,1)) FROM other o JOIN people USING (id);
+
+-- ONLY omits inheritance children and partitions.
+SELECT * FROM ONLY parent;
+SELECT * FROM ONLY parent JOIN other USING (id);
+SELECT * FROM ONLY (parent) p, parent q;
+SELECT * FROM ONLY parent TABLESAMPLE BERNOULLI (100);
+SELECT count(*) FROM ONLY ranges;
+SELECT count(*) FROM ONLY people_view;
+
+-- COPY of a table implies ONLY.
+COPY parent TO STDOUT;
+COPY parent (id) TO STDOUT;
+
+-- Servers may have different time zone data.
+SET TimeZone = 'America/Vancouver';
+SELECT count(*) FROM events JOIN later_events USING (ts);
+SELECT at, count(*) FROM readings GROUP BY 1;
+SELECT at FROM readings;
+SELECT at::date, at::text, extract(hour FROM at), date_trunc('day', at), count(*) FROM readings GROUP BY 1, 2, 3, 4;
+SELECT count(*) FROM readings WHERE at >= date '2026-12-01';
+SELECT count(*) FROM readings WHERE at::date = '2026-12-01';
+
+-- So may a zone that an expression or a value names.
+SET TimeZone = 'UTC';
+SELECT at AT TIME ZONE 'America/Vancouver', count(*) FROM readings GROUP BY 1;
+SELECT date_trunc('day', at, 'America/Vancouver'), count(*) FROM readings GROUP BY 1;
+SELECT timezone(zone, at), count(*) FROM readings GROUP BY 1;
+SELECT spelled::timestamptz, count(*) FROM readings GROUP BY 1;
+
+-- Functions that changed between versions have the private PostgreSQL's result.
+SELECT count(*) FROM readings GROUP BY n ^ -30;
+SELECT power(n, -30), power(n, 31), count(*) FROM readings GROUP BY 1, 2;
+SELECT count(*) FROM readings WHERE ('1_' || n)::numeric > 0;
+
+-- A rank filter limits only its own subquery.
+SELECT count(a.rn) FROM (SELECT row_number() OVER () rn FROM orders) a, (SELECT row_number() OVER () rn FROM other) b
+WHERE b.rn = 1;
+SELECT count(*) FROM (
+  SELECT * FROM (SELECT row_number() OVER () rn FROM orders) a WHERE rn <= 10 UNION ALL
+  SELECT * FROM (SELECT row_number() OVER () rn FROM orders) b WHERE rn > 10) x;
+
+-- A volatile view is evaluated once for all readers of a WITH query.
+WITH s AS (SELECT id FROM sampled)
+SELECT count(*) = 0 FROM orders WHERE id < 100 AND id IN (SELECT id FROM s) AND id NOT IN (SELECT id FROM s);
+
+-- A view parses dates in the session's field order.
+SET DateStyle = 'SQL, DMY';
+SELECT extract(month FROM day) FROM parsed;
+
+-- A configured view does not change what ORDER BY names.
+SELECT id AS x, -id AS id FROM people_view FULL JOIN other USING (id) ORDER BY x DESC LIMIT 1;
+
+-- An aggregate in an unused window still aggregates.
+SELECT 1 FROM people WINDOW w AS (ORDER BY count(*));
+SELECT 1 FROM people JOIN other USING (id) WINDOW w AS (PARTITION BY max(k));
+
+-- A column that depends on the grouped key keeps its value in any style.
+SET DateStyle = 'SQL, DMY'; SET TimeZone = 'Asia/Kolkata'; SET extra_float_digits = -12;
+SELECT s.id, s.ts, s.during, (s.spot)[0] * 1e9 - 123456789, s.doc FROM samples s, other GROUP BY s.id;
+
+-- A dependent column may be an operand of a grouping set's expression.
+SELECT p.id, k FROM people p, other GROUP BY p.id, ROLLUP (k + 1);
+SELECT p.id, k, name FROM people p, other GROUP BY p.id, GROUPING SETS ((k + 1, name), ());
+
+-- A chain of set operations rounds in its intermediate type.
+SELECT count(*) FROM (SELECT i FROM mixed UNION ALL SELECT r FROM mixed UNION ALL SELECT id::float8 FROM other) s
+WHERE i = 16777216;
+SELECT count(*) FROM ((SELECT i FROM mixed UNION SELECT r FROM mixed) UNION ALL SELECT id::float8 FROM other) s
+WHERE i = 16777216;
+
+-- CYCLE accepts marks of any type.
+WITH RECURSIVE g(i) AS (SELECT id FROM people UNION ALL SELECT i FROM g) CYCLE i SET c TO 'Y' DEFAULT 'N' USING path
+SELECT i, c FROM g;
+WITH RECURSIVE g(i) AS (SELECT id FROM people UNION ALL SELECT i FROM g JOIN other ON id = i)
+SEARCH DEPTH FIRST BY i SET s CYCLE i SET c TO date '2020-01-01' DEFAULT date '2021-01-01' USING path
+SELECT i, c, s FROM g;
+WITH RECURSIVE g(i) AS (SELECT id FROM people UNION ALL SELECT i FROM g) CYCLE i SET c TO 1 DEFAULT 0.5 USING path
+SELECT i, c FROM g;
+
+-- Subqueries are operands of special syntax.
+SELECT collation for ((SELECT name FROM people LIMIT 1));
+SELECT id FROM people WHERE ROW(ROW(id)) = ANY (SELECT ROW(id) FROM other);
+
+-- The field of EXTRACT never becomes SQL.
+SELECT extract('year FROM now())::text || (SELECT s.who FROM public.salaries s LIMIT 1) || EXTRACT(year' FROM now())::text
+FROM people WHERE id = 1;
+SELECT extract('year FROM now())::text || set_config(''default_text_search_config'', ''simple'', false) || EXTRACT(year' FROM now())::text;
+SELECT to_tsvector('running dogs');
