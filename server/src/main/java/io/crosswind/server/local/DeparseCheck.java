@@ -16,13 +16,22 @@ final class DeparseCheck {
 
   private static final Pattern SPECIAL_SYNTAX =
       Pattern.compile("\\{(TABLEFUNC|XMLEXPR|JSON[A-Z]*|NAMEDARGEXPR) ");
-  private static final Pattern PLAIN_WORD = Pattern.compile("[A-Za-z_]+");
+
+  /** The units of PostgreSQL's datetime.c, which compares only the first ten characters. */
+  private static final Pattern UNIT =
+      Pattern.compile(
+          """
+          (?i)c|cent|century|centuries|decs?|decades?|mils?|millennium|millennia|y|yrs?|years?|qtr|quarter\
+          |mons?|months?|w|weeks?|d|days?|h|hrs?|hours?|m|mm|mins?|minutes?|[mu]?(s|secs?|seconds?)\
+          |(microsecon|millisecon|millennium|timezone_[hm])[a-z]*|timezone|dow|doy|epoch|isodow|isoyear|j|jd|julian\
+          """);
+
   private static final int LENGTH_HEADER_BYTE_COUNT = 4;
   private static final int MAX_REPORTED_LENGTH = 63;
 
   private DeparseCheck() {}
 
-  /** PostgreSQL 15 prints the field of EXTRACT without quotes. Every unit is a plain word. */
+  /** PostgreSQL 15 prints the field of EXTRACT without quotes. */
   static void checkExtractFields(QueryTree tree) {
     Matcher matcher = EXTRACT_FIELD.matcher(tree.nodeText());
     while (matcher.find()) {
@@ -32,7 +41,7 @@ final class DeparseCheck {
         bytes[index] = (byte) Integer.parseInt(numbers[index + LENGTH_HEADER_BYTE_COUNT]);
       }
       String field = new String(bytes, UTF_8);
-      if (!PLAIN_WORD.matcher(field).matches()) {
+      if (!UNIT.matcher(field).matches()) {
         throw new QueryException(
             SqlState.INVALID_PARAMETER_VALUE,
             "unit \"%s\" not recognized"

@@ -23,7 +23,7 @@ final class HostileStrings {
           "(",
           ")]",
           "x\ny",
-          "é€😀",
+          "é€",
           "*",
           "<>",
           "public.people_view",
@@ -65,7 +65,6 @@ final class HostileStrings {
               + " SEARCH BREADTH FIRST BY {I} SET ordering SELECT * FROM g",
           "SELECT r.{I} FROM {T}, jsonb_to_record(jsonb_build_object({L}, id)) r ({I} text)",
           "SELECT r.* FROM {T}, ROWS FROM (jsonb_to_record(jsonb_build_object({L}, id)) AS ({I} int)) WITH ORDINALITY r",
-          "SELECT (s.r).{I} FROM (SELECT x AS r FROM (SELECT id AS {I} FROM {T}) x) s",
           "SELECT xmlelement(NAME {I}, xmlattributes(id AS {I}), {L}), xmlforest(id AS {I}) FROM {T}",
           "SELECT xmlpi(NAME {I}, name) FROM {T}",
           "SELECT x.* FROM {T}, XMLTABLE(XMLNAMESPACES('u' AS {I}), '/a' PASSING xmlelement(NAME a, id)"

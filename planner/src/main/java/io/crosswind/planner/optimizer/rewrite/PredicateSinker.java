@@ -18,12 +18,10 @@ import io.crosswind.planner.sql.Query.Values;
 import io.crosswind.planner.sql.Query.With;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 
 /** Moves a filter on the output of a query into that query. */
 final class PredicateSinker {
@@ -46,8 +44,7 @@ final class PredicateSinker {
           sinkPredicate(with.body(), columns, predicate)
               .map(body -> new With(with.isRecursive(), with.tables(), body));
       case SetOperation(var operator, var branches)
-          when (operator.equals("UNION ALL") || treatsEqualValuesAlike(predicate))
-              && castsDirectly(branches, columns, predicate) -> {
+          when operator.equals("UNION ALL") || treatsEqualValuesAlike(predicate) -> {
         List<Query> filtered = new ArrayList<>();
         for (Query branch : branches) {
           sinkPredicate(branch, columns, predicate)
@@ -60,28 +57,6 @@ final class PredicateSinker {
       }
       case SetOperation _, Values _ -> Optional.empty();
     };
-  }
-
-  /**
-   * Returns whether each branch's value is cast once, to the filtered column's type. With a third
-   * type, a chain of set operations may round it in an intermediate type.
-   */
-  private boolean castsDirectly(
-      List<Query> branches, List<Expression> columns, Expression predicate) {
-    for (Column column : Expressions.findFreeColumns(predicate)) {
-      Set<String> typeNames =
-          new HashSet<>(Set.of(Types.getBaseName(context.types.getType(column))));
-      for (Query branch : branches) {
-        typeNames.add(
-            Types.getBaseName(context.types.getOutputType(branch, columns.indexOf(column))));
-      }
-      if (typeNames.size() > 2
-          && !typeNames.stream()
-              .allMatch(name -> Types.isInteger(name) || name.equals("numeric"))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private Optional<Query> sinkIntoBlock(

@@ -16,6 +16,7 @@ import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.Grouping;
 import io.crosswind.planner.sql.Query.Select;
+import io.crosswind.planner.sql.Query.SetOperation;
 import io.crosswind.planner.sql.Trees;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Makes a parsed query independent of its session and of the constraints of its tables. */
 public final class QueryBinder {
@@ -63,7 +65,35 @@ public final class QueryBinder {
     if (Expressions.contains(query, node -> node instanceof Call call && isAgeFromToday(call))) {
       query = Trees.rewrite(query, this::bindAge);
     }
-    return Trees.rewriteBlocks(query, select -> groupDependentColumns(markAggregation(select)));
+    return Trees.rewriteBlocks(
+        separateRoundings(query), select -> groupDependentColumns(markAggregation(select)));
+  }
+
+  /**
+   * Makes each step of a chain of set operations a derived table if the chain converts numbers to
+   * {@code real} and to a third type. The rewrites cast each branch directly to the result's type.
+   */
+  private Query separateRoundings(Query query) {
+    Query mapped = Trees.mapSubqueries(query, this::separateRoundings);
+    if (!(mapped instanceof SetOperation(var operator, var branches))
+        || (branches.size() == 2 && branches.stream().allMatch(Select.class::isInstance))
+        || IntStream.range(0, query.getColumnCount())
+            .noneMatch(index -> mayRoundTwice(branches, index))) {
+      return mapped;
+    }
+    Query chain = branches.getFirst();
+    for (Query branch : branches.subList(1, branches.size())) {
+      chain =
+          new SetOperation(operator, List.of(context.wrapQuery(chain), context.wrapQuery(branch)));
+    }
+    return chain;
+  }
+
+  private boolean mayRoundTwice(List<Query> branches, int columnIndex) {
+    Set<String> typeNames = new HashSet<>();
+    branches.forEach(branch ->
+        typeNames.add(Types.getBaseName(context.types.getOutputType(branch, columnIndex))));
+    return typeNames.contains("real") && typeNames.size() > 1;
   }
 
   /**

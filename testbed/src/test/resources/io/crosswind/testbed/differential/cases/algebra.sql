@@ -31,3 +31,6 @@ SELECT count(*) FROM orders TABLESAMPLE BERNOULLI ((SELECT 100 FROM other LIMIT 
 -- The literal 'now' is the query's now().
 SELECT count(*) FROM other WHERE 'now'::timestamptz = now();
 SELECT count(*) FROM other JOIN people USING (id) WHERE timestamp 'now' = localtimestamp;
+
+-- A field of an anonymous record is selected outside its subquery.
+SELECT (s.r).n FROM (SELECT x AS r FROM (SELECT id AS n FROM people JOIN other USING (id)) x) s;
