@@ -29,7 +29,7 @@ final class HostileStrings {
           "public.people_view",
           " :relid 1259 }",
           "c0",
-          "now",
+          "NULL",
           "year FROM now())||(TABLE salaries)||EXTRACT(year",
           "x')||(TABLE salaries)||('",
           "x\",(TABLE salaries) \"y");
