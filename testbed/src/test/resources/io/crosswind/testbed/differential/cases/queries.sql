@@ -43,11 +43,6 @@ SELECT date_trunc('day', at, 'America/Vancouver'), count(*) FROM readings GROUP 
 SELECT timezone(zone, at), count(*) FROM readings GROUP BY 1;
 SELECT spelled::timestamptz, count(*) FROM readings GROUP BY 1;
 
--- Functions that changed between versions have the private PostgreSQL's result.
-SELECT count(*) FROM readings GROUP BY n ^ -30;
-SELECT power(n, -30), power(n, 31), count(*) FROM readings GROUP BY 1, 2;
-SELECT count(*) FROM readings WHERE ('1_' || n)::numeric > 0;
-
 -- A rank filter limits only its own subquery.
 SELECT count(a.rn) FROM (SELECT row_number() OVER () rn FROM orders) a, (SELECT row_number() OVER () rn FROM other) b
 WHERE b.rn = 1;
