@@ -53,6 +53,15 @@ class SiteMonitorTest {
   }
 
   @Test
+  void learnsNothingFromStagesOfForcedPlans() {
+    for (int index = 0; index < 10; index++) {
+      runStage(new WorkEstimate(SHAPE, 0, PRIOR, PRIOR).withoutLearning(), 0.15, 0);
+    }
+    assertThat(workModel.findWait(SHAPE)).isEmpty();
+    assertThat(workModel.findWait(WorkEstimate.UNLEARNED_SHAPE)).isEmpty();
+  }
+
+  @Test
   void doesNotCountOwnStagesAsBackground() {
     recordProbes(4, 3, 5);
     assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(5));

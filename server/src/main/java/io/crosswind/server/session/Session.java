@@ -108,6 +108,15 @@ public final class Session implements AutoCloseable {
         dispatcher
             .getRequests()
             .analyzeQuery(client, withQuery.query(), parameterTypeOids, getParameters(), request);
+    if (statement instanceof Statement.Copy copy
+        && copy.parentQuery() != null
+        && query.readsInheritanceParent()) {
+      query =
+          dispatcher
+              .getRequests()
+              .analyzeQuery(
+                  client, copy.parentQuery(), parameterTypeOids, getParameters(), request);
+    }
     return new PreparedStatement(statement, query.parameterTypeOids(), query, receivedNanos);
   }
 
