@@ -61,7 +61,7 @@ final class Connector {
   /** Dials the control connection and, once that is established, the others. */
   void dialMissingLanes(Link link) {
     NodeConfig peer = link.getPeer();
-    if (transport.getLocalNode().compareTo(peer.id()) > 0) {
+    if (transport.isSuspended() || transport.getLocalNode().compareTo(peer.id()) > 0) {
       return;
     }
     int laneCount = link.hasLane(Lane.CONTROL) ? Lane.COUNT : 1;

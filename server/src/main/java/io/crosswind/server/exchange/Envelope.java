@@ -50,7 +50,11 @@ record Envelope(
       return new Envelope(null, callId, typeId, 0, new Payload(priority, bytes));
     }
     Payload compressed =
-        new Payload(Exchange.Priority.BULK, Zstd.compress(bytes, COMPRESSION_LEVEL));
+        new Payload(
+            priority == Exchange.Priority.URGENT
+                ? Exchange.Priority.URGENT_BULK
+                : Exchange.Priority.BULK,
+            Zstd.compress(bytes, COMPRESSION_LEVEL));
     return new Envelope(null, callId, typeId, bytes.length, compressed);
   }
 

@@ -29,8 +29,8 @@ public interface Exchange {
     /** Data. Up to 12 KiB it skips the bulk queue. */
     BULK,
     /**
-     * Data that a query waits for. On a long link it is sent twice: up to two packets always, and
-     * up to 48 KiB while the link loses packets.
+     * Data that a query waits for, which goes ahead of other data. On a long link it is sent twice:
+     * up to two packets always, and up to 48 KiB while the link loses packets.
      */
     URGENT_BULK,
     /** Padding that travels like data, and is acknowledged however small it is. */
@@ -67,7 +67,7 @@ public interface Exchange {
   void send(String node, Object message, Priority priority);
 
   /** Like {@link #send}, but through {@code relay} or, if it is null, on the direct link. */
-  void sendThrough(String node, @Nullable String relay, Object message, Priority priority);
+  Transmission sendThrough(String node, @Nullable String relay, Object message, Priority priority);
 
   /** Like {@link #send}, but never through a relay. */
   default void sendDirect(String node, Object message, Priority priority) {
@@ -91,6 +91,12 @@ public interface Exchange {
 
   /** Like {@link #findRelay}, but from the router alone, even if its choice is silent. */
   @Nullable String findRouterRelay(String node, long byteCount);
+
+  /** Returns whether a heartbeat is overdue on either link of the route through {@code relay}. */
+  boolean isRouteSilent(String node, @Nullable String relay);
+
+  /** Returns the last known round trip of the direct link without queueing, or 0. */
+  int getBaseRttMillis(String node);
 
   /** Returns whether a heartbeat on the direct link to {@code node} is overdue. */
   boolean isLinkSilent(String node);

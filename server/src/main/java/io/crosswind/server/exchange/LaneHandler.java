@@ -109,6 +109,9 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void acceptHello(ChannelHandlerContext context, Frame.Hello hello) throws IOException {
+    if (transport.isSuspended()) {
+      throw new IOException("this node has left the cluster");
+    }
     if (hello.protocolVersion() != PROTOCOL_VERSION) {
       throw new ProtocolException(
           "expected protocol version %d, got %d"

@@ -66,6 +66,7 @@ final class Link {
   private final Queue<Long> recentRttNanos = EvictingQueue.create(RTT_WINDOW_SAMPLE_COUNT);
   private volatile int minRttMillis = Integer.MAX_VALUE;
   private volatile boolean isRecentlyHeard;
+  private volatile boolean hasPeerClosed;
   private long lastCopyId;
   private int nextStripeIndex;
   private volatile LinkCounters counters = LinkCounters.DISCONNECTED;
@@ -86,6 +87,16 @@ final class Link {
 
   int getMinRttMillis() {
     return isResponsive() ? minRttMillis : Integer.MAX_VALUE;
+  }
+
+  /** Unlike {@link #getMinRttMillis}, keeps the last value while the link is down; 0 before any. */
+  int getLastMinRttMillis() {
+    return minRttMillis == Integer.MAX_VALUE ? 0 : minRttMillis;
+  }
+
+  /** Returns whether the peer, and not this node, has closed the last control connection. */
+  boolean hasPeerClosed() {
+    return hasPeerClosed;
   }
 
   boolean hasLane(int index) {
@@ -144,6 +155,7 @@ final class Link {
           lane.usesBbr() ? "BBR" : "striped, because BBR is not allowed");
       silentTickCount = 0;
       unansweredTickCount = 0;
+      hasPeerClosed = false;
       lastHeartbeat = new Frame.Heartbeat(0, 0, transport.listOtherNodes(), false, List.of());
       transport.handleConnected(this);
     }
@@ -159,6 +171,7 @@ final class Link {
     meter.clearPendingAcks();
     if (index == Lane.CONTROL) {
       LOG.info("disconnected from node {}", peer.id());
+      hasPeerClosed = true;
       closeLanes();
       transport.handleDisconnected();
     }
@@ -212,13 +225,19 @@ final class Link {
         new Frame.Heartbeat(nowMicros, echoMicros, unheardNodes, meter.isLossy(), silentNodes));
   }
 
-  void sendEnvelope(Envelope envelope) {
+  void sendEnvelope(Envelope envelope, Transmission transmission) {
     byte[] bytes = RecordCodec.encodeValue(Envelope.class, envelope);
     Exchange.Priority priority = envelope.payload().priority();
     Lane control = lanes[Lane.CONTROL];
     if (priority.isBulk()) {
-      sendBulk(bytes, priority);
-    } else if (!priority.isDeferrable() || !isLong()) {
+      sendBulk(bytes, priority, transmission);
+      return;
+    }
+    if (!transmission.tryStart()) {
+      return;
+    }
+    transmission.markDelivered();
+    if (!priority.isDeferrable() || !isLong()) {
       boolean shouldCopy =
           (priority == Exchange.Priority.URGENT && isLong())
               || (priority == Exchange.Priority.CONTROL && isLongAndLossy());
@@ -231,25 +250,40 @@ final class Link {
     }
   }
 
-  private void sendBulk(byte[] bytes, Exchange.Priority priority) {
+  private void sendBulk(byte[] bytes, Exchange.Priority priority, Transmission transmission) {
     boolean isUrgent = priority == Exchange.Priority.URGENT_BULK;
     boolean isProbe = priority == Exchange.Priority.PROBE;
     if (!isProbe) {
       transport.getObserver().recordDataSend(peer.id());
     }
     Lane smallLane = lanes[Lane.SMALL];
-    if (bytes.length <= BulkQueue.FRAGMENT_BYTE_COUNT
-        && smallLane != null
-        && smallLane.isWritable()) {
-      long ackId =
-          bytes.length < MIN_ACKED_BYTE_COUNT && !isProbe ? 0 : meter.recordSend(bytes.length);
-      boolean shouldCopy =
-          isUrgent && (bytes.length <= MAX_ALWAYS_COPIED_BYTE_COUNT ? isLong() : isLongAndLossy());
-      sendWhole(Lane.SMALL, Lane.SMALL_COPY, shouldCopy, ackId, bytes);
-    } else if (isUrgent && canCopyInBulk(bytes.length)) {
-      sendWhole(Lane.FIRST_BULK, Lane.BULK_COPY, true, meter.recordSend(bytes.length), bytes);
-    } else if (!bulkQueue.isFull()) {
-      bulkQueue.addEnvelope(meter.recordSend(bytes.length), bytes);
+    boolean isSmall =
+        bytes.length <= BulkQueue.FRAGMENT_BYTE_COUNT
+            && smallLane != null
+            && smallLane.isWritable();
+    if (isSmall || (isUrgent && canCopyInBulk(bytes.length))) {
+      if (!transmission.tryStart()) {
+        return;
+      }
+      long ackId = 0;
+      if (isSmall && bytes.length < MIN_ACKED_BYTE_COUNT && !isProbe) {
+        transmission.markDelivered();
+      } else {
+        ackId = meter.recordSend(bytes.length, transmission);
+      }
+      if (isSmall) {
+        boolean shouldCopy =
+            isUrgent
+                && (bytes.length <= MAX_ALWAYS_COPIED_BYTE_COUNT ? isLong() : isLongAndLossy());
+        sendWhole(Lane.SMALL, Lane.SMALL_COPY, shouldCopy, ackId, bytes);
+      } else {
+        sendWhole(Lane.FIRST_BULK, Lane.BULK_COPY, true, ackId, bytes);
+      }
+    } else if (bulkQueue.isFull()) {
+      transmission.markLost();
+    } else {
+      bulkQueue.addEnvelope(
+          meter.recordSend(bytes.length, transmission), bytes, isUrgent, transmission);
       sendQueuedBulk();
     }
   }
@@ -275,11 +309,15 @@ final class Link {
   /** Moves fragments to the bulk connections, in turn, until their send queues are full. */
   void sendQueuedBulk() {
     int blockedLaneCount = 0;
-    while (bulkQueue.getQueuedByteCount() > 0 && blockedLaneCount < countBulkLanes()) {
+    while (blockedLaneCount < countBulkLanes()) {
       nextStripeIndex = (nextStripeIndex + 1) % countBulkLanes();
       Lane lane = lanes[Lane.FIRST_BULK + nextStripeIndex];
       if (lane != null && lane.isWritable()) {
-        lane.writeFrame(bulkQueue.removeFragment());
+        Frame.Fragment fragment = bulkQueue.pollFragment();
+        if (fragment == null) {
+          return;
+        }
+        lane.writeFrame(fragment);
         blockedLaneCount = 0;
       } else {
         blockedLaneCount++;

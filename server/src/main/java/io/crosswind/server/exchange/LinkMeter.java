@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class LinkMeter {
   private static final long LOSS_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(120);
 
-  private record PendingAck(long byteCount, long aheadByteCount, long sendNanos) {}
+  private record PendingAck(
+      long byteCount, long aheadByteCount, long sendNanos, Transmission transmission) {}
 
   private final String node;
   private final Map<Long, PendingAck> pendingAcks = new HashMap<>();
@@ -29,12 +30,13 @@ final class LinkMeter {
   }
 
   /** Returns the ID under which the peer will acknowledge the envelope. */
-  long recordSend(int byteCount) {
+  long recordSend(int byteCount, Transmission transmission) {
     long nowNanos = System.nanoTime();
     if (pendingAcks.isEmpty()) {
       progressNanos = nowNanos;
     }
-    pendingAcks.put(++lastAckId, new PendingAck(byteCount, unackedByteCount, nowNanos));
+    pendingAcks.put(
+        ++lastAckId, new PendingAck(byteCount, unackedByteCount, nowNanos, transmission));
     unackedByteCount += byteCount;
     return lastAckId;
   }
@@ -42,6 +44,7 @@ final class LinkMeter {
   void recordAck(long ackId, LinkObserver observer) {
     PendingAck pending = pendingAcks.remove(ackId);
     if (pending != null) {
+      pending.transmission().markDelivered();
       progressNanos = System.nanoTime();
       unackedByteCount -= pending.byteCount();
       observer.recordDelivery(
@@ -49,10 +52,21 @@ final class LinkMeter {
     }
   }
 
-  /** Stops waiting for acknowledgements, because a connection that carried some has closed. */
+  /** Gives up the envelopes that are in TCP, because a connection that carried some has closed. */
   void clearPendingAcks() {
-    pendingAcks.clear();
-    unackedByteCount = 0;
+    for (PendingAck pending : pendingAcks.values()) {
+      if (pending.transmission().getState() == Transmission.State.SENDING) {
+        pending.transmission().markLost();
+      }
+    }
+    removeLostAcks();
+  }
+
+  private void removeLostAcks() {
+    pendingAcks
+        .values()
+        .removeIf(pending -> pending.transmission().getState() == Transmission.State.LOST);
+    unackedByteCount = pendingAcks.values().stream().mapToLong(PendingAck::byteCount).sum();
   }
 
   /** Returns whether a connection that carries only small messages has retransmitted recently. */
@@ -70,6 +84,7 @@ final class LinkMeter {
   }
 
   LinkCounters pollCounters(@Nullable Lane[] lanes, int bulkLaneCount, long silentNanos) {
+    removeLostAcks();
     long congestionWindowByteCount = 0;
     long pacingBytesPerSecond = 0;
     long ackedByteCount = 0;

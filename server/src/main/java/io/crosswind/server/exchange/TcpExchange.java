@@ -75,6 +75,17 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     return transport.isReachable(node);
   }
 
+  /** Returns whether {@code node} has closed its connections, as a process that exits does. */
+  public boolean hasPeerClosed(String node) {
+    Link link = transport.findLink(node);
+    return link != null && link.hasPeerClosed();
+  }
+
+  /** While suspended, this node has no connections, so the others count it as failed. */
+  public void setSuspended(boolean isSuspended) {
+    transport.setSuspended(isSuspended);
+  }
+
   /** Returns the recent minimum round trip; Integer.MAX_VALUE if the direct link is down. */
   public int getMinRttMillis(String node) {
     Link link = transport.findLink(node);
@@ -117,13 +128,31 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   @Override
-  public void sendThrough(String node, @Nullable String relay, Object message, Priority priority) {
+  public Transmission sendThrough(
+      String node, @Nullable String relay, Object message, Priority priority) {
+    var transmission = new Transmission();
     if (isLocal(node)) {
+      transmission.tryStart();
+      transmission.markDelivered();
       deliverLocally(message);
     } else {
       Envelope envelope = Envelope.wrapMessage(message, 0, priority);
-      transport.runOnEventLoop(() -> transport.sendThrough(node, relay, envelope));
+      transport.runOnEventLoop(() -> transport.sendThrough(node, relay, envelope, transmission));
     }
+    return transmission;
+  }
+
+  @Override
+  public boolean isRouteSilent(String node, @Nullable String relay) {
+    Link firstLink = transport.findLink(relay == null ? node : relay);
+    return firstLink == null
+        || (relay == null ? firstLink.isSilent() : !firstLink.canRelayTo(node));
+  }
+
+  @Override
+  public int getBaseRttMillis(String node) {
+    Link link = transport.findLink(node);
+    return link == null ? 0 : link.getLastMinRttMillis();
   }
 
   @Override

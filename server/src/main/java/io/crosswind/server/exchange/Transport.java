@@ -47,6 +47,7 @@ final class Transport implements AutoCloseable {
   private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
   private List<String> announcedSilentNodes = List.of();
   private volatile Set<String> reachableNodes;
+  private volatile boolean isSuspended;
   private volatile LinkObserver observer = new LinkObserver() {};
 
   /** {@code receiver} gets the origin and each envelope for this node, on the event loop. */
@@ -119,6 +120,21 @@ final class Transport implements AutoCloseable {
     reachabilityListeners.add(listener);
   }
 
+  /** While suspended, this node has no connections, like one that has exited. */
+  void setSuspended(boolean shouldSuspend) {
+    isSuspended = shouldSuspend;
+    if (shouldSuspend) {
+      runOnEventLoop(() -> {
+        links.values().forEach(Link::closeLanes);
+        updateReachability();
+      });
+    }
+  }
+
+  boolean isSuspended() {
+    return isSuspended;
+  }
+
   boolean shouldLogRejection() {
     return rejectionLogLimiter.tryAcquire();
   }
@@ -132,18 +148,22 @@ final class Transport implements AutoCloseable {
     }
   }
 
-  private void sendDirect(String node, Envelope envelope) {
+  private void sendDirect(String node, Envelope envelope, Transmission transmission) {
     Link link = links.get(node);
     if (link != null && link.hasLane(Lane.CONTROL)) {
-      link.sendEnvelope(envelope);
+      link.sendEnvelope(envelope, transmission);
+    } else {
+      transmission.markLost();
     }
   }
 
-  void sendThrough(String node, @Nullable String relayNode, Envelope envelope) {
+  void sendThrough(
+      String node, @Nullable String relayNode, Envelope envelope, Transmission transmission) {
     if (relayNode == null) {
-      sendDirect(node, envelope);
+      sendDirect(node, envelope, transmission);
     } else {
-      sendDirect(relayNode, envelope.withRoute(new Envelope.Route(localNode.id(), node)));
+      sendDirect(
+          relayNode, envelope.withRoute(new Envelope.Route(localNode.id(), node)), transmission);
     }
   }
 
@@ -156,7 +176,7 @@ final class Transport implements AutoCloseable {
     }
     String relayNode = resolveRelay(node, preferredRelay);
     if (relayNode != null || direct.hasLane(Lane.CONTROL)) {
-      sendThrough(node, relayNode, envelope);
+      sendThrough(node, relayNode, envelope, new Transmission());
     } else if (retryCount < MAX_ROUTE_RETRY_COUNT) {
       var _ =
           eventLoop.schedule(
@@ -171,7 +191,7 @@ final class Transport implements AutoCloseable {
     if (route == null || route.target().equals(localNode.id())) {
       runLogged(() -> receiver.accept(route == null ? sender : route.origin(), envelope));
     } else {
-      sendDirect(route.target(), envelope);
+      sendDirect(route.target(), envelope, new Transmission());
     }
   }
 

@@ -5,6 +5,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.EncodedBatch;
 import io.crosswind.server.batch.Spool;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class InboundStream {
   /** Also the lock that orders appends, which {@link #getStatus} does not wait for. */
   private final Map<Integer, EarlyChunk> earlyChunks = new HashMap<>();
 
+  private final List<EncodedBatch> fragments = new ArrayList<>();
   private volatile int nextSequence;
   private long wireByteCount;
   private long lastChunkNanos;
@@ -48,7 +50,8 @@ public final class InboundStream {
     }
     try {
       boolean isNeededSoon =
-          chunk.sequence() < nextSequence + MAX_DECODE_AHEAD_COUNT
+          chunk.content() == StreamChunk.Content.WHOLE_BATCHES
+              && chunk.sequence() < nextSequence + MAX_DECODE_AHEAD_COUNT
               && spool.getByteCount() < MAX_DECODED_BYTE_COUNT;
       appendInOrder(new EarlyChunk(chunk, isNeededSoon ? decodeBatches(chunk) : null));
     } catch (RuntimeException | OutOfMemoryError failure) {
@@ -87,7 +90,13 @@ public final class InboundStream {
         StreamChunk chunk = next.chunk();
         recordArrival(chunk);
         List<Batch> decodedBatches = next.decodedBatches();
-        if (decodedBatches == null) {
+        if (chunk.content() != StreamChunk.Content.WHOLE_BATCHES) {
+          fragments.addAll(chunk.batches());
+          if (chunk.content() == StreamChunk.Content.LAST_FRAGMENT) {
+            spool.appendEncoded(StreamChunk.joinFragments(fragments));
+            fragments.clear();
+          }
+        } else if (decodedBatches == null) {
           chunk.batches().forEach(spool::appendEncoded);
         } else {
           decodedBatches.forEach(spool::append);

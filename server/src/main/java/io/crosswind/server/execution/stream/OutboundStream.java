@@ -8,6 +8,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +71,8 @@ public final class OutboundStream {
   public void sendAll(BatchSource source, Supplier<Map<Site, SnapshotReport>> snapshots) {
     long sentByteCount = 0;
     boolean isLast = false;
-    for (int sequence = 0; !isLast; sequence++) {
+    int sequence = 0;
+    while (!isLast) {
       List<EncodedBatch> encodedBatches = new ArrayList<>();
       long textByteCount = 0;
       while (textByteCount < MIN_CHUNK_TEXT_BYTES && !isLast) {
@@ -82,20 +84,29 @@ public final class OutboundStream {
               EncodedBatch.encode(batch, telemetry.chooseCompressionLevel(targetNode)));
         }
       }
-      cancellation.await(resumption);
-      StreamChunk chunk =
-          new StreamChunk(
-              executionId,
-              streamId,
-              sequence,
-              isLast,
-              encodedBatches,
-              isLast ? snapshots.get() : Map.of(),
-              null);
-      telemetry.recordCompression(textByteCount, chunk.getWireByteCount());
-      hasStarted = true;
-      cancellation.await(window.sendChunk(chunk, sentByteCount < SHORT_STREAM_WIRE_BYTES, flow));
-      sentByteCount += chunk.getWireByteCount();
+      telemetry.recordCompression(
+          textByteCount, encodedBatches.stream().mapToLong(batch -> batch.bytes().length).sum());
+      for (Iterator<StreamChunk.Payload> payloads =
+              StreamChunk.splitBatches(encodedBatches).iterator();
+          payloads.hasNext(); ) {
+        StreamChunk.Payload payload = payloads.next();
+        boolean isLastChunk = isLast && !payloads.hasNext();
+        cancellation.await(resumption);
+        var chunk =
+            new StreamChunk(
+                executionId,
+                streamId,
+                sequence++,
+                isLastChunk,
+                payload.batches(),
+                isLastChunk ? snapshots.get() : Map.of(),
+                null,
+                payload.content(),
+                0);
+        hasStarted = true;
+        cancellation.await(window.sendChunk(chunk, sentByteCount < SHORT_STREAM_WIRE_BYTES, flow));
+        sentByteCount += chunk.getWireByteCount();
+      }
     }
   }
 }

@@ -1,34 +1,45 @@
 package io.crosswind.server.execution.stream;
 
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.exchange.Transmission;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The unacknowledged chunks of all streams to one node.
  *
- * <p>The window is a floor plus the bytes acknowledged in the last two round trips. That keeps the
- * link full, and keeps little data queued behind a link that collapses. Short streams have a higher
- * floor, so that they do not wait for long ones.
+ * <p>TCP loses a chunk only with its connection, so a chunk that is queued or in TCP is never sent
+ * again on its route. If the route falls behind and a better one has room, a queued chunk is
+ * withdrawn and moves there, and one in TCP is copied there. See journal/exchange-slow-links.md.
  */
 final class SendWindow {
-  private static final long LONG_STREAM_FLOOR_BYTES = 2 << 20;
-  private static final long SHORT_STREAM_FLOOR_BYTES = 8 << 20;
-
   /** The exchange sends chunks up to this size apart from the bulk queues. */
   private static final int MAX_SMALL_CHUNK_BYTES = 11 * 1024;
 
-  private static final long REROUTE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
-  private static final long RESEND_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A long stream is routed as a transfer of this size, so its own queue causes no detour. */
+  private static final int LONG_STREAM_ROUTING_BYTES = 2 << 20;
+
+  private static final long LOST_RESEND_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MIN_DIRECT_ACK_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Extends the timeout of a chunk by the time that a relay's link of 64 kB/s needs for it. */
+  private static final long ACK_TIMEOUT_NANOS_PER_BYTE = 16_000;
+
   private static final int MAX_BACKOFF_EXPONENT = 2;
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
@@ -37,14 +48,16 @@ final class SendWindow {
 
   /** The paths of one stream to the target node. A null relay is the direct link. */
   interface Link {
-    void sendChunk(StreamChunk chunk, @Nullable String relay);
+    Transmission sendChunk(StreamChunk chunk, @Nullable String relay, boolean isShortStream);
 
-    /** Returns whether the first hop towards {@code relay} has missed a heartbeat. */
+    /** Returns whether a link of the route through {@code relay} has missed a heartbeat. */
     boolean isSilent(@Nullable String relay);
+
+    long getRoundTripNanos(@Nullable String relay);
 
     void handleFailure();
 
-    /** Returns the node that a chunk of this size would pass through now, or null. */
+    /** Returns the node that a transfer of this size would pass through now, or null. */
     @Nullable String findRelay(long byteCount);
   }
 
@@ -62,66 +75,106 @@ final class SendWindow {
     }
   }
 
-  private final LongSupplier nanoClock;
-  private final Map<StreamChunk.Id, PendingChunk> unacknowledged = new LinkedHashMap<>();
-  private final Deque<PendingChunk> waitingShortChunks = new ArrayDeque<>();
-  private final Deque<PendingChunk> waitingLongChunks = new ArrayDeque<>();
-  private final Deque<Acknowledgement> recentAcknowledgements = new ArrayDeque<>();
-  private long unacknowledgedByteCount;
-  private long recentByteCount;
-  private long minRoundTripNanos = RESEND_DELAY_NANOS;
-  private long lastProgressNanos;
-  private long newestAcknowledgedSendNanos;
+  /** One transmission of a chunk. */
+  private static final class Copy {
+    final int number;
+    final RouteWindow route;
+    final Transmission transmission;
+    final long sentNanos;
+    final long deliveredBeforeByteCount;
 
-  private record Acknowledgement(long nanos, int byteCount, @Nullable String relay) {}
+    /** When the copy was last seen queued or in TCP. */
+    long inTransitNanos;
+
+    Copy(
+        int number,
+        RouteWindow route,
+        Transmission transmission,
+        long sentNanos,
+        long deliveredBeforeByteCount) {
+      this.number = number;
+      this.route = route;
+      this.transmission = transmission;
+      this.sentNanos = sentNanos;
+      this.deliveredBeforeByteCount = deliveredBeforeByteCount;
+      inTransitNanos = sentNanos;
+    }
+  }
 
   private static final class PendingChunk {
     final StreamChunk chunk;
     final int byteCount;
+    final boolean isShortStream;
     final Flow flow;
     final CompletableFuture<Boolean> admission = new CompletableFuture<>();
-    long firstSentNanos;
-    long sentNanos;
-    int sendCount;
-    @Nullable String relay;
 
-    PendingChunk(StreamChunk chunk, Flow flow) {
+    /** At most one on each route, oldest first. */
+    final List<Copy> copies = new ArrayList<>(1);
+
+    long firstSentNanos;
+    int sendCount;
+
+    PendingChunk(StreamChunk chunk, boolean isShortStream, Flow flow) {
       this.chunk = chunk;
       byteCount = chunk.getWireByteCount();
+      this.isShortStream = isShortStream;
       this.flow = flow;
+    }
+
+    boolean isSmall() {
+      return isShortStream && byteCount <= MAX_SMALL_CHUNK_BYTES;
+    }
+
+    void removeCopies(Predicate<Copy> isRemoved) {
+      for (Iterator<Copy> iterator = copies.iterator(); iterator.hasNext(); ) {
+        Copy copy = iterator.next();
+        if (isRemoved.test(copy)) {
+          iterator.remove();
+          copy.transmission.tryWithdraw();
+          copy.route.releaseBytes(byteCount);
+        }
+      }
     }
   }
 
+  private final LongSupplier nanoClock;
+  private final Map<@Nullable String, RouteWindow> routesByRelay = new HashMap<>();
+  private final SequencedMap<StreamChunk.Id, PendingChunk> unacknowledged = new LinkedHashMap<>();
+  private final Deque<PendingChunk> waitingShortChunks = new ArrayDeque<>();
+  private final Deque<PendingChunk> waitingLongChunks = new ArrayDeque<>();
+  private long lastProgressNanos;
+
   SendWindow(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    newestAcknowledgedSendNanos = nanoClock.getAsLong();
   }
 
   /** Returns a future that completes when the chunk has been sent for the first time. */
   synchronized CompletableFuture<Boolean> sendChunk(
       StreamChunk chunk, boolean isShortStream, Flow flow) {
-    PendingChunk pending = new PendingChunk(chunk, flow);
-    (isShortStream ? waitingShortChunks : waitingLongChunks).add(pending);
-    admitChunks();
+    var pending = new PendingChunk(chunk, isShortStream, flow);
+    if (pending.isSmall()) {
+      admitChunk(pending, chooseRoute(pending));
+    } else {
+      (isShortStream ? waitingShortChunks : waitingLongChunks).add(pending);
+      admitChunks();
+    }
     return pending.admission;
   }
 
-  synchronized void acknowledgeChunk(StreamChunk.Id id) {
-    PendingChunk pending = unacknowledged.remove(id);
+  synchronized void acknowledgeChunk(StreamChunk.Ack ack) {
+    PendingChunk pending = unacknowledged.remove(ack.id());
     if (pending == null) {
       return;
     }
     lastProgressNanos = nanoClock.getAsLong();
-    unacknowledgedByteCount -= pending.byteCount;
-    if (pending.sendCount == 1) {
-      minRoundTripNanos = Math.min(minRoundTripNanos, lastProgressNanos - pending.sentNanos);
-      if (pending.byteCount > MAX_SMALL_CHUNK_BYTES) {
-        newestAcknowledgedSendNanos = pending.sentNanos;
+    for (Copy copy : pending.copies) {
+      // A small chunk has its own connection, and says nothing about the others.
+      if (copy.number == ack.copyNumber() && !pending.isSmall()) {
+        copy.route.recordDelivery(
+            pending.byteCount, copy.sentNanos, copy.deliveredBeforeByteCount, lastProgressNanos);
       }
     }
-    recentAcknowledgements.add(
-        new Acknowledgement(lastProgressNanos, pending.byteCount, pending.relay));
-    recentByteCount += pending.byteCount;
+    pending.removeCopies(_ -> true);
     admitChunks();
   }
 
@@ -133,115 +186,169 @@ final class SendWindow {
 
   /** Also forgets the chunks of executions that have been released. */
   synchronized void resendOverdueChunks() {
-    forgetOldAcknowledgements();
-    Map<@Nullable String, Long> spareByteCounts = new HashMap<>();
-    recentAcknowledgements.forEach(
-        each -> spareByteCounts.merge(each.relay(), 2L * each.byteCount(), Long::sum));
+    if (unacknowledged.isEmpty()) {
+      return;
+    }
+    long nowNanos = nanoClock.getAsLong();
+    Set<RouteWindow> seenRoutes = new HashSet<>();
+    Set<RouteWindow> lateRoutes = new HashSet<>();
     for (Iterator<PendingChunk> iterator = unacknowledged.values().iterator();
         iterator.hasNext(); ) {
       PendingChunk pending = iterator.next();
       if (pending.flow.cancellation.isCancelled()) {
         iterator.remove();
-        unacknowledgedByteCount -= pending.byteCount;
-      } else if (isOverdue(
-          pending,
-          spareByteCounts.merge(pending.relay, (long) -pending.byteCount, Long::sum) >= 0)) {
-        transmitChunk(pending);
+        pending.removeCopies(_ -> true);
+        continue;
       }
+      Copy copy = pending.copies.getLast();
+      if (Math.min(nowNanos - pending.firstSentNanos, nowNanos - lastProgressNanos)
+          > ROUTE_TIMEOUT_NANOS) {
+        pending.flow.link.handleFailure();
+      }
+      if (isLost(pending, copy, pending.isSmall() || seenRoutes.add(copy.route), nowNanos)) {
+        pending.removeCopies(copy::equals);
+        RouteWindow route = chooseRoute(pending);
+        if (!hasCopyInTransit(pending, route)) {
+          transmitChunk(pending, route);
+        }
+      } else if (nowNanos - copy.sentNanos > 2 * copy.route.getTargetDelayNanos()) {
+        lateRoutes.add(copy.route);
+      }
+    }
+    // The newest chunks would wait longest.
+    for (PendingChunk pending : unacknowledged.reversed().values()) {
+      rerouteChunk(pending, lateRoutes, nowNanos);
     }
     admitChunks();
   }
 
   /**
-   * TCP loses a chunk only with its connection, and a second copy would slow a link that is merely
-   * congested. So a chunk is overdue only if its route has changed, if the target is silent, or if
-   * it should have overtaken a chunk that has been acknowledged.
-   *
-   * @param isDraining whether the chunk's route, at its recent rate, delivers it within four round
-   *     trips
+   * A copy that has passed its first link may be lost at a relay, and so may its acknowledgement.
+   * As in TCP, a timeout resends only the route's oldest chunk, whose acknowledgement shows the
+   * other losses.
    */
-  private boolean isOverdue(PendingChunk pending, boolean isDraining) {
-    long nowNanos = nanoClock.getAsLong();
-    long ageNanos = nowNanos - pending.sentNanos;
+  private static boolean isLost(PendingChunk pending, Copy copy, boolean isOldest, long nowNanos) {
     int backoffExponent = Math.min(pending.sendCount - 1, MAX_BACKOFF_EXPONENT);
-    Link link = pending.flow.link;
-    if (nowNanos - pending.firstSentNanos > ROUTE_TIMEOUT_NANOS) {
-      link.handleFailure();
-    }
-    if (((!isDraining && ageNanos > (REROUTE_DELAY_NANOS + minRoundTripNanos) << backoffExponent)
-            || (pending.sendCount <= MAX_BACKOFF_EXPONENT && link.isSilent(pending.relay)))
-        && !Objects.equals(pending.relay, link.findRelay(pending.byteCount))) {
-      return true;
-    }
-    // The first acknowledgement through a new relay is lost if the way back has not moved yet.
-    if (pending.relay != null
-        && Math.min(ageNanos, nowNanos - lastProgressNanos)
-            > (REROUTE_DELAY_NANOS + 2 * minRoundTripNanos) << backoffExponent) {
-      return true;
-    }
-    long delayNanos = RESEND_DELAY_NANOS << backoffExponent;
-    return ageNanos > delayNanos
-        && (pending.byteCount <= MAX_SMALL_CHUNK_BYTES
-            || nowNanos - lastProgressNanos > 3 * delayNanos
-            || newestAcknowledgedSendNanos - pending.sentNanos > delayNanos
-            || ageNanos > STALL_TIMEOUT_NANOS);
+    return switch (copy.transmission.getState()) {
+      case QUEUED, SENDING -> {
+        copy.inTransitNanos = nowNanos;
+        yield false;
+      }
+      case LOST -> nowNanos - copy.sentNanos > LOST_RESEND_DELAY_NANOS << backoffExponent;
+      case DELIVERED -> {
+        RouteWindow route = copy.route;
+        long timeoutNanos =
+            (Math.max(
+                        route.getTargetDelayNanos(),
+                        route.relay == null ? MIN_DIRECT_ACK_TIMEOUT_NANOS : 0)
+                    + ACK_TIMEOUT_NANOS_PER_BYTE * pending.byteCount)
+                << backoffExponent;
+        yield nowNanos - copy.inTransitNanos > timeoutNanos
+            && (pending.isSmall()
+                || route.hasOvertaken(copy.sentNanos)
+                || (isOldest && route.getStallNanos(nowNanos) > timeoutNanos));
+      }
+    };
   }
 
-  private void forgetOldAcknowledgements() {
-    long nowNanos = nanoClock.getAsLong();
-    while (!recentAcknowledgements.isEmpty()
-        && nowNanos - recentAcknowledgements.element().nanos() > 2 * minRoundTripNanos) {
-      recentByteCount -= recentAcknowledgements.remove().byteCount();
+  private void rerouteChunk(PendingChunk pending, Set<RouteWindow> lateRoutes, long nowNanos) {
+    Copy copy = pending.copies.getLast();
+    boolean isSilent = pending.flow.link.isSilent(copy.route.relay);
+    boolean isLate =
+        pending.isSmall()
+            ? nowNanos - copy.sentNanos > copy.route.getTargetDelayNanos()
+            : lateRoutes.contains(copy.route);
+    if (!isSilent && !isLate) {
+      return;
     }
+    RouteWindow route = chooseRoute(pending);
+    if (pending.copies.stream().anyMatch(sent -> sent.route.equals(route))) {
+      return;
+    }
+    boolean hasStopped =
+        copy.route.getStallNanos(nowNanos)
+            > (isSilent ? MIN_DIRECT_ACK_TIMEOUT_NANOS : ROUTE_TIMEOUT_NANOS / 2);
+    if (pending.isSmall()
+        || (route.hasRoom(pending.isShortStream) && (hasStopped || !route.isSlow(nowNanos)))) {
+      if (copy.transmission.tryWithdraw()) {
+        pending.removeCopies(copy::equals);
+      }
+      transmitChunk(pending, route);
+    }
+  }
+
+  private static boolean hasCopyInTransit(PendingChunk pending, RouteWindow route) {
+    return pending.copies.stream()
+        .anyMatch(copy ->
+            copy.route.equals(route) && copy.transmission.getState() == Transmission.State.SENDING);
+  }
+
+  private RouteWindow chooseRoute(PendingChunk pending) {
+    String relay =
+        pending.flow.link.findRelay(
+            pending.isShortStream ? pending.byteCount : LONG_STREAM_ROUTING_BYTES);
+    return routesByRelay.computeIfAbsent(relay, _ -> new RouteWindow(relay, nanoClock.getAsLong()));
   }
 
   private void admitChunks() {
-    forgetOldAcknowledgements();
-    admitChunks(waitingShortChunks, SHORT_STREAM_FLOOR_BYTES + recentByteCount);
-    admitChunks(waitingLongChunks, LONG_STREAM_FLOOR_BYTES + recentByteCount);
+    admitChunks(waitingShortChunks);
+    admitChunks(waitingLongChunks);
   }
 
-  private void admitChunks(Deque<PendingChunk> waitingChunks, long windowByteCount) {
-    while (!waitingChunks.isEmpty() && unacknowledgedByteCount < windowByteCount) {
-      PendingChunk pending = waitingChunks.remove();
-      if (pending.flow.cancellation.isCancelled()) {
-        continue;
+  private void admitChunks(Deque<PendingChunk> waitingChunks) {
+    while (!waitingChunks.isEmpty()) {
+      PendingChunk pending = waitingChunks.element();
+      if (!pending.flow.cancellation.isCancelled()) {
+        RouteWindow route = chooseRoute(pending);
+        if (!route.hasRoom(pending.isShortStream)) {
+          return;
+        }
+        admitChunk(pending, route);
       }
-      if (unacknowledged.isEmpty()) {
-        lastProgressNanos = nanoClock.getAsLong();
-      }
-      unacknowledged.put(pending.chunk.getId(), pending);
-      unacknowledgedByteCount += pending.byteCount;
-      transmitChunk(pending);
-      pending.admission.complete(true);
+      waitingChunks.remove();
     }
   }
 
-  private void transmitChunk(PendingChunk pending) {
-    pending.sentNanos = nanoClock.getAsLong();
-    if (pending.sendCount++ == 0) {
-      pending.firstSentNanos = pending.sentNanos;
+  private void admitChunk(PendingChunk pending, RouteWindow route) {
+    pending.firstSentNanos = nanoClock.getAsLong();
+    if (unacknowledged.isEmpty()) {
+      lastProgressNanos = pending.firstSentNanos;
     }
+    unacknowledged.put(pending.chunk.getId(), pending);
+    transmitChunk(pending, route);
+    pending.admission.complete(true);
+  }
+
+  private void transmitChunk(PendingChunk pending, RouteWindow route) {
+    long nowNanos = nanoClock.getAsLong();
     Flow flow = pending.flow;
-    pending.relay = flow.link.findRelay(pending.byteCount);
-    recordRoute(flow, pending);
-    flow.link.sendChunk(pending.chunk.withRouteChange(flow.routeChange), pending.relay);
+    int number = pending.sendCount++;
+    pending.removeCopies(copy -> copy.route.equals(route));
+    recordRoute(pending, route.relay, nowNanos);
+    long deliveredByteCount =
+        route.recordSend(pending.byteCount, flow.link.getRoundTripNanos(route.relay), nowNanos);
+    Transmission transmission =
+        flow.link.sendChunk(
+            pending.chunk.createCopy(number, flow.routeChange), route.relay, pending.isShortStream);
+    pending.copies.add(new Copy(number, route, transmission, nowNanos, deliveredByteCount));
   }
 
   /** A short last chunk may take another route for its size alone, which is no change. */
-  private void recordRoute(Flow flow, PendingChunk pending) {
+  private void recordRoute(PendingChunk pending, @Nullable String relay, long nowNanos) {
+    Flow flow = pending.flow;
+    boolean isResend = pending.sendCount > 1;
     if (!flow.hasSent) {
       flow.hasSent = true;
-      flow.firstRelay = pending.relay;
-    } else if ((flow.routeChange == null || (pending.sendCount > 1 && !flow.routeChange.isResend()))
-        && !Objects.equals(pending.relay, flow.firstRelay)
-        && (pending.sendCount > 1 || !pending.chunk.isLast())) {
+      flow.firstRelay = relay;
+    } else if ((flow.routeChange == null || (isResend && !flow.routeChange.isResend()))
+        && !Objects.equals(relay, flow.firstRelay)
+        && (isResend || !pending.chunk.isLast())) {
       flow.routeChange =
           new RouteChange(
-              pending.relay,
-              minRoundTripNanos == RESEND_DELAY_NANOS ? 0 : minRoundTripNanos,
-              pending.sentNanos - unacknowledged.values().iterator().next().firstSentNanos,
-              pending.sendCount > 1);
+              relay,
+              flow.link.getRoundTripNanos(flow.firstRelay),
+              nowNanos - unacknowledged.firstEntry().getValue().firstSentNanos,
+              isResend);
     }
   }
 }

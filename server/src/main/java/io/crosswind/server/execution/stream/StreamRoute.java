@@ -2,6 +2,8 @@ package io.crosswind.server.execution.stream;
 
 import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.exchange.Transmission;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * link. Guarded by the {@link SendWindow}.
  */
 final class StreamRoute implements SendWindow.Link {
-  private static final int URGENT_CHUNK_COUNT = 4;
 
   private final Exchange exchange;
   private final String node;
@@ -27,11 +28,19 @@ final class StreamRoute implements SendWindow.Link {
   }
 
   @Override
-  public void sendChunk(StreamChunk chunk, @Nullable String relay) {
+  public Transmission sendChunk(StreamChunk chunk, @Nullable String relay, boolean isShortStream) {
     // TCP repairs a loss in the middle of a long stream while it sends the rest.
-    boolean isUrgent = chunk.sequence() < URGENT_CHUNK_COUNT || chunk.isLast();
-    exchange.sendThrough(
+    boolean isUrgent = isShortStream || chunk.isLast();
+    return exchange.sendThrough(
         node, relay, chunk, isUrgent ? Exchange.Priority.URGENT_BULK : Exchange.Priority.BULK);
+  }
+
+  /** The direct link's round trip stands for that of a relay's second link. */
+  @Override
+  public long getRoundTripNanos(@Nullable String relay) {
+    return TimeUnit.MILLISECONDS.toNanos(
+        (long) exchange.getBaseRttMillis(node)
+            + (relay == null ? 0 : exchange.getBaseRttMillis(relay)));
   }
 
   @Override
@@ -51,7 +60,7 @@ final class StreamRoute implements SendWindow.Link {
 
   @Override
   public boolean isSilent(@Nullable String relay) {
-    return exchange.isLinkSilent(relay == null ? node : relay);
+    return exchange.isRouteSilent(node, relay);
   }
 
   @Override

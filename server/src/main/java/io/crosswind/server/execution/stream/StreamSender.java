@@ -27,8 +27,8 @@ public final class StreamSender {
     Executor executor =
         SerialExecutors.createExecutor("stream-acks", MAX_QUEUED_ACKNOWLEDGEMENT_COUNT);
     exchange.registerHandler(
-        StreamChunk.Id.class,
-        (node, id) -> executor.execute(() -> getWindow(node).acknowledgeChunk(id)));
+        StreamChunk.Ack.class,
+        (node, ack) -> executor.execute(() -> getWindow(node).acknowledgeChunk(ack)));
   }
 
   /** Must be called several times a second. */

@@ -155,7 +155,7 @@ public final class Worker implements AutoCloseable {
       execution.receiveChunk(chunk);
     }
     // Acknowledging last limits the sender to the rate at which this node decodes and spools.
-    services.exchange().send(sender, chunk.getId(), Exchange.Priority.BACKGROUND);
+    services.exchange().send(sender, chunk.createAck(), Exchange.Priority.BACKGROUND);
   }
 
   private @Nullable WorkerExecution findOrCreateExecution(long executionId) {

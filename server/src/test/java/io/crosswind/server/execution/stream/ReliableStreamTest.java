@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.stream;
 
+import static io.crosswind.server.execution.stream.StreamChunk.Content.WHOLE_BATCHES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.error.QueryError;
@@ -11,6 +12,7 @@ import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.exchange.Transmission;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,9 +24,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,15 +37,25 @@ import org.junit.jupiter.api.io.TempDir;
 class ReliableStreamTest {
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final int CHUNK_BYTES = StreamChunk.MAX_BYTE_COUNT;
+
   private static final class RecordingLink implements SendWindow.Link {
     final List<StreamChunk> sentChunks = new ArrayList<>();
+    final List<Transmission> transmissions = new ArrayList<>();
     String relay;
     boolean isDirectLinkSilent;
     boolean hasFailed;
 
     @Override
-    public void sendChunk(StreamChunk chunk, String chosenRelay) {
+    public Transmission sendChunk(StreamChunk chunk, String chosenRelay, boolean isShortStream) {
       sentChunks.add(chunk);
+      transmissions.add(new Transmission());
+      return transmissions.getLast();
+    }
+
+    @Override
+    public long getRoundTripNanos(String chosenRelay) {
+      return TICK_NANOS;
     }
 
     @Override
@@ -69,6 +84,8 @@ class ReliableStreamTest {
   void deliversEachRowOnceAndInOrderDespiteLossDuplicationAndReordering(@ForAll long seed)
       throws IOException {
     Random random = new Random(seed);
+    var window = new SendWindow(nowNanos::get);
+    link.sentChunks.clear();
     Path spillDirectory = Files.createTempDirectory("stream");
     Spool spool = new SpoolFactory(spillDirectory, 1 << 26, 0).createSpool();
     InboundStream stream = new InboundStream(0, spool);
@@ -83,25 +100,42 @@ class ReliableStreamTest {
       var _ =
           window.sendChunk(
               new StreamChunk(
-                  seed, 0, sequence, sequence == chunkCount - 1, batches, Map.of(), null),
-              true,
+                  seed,
+                  0,
+                  sequence,
+                  sequence == chunkCount - 1,
+                  batches,
+                  Map.of(),
+                  null,
+                  WHOLE_BATCHES,
+                  0),
+              random.nextBoolean(),
               flow);
     }
     for (int tick = 0; tick < 10_000 && !spool.isFinished(); tick++) {
-      List<StreamChunk> chunks =
-          new ArrayList<>(
-              link.sentChunks.stream().filter(chunk -> chunk.executionId() == seed).toList());
+      List<StreamChunk> chunks = new ArrayList<>(link.sentChunks);
       link.sentChunks.clear();
+      for (Transmission transmission : link.transmissions) {
+        transmission.tryStart();
+        if (random.nextBoolean()) {
+          transmission.markDelivered();
+        } else {
+          transmission.markLost();
+        }
+      }
+      link.transmissions.clear();
+      link.relay = random.nextInt(10) == 0 ? "relay" : null;
       Collections.shuffle(chunks, random);
       for (StreamChunk chunk : chunks) {
         if (random.nextBoolean()) {
           stream.receiveChunk(chunk);
           if (random.nextBoolean()) {
-            window.acknowledgeChunk(chunk.getId());
+            window.acknowledgeChunk(chunk.createAck());
           }
         }
       }
-      advanceClock(1);
+      nowNanos.addAndGet(TICK_NANOS);
+      window.resendOverdueChunks();
     }
     assertThat(spool.isFinished()).isTrue();
     List<String> values = new ArrayList<>();
@@ -125,7 +159,16 @@ class ReliableStreamTest {
       Batch batch = BatchBuilder.createBatches(1, List.of(rows.get(sequence))).getFirst();
       List<EncodedBatch> batches = List.of(EncodedBatch.encode(batch, 1));
       stream.receiveChunk(
-          new StreamChunk(0, 0, sequence, sequence == rows.size() - 1, batches, Map.of(), null));
+          new StreamChunk(
+              0,
+              0,
+              sequence,
+              sequence == rows.size() - 1,
+              batches,
+              Map.of(),
+              null,
+              WHOLE_BATCHES,
+              0));
     }
     assertThat(spool.getRowCount()).isEqualTo(rows.size());
     assertThat(spool.getByteCount()).isGreaterThan(20_000_000);
@@ -137,8 +180,10 @@ class ReliableStreamTest {
     Spool spool = new SpoolFactory(directory, 1 << 20, 0).createSpool();
     var stream = new InboundStream(0, spool);
     var undecodableBatches = List.of(new EncodedBatch(1, 1, new byte[1]));
-    stream.receiveChunk(new StreamChunk(0, 0, 100, false, undecodableBatches, Map.of(), null));
-    stream.receiveChunk(new StreamChunk(0, 0, 0, true, List.of(), Map.of(), null));
+    stream.receiveChunk(
+        new StreamChunk(0, 0, 100, false, undecodableBatches, Map.of(), null, WHOLE_BATCHES, 0));
+    stream.receiveChunk(
+        new StreamChunk(0, 0, 0, true, List.of(), Map.of(), null, WHOLE_BATCHES, 0));
     assertThat(spool.isFinished()).isTrue();
   }
 
@@ -148,18 +193,114 @@ class ReliableStreamTest {
     CompletableFuture<Boolean> blocked = window.sendChunk(createChunk(1, 1 << 20), false, flow);
     assertThat(blocked).isNotDone();
     assertThat(window.sendChunk(createChunk(2, 100), true, flow)).isDone();
-    window.acknowledgeChunk(createChunk(0, 0).getId());
+    window.acknowledgeChunk(createChunk(0, 0).createAck());
     assertThat(blocked).isDone();
   }
 
   @Test
-  void resendsBulkChunkEarlyOnlyIfItsRouteChanges() {
-    var _ = window.sendChunk(createChunk(0, 1 << 20), false, flow);
-    advanceClock(20);
-    assertThat(link.sentChunks).hasSize(1);
-    link.relay = "relay";
-    advanceClock(1);
+  void neverResendsAChunkThatIsQueuedOrInTcpUntilItsConnectionCloses() {
+    var _ = window.sendChunk(createChunk(0, CHUNK_BYTES), false, flow);
+    var _ = window.sendChunk(createChunk(1, CHUNK_BYTES), false, flow);
+    link.transmissions.getFirst().tryStart();
+    advanceClock(600);
     assertThat(link.sentChunks).hasSize(2);
+
+    link.transmissions.getFirst().markLost();
+    advanceClock(1);
+    assertThat(link.sentChunks).extracting(StreamChunk::sequence).containsExactly(0, 1, 0);
+  }
+
+  @Test
+  void movesOnlyARelayWindowOfQueuedChunksAndWithdrawsThem() {
+    for (int sequence = 0; sequence < 10; sequence++) {
+      var _ = window.sendChunk(createChunk(sequence, CHUNK_BYTES), false, flow);
+    }
+    link.relay = "relay";
+    advanceClock(20);
+    assertThat(link.sentChunks.subList(10, link.sentChunks.size()))
+        .extracting(StreamChunk::sequence)
+        .containsExactly(9, 8);
+    assertThat(link.transmissions.subList(8, 10))
+        .allMatch(sent -> sent.getState() == Transmission.State.LOST);
+
+    // The relay has been as slow as the direct link.
+    link.sentChunks.subList(10, 12).forEach(chunk -> window.acknowledgeChunk(chunk.createAck()));
+    advanceClock(20);
+    assertThat(link.sentChunks).hasSize(12);
+  }
+
+  /** The link serves its queue in order at one rate, with a round trip of one tick. */
+  @Property(tries = 20, seed = "3")
+  void fillsTheLinkWithAShortQueue(@ForAll @IntRange(min = 2, max = 400) int megabitsPerSecond) {
+    var rateLink = new RecordingLink();
+    var rateWindow = new SendWindow(nowNanos::get);
+    var rateFlow = new SendWindow.Flow(rateLink, cancellation);
+    double chunksPerTick = megabitsPerSecond * 1e6 / 8 / 10 / CHUNK_BYTES;
+    List<EncodedBatch> batches = createChunk(0, CHUNK_BYTES).batches();
+    CompletableFuture<Boolean> admission = CompletableFuture.completedFuture(true);
+    int sequence = 0;
+    int deliveredCount = 0;
+    int tickCount = 300;
+    for (int tick = 1; tick <= tickCount; tick++) {
+      while (admission.isDone()) {
+        admission =
+            rateWindow.sendChunk(
+                new StreamChunk(1, 0, sequence++, false, batches, Map.of(), null, WHOLE_BATCHES, 0),
+                false,
+                rateFlow);
+      }
+      nowNanos.addAndGet(TICK_NANOS);
+      int limit =
+          Math.min(
+              rateLink.sentChunks.size(),
+              deliveredCount + (int) (tick * chunksPerTick) - (int) ((tick - 1) * chunksPerTick));
+      while (deliveredCount < limit) {
+        rateWindow.acknowledgeChunk(rateLink.sentChunks.get(deliveredCount++).createAck());
+      }
+      rateWindow.resendOverdueChunks();
+    }
+    assertThat((double) deliveredCount).isGreaterThan(0.97 * tickCount * chunksPerTick - 1);
+    assertThat((double) (rateLink.sentChunks.size() - deliveredCount))
+        .isLessThan(3 + 5 * chunksPerTick);
+  }
+
+  @Test
+  void cutsALargeValueIntoBoundedChunksAndJoinsThemInAnyOrder(@TempDir Path directory) {
+    var random = new Random(1);
+    List<List<String>> rows =
+        Stream.of(10, 1_000_000, 20, 400_000)
+            .map(length ->
+                List.of(
+                    random
+                        .ints(length, '0', 'z')
+                        .mapToObj(Character::toString)
+                        .collect(Collectors.joining())))
+            .toList();
+    List<StreamChunk.Payload> payloads =
+        StreamChunk.splitBatches(
+            rows.stream()
+                .map(row ->
+                    EncodedBatch.encode(BatchBuilder.createBatches(1, List.of(row)).getFirst(), 1))
+                .toList());
+    Spool spool = new SpoolFactory(directory, 1 << 26, 0).createSpool();
+    var stream = new InboundStream(0, spool);
+    for (int sequence = payloads.size() - 1; sequence >= 0; sequence--) {
+      StreamChunk.Payload payload = payloads.get(sequence);
+      var chunk =
+          new StreamChunk(
+              0,
+              0,
+              sequence,
+              sequence == payloads.size() - 1,
+              payload.batches(),
+              Map.of(),
+              null,
+              payload.content(),
+              0);
+      assertThat(chunk.getWireByteCount()).isLessThanOrEqualTo(CHUNK_BYTES);
+      stream.receiveChunk(chunk);
+    }
+    assertThat(TestBatches.readRows(spool.openReader(cancellation))).isEqualTo(rows);
   }
 
   @Test
@@ -170,7 +311,7 @@ class ReliableStreamTest {
     advanceClock(1);
     assertThat(link.sentChunks)
         .extracting(StreamChunk::routeChange)
-        .containsExactly(null, new RouteChange("relay", 0, TICK_NANOS, true));
+        .containsExactly(null, new RouteChange("relay", TICK_NANOS, TICK_NANOS, true));
   }
 
   @Test
@@ -209,6 +350,8 @@ class ReliableStreamTest {
         false,
         List.of(new EncodedBatch(1, 1, new byte[byteCount])),
         Map.of(),
-        null);
+        null,
+        WHOLE_BATCHES,
+        0);
   }
 }

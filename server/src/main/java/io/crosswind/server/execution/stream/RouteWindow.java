@@ -1,0 +1,103 @@
+package io.crosswind.server.execution.stream;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many bytes may be unacknowledged on one route to a node. The size follows what the route
+ * delivers in its target delay, so the queue is as short in time on a slow link as on a fast one.
+ * Guarded by the {@link SendWindow}.
+ */
+final class RouteWindow {
+  private static final long MIN_BYTE_COUNT = 2 * StreamChunk.MAX_BYTE_COUNT;
+  private static final long MAX_BYTE_COUNT = 64 << 20;
+
+  /** A direct link is assumed to be fast. A relay doubles the bytes, so it must prove its rate. */
+  private static final long INITIAL_DIRECT_BYTE_COUNT = 2 << 20;
+
+  /** Covers delayed acknowledgements and the receiver's decoding. */
+  private static final long DELAY_MARGIN_NANOS = Duration.ofMillis(150).toNanos();
+
+  /** After this long, a route that was slow is tried again. */
+  private static final long SLOW_SAMPLE_EXPIRY_NANOS = Duration.ofSeconds(15).toNanos();
+
+  final @Nullable String relay;
+  private long limitByteCount;
+  private long inFlightByteCount;
+  private long deliveredByteCount;
+  private long targetDelayNanos;
+  private long progressNanos;
+  private long newestDeliveredSendNanos;
+  private @Nullable Long slowSampleNanos;
+
+  RouteWindow(@Nullable String relay, long nowNanos) {
+    this.relay = relay;
+    limitByteCount = relay == null ? INITIAL_DIRECT_BYTE_COUNT : MIN_BYTE_COUNT;
+    newestDeliveredSendNanos = nowNanos;
+  }
+
+  /** Short streams get twice the window, so that they do not wait for long ones. */
+  boolean hasRoom(boolean isShortStream) {
+    return inFlightByteCount < (isShortStream ? 2 : 1) * limitByteCount;
+  }
+
+  /** Returns the bytes delivered so far, for {@link #recordDelivery}. */
+  long recordSend(int byteCount, long roundTripNanos, long nowNanos) {
+    if (inFlightByteCount == 0) {
+      progressNanos = nowNanos;
+    }
+    // Two round trips leave TCP the time to repair a loss.
+    targetDelayNanos = 2 * roundTripNanos + DELAY_MARGIN_NANOS;
+    inFlightByteCount += byteCount;
+    return deliveredByteCount;
+  }
+
+  void releaseBytes(int byteCount) {
+    inFlightByteCount -= byteCount;
+  }
+
+  /**
+   * A late chunk shrinks the window by at most twice its size, so one delayed chunk costs little.
+   */
+  void recordDelivery(int byteCount, long sentNanos, long deliveredBeforeByteCount, long nowNanos) {
+    deliveredByteCount += byteCount;
+    progressNanos = nowNanos;
+    newestDeliveredSendNanos = Math.max(newestDeliveredSendNanos, sentNanos);
+    long elapsedNanos = Math.max(1, nowNanos - sentNanos);
+    long sampleByteCount =
+        (long)
+            ((double) (deliveredByteCount - deliveredBeforeByteCount)
+                * targetDelayNanos
+                / elapsedNanos);
+    boolean isLate = elapsedNanos > targetDelayNanos;
+    limitByteCount =
+        Math.clamp(
+            Math.max(sampleByteCount, limitByteCount - (isLate ? 2L * byteCount : 0)),
+            MIN_BYTE_COUNT,
+            MAX_BYTE_COUNT);
+    if (isLate && limitByteCount == MIN_BYTE_COUNT) {
+      slowSampleNanos = nowNanos;
+    } else if (limitByteCount > MIN_BYTE_COUNT) {
+      slowSampleNanos = null;
+    }
+  }
+
+  /** Returns whether the route has recently been late even with the smallest window. */
+  boolean isSlow(long nowNanos) {
+    return slowSampleNanos != null && nowNanos - slowSampleNanos < SLOW_SAMPLE_EXPIRY_NANOS;
+  }
+
+  /** Returns whether a chunk that was sent after {@code sentNanos} has been acknowledged. */
+  boolean hasOvertaken(long sentNanos) {
+    return newestDeliveredSendNanos > sentNanos;
+  }
+
+  long getTargetDelayNanos() {
+    return targetDelayNanos;
+  }
+
+  /** Returns the time since the last acknowledgement, or since the route was last idle. */
+  long getStallNanos(long nowNanos) {
+    return nowNanos - progressNanos;
+  }
+}
