@@ -1,4 +1,5 @@
 package io.crosswind.server.batch;
+import io.crosswind.planner.schema.VectorType;
 
 import com.google.common.base.Preconditions;
 import java.util.ArrayList;
@@ -8,11 +9,16 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Converts batches to and from bytes. Each column takes the first encoding that fits all its
+ * Converts batches to and from bytes. A text column takes the first encoding that fits all its
  * values. See journal/batch-encoding.md.
  */
 public final class BatchCodec {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 has only text columns. From version 2 on, each column starts with its type. */
+  private static final int FORMAT_VERSION = 2;
+
+  /** The encoded form holds indexes into this list. */
+  private static final List<VectorType> COLUMN_TYPES =
+      List.of(VectorType.TEXT, VectorType.BOOLEAN, VectorType.INTEGER, VectorType.DECIMAL, VectorType.FLOAT4, VectorType.FLOAT8, VectorType.DATE, VectorType.TIMESTAMP, VectorType.TIMESTAMPTZ, VectorType.INTERVAL);
 
   /** The encoded form holds indexes into this list. */
   private static final List<ColumnEncoding> ENCODINGS =
@@ -39,8 +45,18 @@ public final class BatchCodec {
       writer.writeLong(FORMAT_VERSION);
       writer.writeLong(batch.rowCount());
       writer.writeLong(batch.columns().size());
-      for (TextColumn column : batch.columns()) {
-        encodeColumn(column, batch.rowCount(), level, writer);
+      for (ColumnVector vector : batch.vectors()) {
+        switch (vector) {
+          case TextColumn text -> {
+            writer.writeLong(COLUMN_TYPES.indexOf(VectorType.TEXT));
+            encodeColumn(text, batch.rowCount(), level, writer);
+          }
+          case LongVector words -> {
+            writer.writeLong(COLUMN_TYPES.indexOf(words.getType()));
+            writer.writeBits(words.getNulls());
+            WordEncoding.writeValues(words, level, writer);
+          }
+        }
       }
       return writer.toByteArray();
     }
@@ -50,14 +66,16 @@ public final class BatchCodec {
     try (var reader = new SectionReader(encoded)) {
       int version = reader.readInt();
       Preconditions.checkArgument(
-          version == FORMAT_VERSION,
-          "the batch has format version %s instead of %s",
+          version >= 1 && version <= FORMAT_VERSION,
+          "the batch has format version %s; the latest known is %s",
           version,
           FORMAT_VERSION);
       int rowCount = reader.readInt();
-      List<TextColumn> columns = new ArrayList<>();
+      List<ColumnVector> columns = new ArrayList<>();
       for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-        columns.add(decodeColumn(reader, rowCount));
+        VectorType type = version == 1 ? VectorType.TEXT : COLUMN_TYPES.get(reader.readInt());
+        BitSet nulls = reader.readBits();
+        columns.add(type == VectorType.TEXT ? decodeColumn(reader, rowCount, nulls) : WordEncoding.readValues(reader, type, rowCount, nulls));
       }
       var batch = new Batch(rowCount, columns);
       return 2L * encoded.length < batch.getByteCount()
@@ -78,9 +96,7 @@ public final class BatchCodec {
         rows[valueCount++] = row;
       }
     }
-    byte[] nullBytes = nulls.toByteArray();
-    writer.writeLong(nullBytes.length);
-    writer.writeSection(nullBytes, 0, nullBytes.length);
+    writer.writeBits(nulls);
     if (valueCount == 0) {
       return;
     }
@@ -97,10 +113,7 @@ public final class BatchCodec {
     }
   }
 
-  private static TextColumn decodeColumn(SectionReader reader, int rowCount) {
-    byte[] nullBytes = new byte[reader.readInt()];
-    reader.readSection(nullBytes);
-    BitSet nulls = BitSet.valueOf(nullBytes);
+  private static TextColumn decodeColumn(SectionReader reader, int rowCount, BitSet nulls) {
     int[] offsets = new int[rowCount + 1];
     int[] ends = new int[rowCount - nulls.cardinality()];
     if (ends.length == 0) {

@@ -1,4 +1,5 @@
 package io.crosswind.server.batch;
+import io.crosswind.server.value.Decimals;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class DecimalEncoding implements ColumnEncoding {
     long[] scales = reader.readLongs(ends.length);
     int end = 0;
     for (int index = 0; index < ends.length; index++) {
-      end = DecimalText.printValue(values[index], (int) scales[index], bytes, end);
+      end = Decimals.print(values[index], (int) scales[index], bytes, end);
       ends[index] = end;
     }
   }

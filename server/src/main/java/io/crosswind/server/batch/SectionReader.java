@@ -1,4 +1,7 @@
 package io.crosswind.server.batch;
+import java.util.BitSet;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.common.base.Preconditions;
@@ -45,6 +48,19 @@ final class SectionReader implements AutoCloseable {
           actualCount == count, "a section has %s bytes instead of %s", actualCount, count);
     }
     position += storedCount;
+  }
+
+  BitSet readBits() {
+    byte[] bitBytes = new byte[readInt()];
+    readSection(bitBytes);
+    return BitSet.valueOf(bitBytes);
+  }
+
+  long[] readRawLongs(int count) {
+    long[] values = new long[count];
+    ByteBuffer.wrap(bytes, position, Long.BYTES * count).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(values);
+    position += Long.BYTES * count;
+    return values;
   }
 
   long[] readLongs(int count) {

@@ -1,4 +1,7 @@
 package io.crosswind.server.batch;
+import java.util.BitSet;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -77,6 +80,19 @@ final class SectionWriter implements AutoCloseable {
       }
       writeSection(plane, 0, count);
     }
+  }
+
+  void writeBits(BitSet bits) {
+    byte[] bitBytes = bits.toByteArray();
+    writeLong(bitBytes.length);
+    writeSection(bitBytes, 0, bitBytes.length);
+  }
+
+  /** Writes {@code values} as they are in memory. */
+  void writeRawLongs(long[] values) {
+    ensureSpace(Long.BYTES * values.length);
+    ByteBuffer.wrap(bytes, length, Long.BYTES * values.length).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(values);
+    length += Long.BYTES * values.length;
   }
 
   byte[] toByteArray() {

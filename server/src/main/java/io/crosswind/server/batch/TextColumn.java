@@ -1,11 +1,15 @@
 package io.crosswind.server.batch;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable column of nullable UTF-8 values that share one byte array. */
-public final class TextColumn {
+public final class TextColumn implements ColumnVector {
+  private static final int MAX_BYTE_COUNT = Integer.MAX_VALUE - 16;
+
   private final byte[] bytes;
   private final int[] offsets;
   private final BitSet nulls;
@@ -31,6 +35,76 @@ public final class TextColumn {
     return offsets[row + 1] - offsets[row];
   }
 
+  @Override
+  public int getRowCount() {
+    return offsets.length - 1;
+  }
+
+  @Override
+  public BitSet getNulls() {
+    return nulls;
+  }
+
+  @Override
+  public TextColumn toText() {
+    return this;
+  }
+
+  @Override
+  public TextColumn gather(int[] rows, int count) {
+    int[] ends = new int[count + 1];
+    int[] starts = new int[count];
+    long byteCount = 0;
+    int allIndexBits = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      allIndexBits |= row;
+      if (row >= 0) {
+        starts[index] = offsets[row];
+        byteCount += offsets[row + 1] - offsets[row];
+      }
+      ends[index + 1] = (int) byteCount;
+    }
+    byte[] gathered = new byte[checkByteCount(byteCount)];
+    for (int index = 0; index < count; index++) {
+      ShortCopies.appendBytes(bytes, starts[index], ends[index + 1] - ends[index], gathered, ends[index]);
+    }
+    return new TextColumn(gathered, ends, Vectors.gatherNulls(nulls, rows, count, allIndexBits < 0));
+  }
+
+  @Override
+  public long getTextByteCount() {
+    return offsets[offsets.length - 1] - offsets[0];
+  }
+
+  @Override
+  public long getHeapByteCount() {
+    return 128 + bytes.length + (long) Integer.BYTES * offsets.length;
+  }
+
+  @Override
+  public int getMaxValueByteCount() {
+    int maxLength = 0;
+    for (int row = 1; row < offsets.length; row++) {
+      maxLength = Math.max(maxLength, offsets[row] - offsets[row - 1]);
+    }
+    return Integer.BYTES + maxLength;
+  }
+
+  static int checkByteCount(long byteCount) {
+    if (byteCount > MAX_BYTE_COUNT) {
+      throw createSizeError(byteCount, MAX_BYTE_COUNT);
+    }
+    return (int) byteCount;
+  }
+
+  static QueryException createSizeError(long byteCount, long maxByteCount) {
+    return new QueryException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "a column of %d bytes in one batch exceeds the limit of %d bytes".formatted(byteCount, maxByteCount));
+  }
+
+  @Override
   public boolean isNull(int row) {
     return nulls.get(row);
   }

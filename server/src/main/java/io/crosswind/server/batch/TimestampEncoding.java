@@ -1,4 +1,5 @@
 package io.crosswind.server.batch;
+import io.crosswind.server.value.Decimals;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -76,7 +77,7 @@ final class TimestampEncoding implements ColumnEncoding {
       int zone = (int) zones[index];
       if (zone != 0) {
         bytes[end] = (byte) (zone < NEGATIVE_ZONE_BASE ? '+' : '-');
-        DecimalText.printTwoDigits((zone - 1) % 100, bytes, end + 1);
+        Decimals.printTwoDigits((zone - 1) % 100, bytes, end + 1);
         end += 3;
       }
       ends[index] = end;
@@ -105,15 +106,15 @@ final class TimestampEncoding implements ColumnEncoding {
   /** The radixes are literals, because division by a constant is several times faster. */
   private static void printFields(long number, boolean isDate, byte[] bytes, int start) {
     int date = (int) (isDate ? number : number / (24 * 60 * 60));
-    DecimalText.printTwoDigits(date / (100 * 13 * 32), bytes, start);
-    DecimalText.printTwoDigits(date / (13 * 32) % 100, bytes, start + 2);
-    DecimalText.printTwoDigits(date / 32 % 13, bytes, start + 5);
-    DecimalText.printTwoDigits(date % 32, bytes, start + 8);
+    Decimals.printTwoDigits(date / (100 * 13 * 32), bytes, start);
+    Decimals.printTwoDigits(date / (13 * 32) % 100, bytes, start + 2);
+    Decimals.printTwoDigits(date / 32 % 13, bytes, start + 5);
+    Decimals.printTwoDigits(date % 32, bytes, start + 8);
     if (!isDate) {
       int time = (int) (number % (24 * 60 * 60));
-      DecimalText.printTwoDigits(time / (60 * 60), bytes, start + 11);
-      DecimalText.printTwoDigits(time / 60 % 60, bytes, start + 14);
-      DecimalText.printTwoDigits(time % 60, bytes, start + 17);
+      Decimals.printTwoDigits(time / (60 * 60), bytes, start + 11);
+      Decimals.printTwoDigits(time / 60 % 60, bytes, start + 14);
+      Decimals.printTwoDigits(time % 60, bytes, start + 17);
     }
   }
 

@@ -1,0 +1,55 @@
+package io.crosswind.planner.schema;
+import java.util.regex.Pattern;
+/** How Java holds and compares the values of a PostgreSQL type. */
+public enum VectorType {
+  BOOLEAN,
+  /** {@code smallint}, {@code integer} and {@code bigint}. */
+  INTEGER,
+  DECIMAL,
+  FLOAT4,
+  FLOAT8,
+  DATE,
+  TIMESTAMP,
+  TIMESTAMPTZ,
+  INTERVAL,
+  /** Values that are equal if their bytes are, under a deterministic collation. */
+  TEXT,
+  /** {@code character(n)}, whose trailing spaces do not count in comparisons. */
+  PADDED_TEXT,
+  /** Values that Java only moves. Equal bytes imply equal values, but not the reverse. */
+  OPAQUE;
+
+  private static final Pattern MODIFIER = Pattern.compile("\\([-0-9, ]*\\)");
+
+  public static VectorType of(ValueType type) {
+    return ofName(type.name());
+  }
+
+  /** {@code typeName} is the text of {@code format_type}, with or without a type modifier. */
+  public static VectorType ofName(String typeName) {
+    return switch (removeModifier(typeName)) {
+      case "boolean" -> BOOLEAN;
+      case "smallint", "integer", "bigint" -> INTEGER;
+      case "numeric" -> DECIMAL;
+      case "real" -> FLOAT4;
+      case "double precision" -> FLOAT8;
+      case "date" -> DATE;
+      case "timestamp without time zone" -> TIMESTAMP;
+      case "timestamp with time zone" -> TIMESTAMPTZ;
+      case "interval" -> INTERVAL;
+      case "text", "character varying", "uuid" -> TEXT;
+      case "character", "bpchar" -> PADDED_TEXT;
+      default -> OPAQUE;
+    };
+  }
+
+  /** Returns {@code typeName} without its length, precision and scale. */
+  public static String removeModifier(String typeName) {
+    return typeName.indexOf('(') < 0 ? typeName : MODIFIER.matcher(typeName).replaceFirst("");
+  }
+
+  /** Returns whether values of this type are never held as 64-bit words. */
+  public boolean isTextual() {
+    return this == TEXT || this == PADDED_TEXT || this == OPAQUE;
+  }
+}

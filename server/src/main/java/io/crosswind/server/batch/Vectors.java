@@ -1,0 +1,109 @@
+package io.crosswind.server.batch;
+import java.util.BitSet;
+import io.crosswind.server.value.Decimals;
+import java.util.function.IntFunction;
+import io.crosswind.server.value.Interval;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.crosswind.planner.schema.VectorType;
+/** Creates, converts and concatenates vectors. */
+public final class Vectors {
+  private Vectors() {}
+
+  /**
+   * Returns {@code vector} as a {@link LongVector} of {@code type}. The result is text only if the
+   * type is textual, or if a decimal or an interval does not fit into a word.
+   */
+  public static ColumnVector convert(ColumnVector vector, VectorType type) {
+    if (vector instanceof LongVector words && words.getType() == type) {
+      return vector;
+    }
+    return type.isTextual() ? vector.toText() : VectorText.parseValues(vector.toText(), type);
+  }
+
+  /** Returns false if {@code word} is the mark of a decimal or an interval that does not fit. */
+  public static boolean isPacked(VectorType type, long word) {
+    return type == VectorType.DECIMAL ? word != Decimals.NOT_PACKED : type != VectorType.INTERVAL || word != Interval.NOT_PACKED;
+  }
+
+  public static ColumnVector createNulls(VectorType type, int rowCount) {
+    var nulls = new BitSet();
+    nulls.set(0, rowCount);
+    return type.isTextual() ? new TextColumn(new byte[0], new int[rowCount + 1], nulls) : new LongVector(type, new long[rowCount], nulls);
+  }
+
+  /** Returns the values whose text {@code printer} gives for each row; null stands for NULL. */
+  public static ColumnVector createFromText(VectorType type, int rowCount, IntFunction<@Nullable String> printer) {
+    var builder = new TextColumnBuilder(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      builder.addString(printer.apply(row));
+    }
+    return convert(builder.build(), type);
+  }
+
+  /** Returns the values of one or more vectors of the same PostgreSQL type, in order. */
+  public static ColumnVector concatenate(List<ColumnVector> vectors) {
+    if (vectors.size() == 1) {
+      return vectors.getFirst();
+    }
+    int rowCount = 0;
+    var nulls = new BitSet();
+    VectorType type = vectors.getFirst() instanceof LongVector first ? first.getType() : null;
+    for (ColumnVector vector : vectors) {
+      BitSet part = vector.getNulls();
+      for (int row = part.nextSetBit(0); row >= 0; row = part.nextSetBit(row + 1)) {
+        nulls.set(rowCount + row);
+      }
+      rowCount += vector.getRowCount();
+      if (!(vector instanceof LongVector words && words.getType() == type)) {
+        type = null;
+      }
+    }
+    if (type == null) {
+      return concatenateText(vectors.stream().map(ColumnVector::toText).toList(), rowCount, nulls);
+    }
+    long[] values = new long[rowCount];
+    int end = 0;
+    for (ColumnVector vector : vectors) {
+      System.arraycopy(((LongVector) vector).getValues(), 0, values, end, vector.getRowCount());
+      end += vector.getRowCount();
+    }
+    return new LongVector(type, values, nulls);
+  }
+
+  /** Returns the indexes from {@code start} up to {@code end}. */
+  public static int[] listRows(int start, int end) {
+    int[] rows = new int[end - start];
+    for (int index = 0; index < rows.length; index++) {
+      rows[index] = start + index;
+    }
+    return rows;
+  }
+
+  static BitSet gatherNulls(BitSet nulls, int[] rows, int count, boolean hasNegativeRow) {
+    if (!hasNegativeRow && nulls.isEmpty()) {
+      return nulls;
+    }
+    long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
+    for (int index = 0; index < count; index++) {
+      words[index >>> 6] |= (rows[index] < 0 || nulls.get(rows[index]) ? 1L : 0L) << index;
+    }
+    return BitSet.valueOf(words);
+  }
+
+  private static TextColumn concatenateText(List<TextColumn> columns, int rowCount, BitSet nulls) {
+    byte[] bytes = new byte[TextColumn.checkByteCount(columns.stream().mapToLong(TextColumn::getTextByteCount).sum())];
+    int[] offsets = new int[rowCount + 1];
+    int firstRow = 0;
+    for (TextColumn column : columns) {
+      int shift = offsets[firstRow] - column.getOffset(0);
+      System.arraycopy(column.getBytes(), column.getOffset(0), bytes, offsets[firstRow], (int) column.getTextByteCount());
+      int count = column.getRowCount();
+      for (int row = 1; row <= count; row++) {
+        offsets[firstRow + row] = column.getOffset(row) + shift;
+      }
+      firstRow += count;
+    }
+    return new TextColumn(bytes, offsets, nulls);
+  }
+}
