@@ -1,5 +1,6 @@
 package io.crosswind.planner.plan;
 
+import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,24 @@ public sealed interface Operation {
    * consumer applies the exact condition.
    */
   record RangeFilter(List<Bound> bounds) implements Operation {}
+
+  /**
+   * Evaluates operators that {@link JavaSupport} accepts. The {@link Relation.Input} leaves are the
+   * stage's inputs. A relation without columns yields one column of NULLs.
+   */
+  record Evaluate(Relation relation) implements Operation {}
+
+  /**
+   * A summary of the rows of input 0 that have no NULL, as rows of one opaque column: a bitmap of
+   * one dense integer key, or else a Bloom filter. There is no row if there is no key.
+   */
+  record KeySummaryBuild() implements Operation {}
+
+  /**
+   * The rows of input 0 whose {@code keyColumns} may be in one of the summaries of input 1, or all
+   * its other rows if {@code isNegated}. {@link JavaSupport#canHashAlike} must hold for the keys.
+   */
+  record KeySummaryProbe(List<Integer> keyColumns, boolean isNegated) implements Operation {}
 
   /** An inclusive bound of an integer or numeric column. */
   record Bound(int column, boolean isLower, String decimal) {}

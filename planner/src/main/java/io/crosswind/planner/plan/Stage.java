@@ -24,7 +24,9 @@ public record Stage(
               || join.type() == Operation.JoinType.INNER
               || join.type() == Operation.JoinType.SEMI;
       case Operation.BloomProbe _ -> index == 0;
-      case Operation.SourceSql _, Operation.LocalSql _ -> inputs.get(index).isRequired();
+      case Operation.KeySummaryProbe probe -> index == 0 || !probe.isNegated();
+      case Operation.SourceSql _, Operation.LocalSql _, Operation.Evaluate _ ->
+          inputs.get(index).isRequired();
       default -> false;
     };
   }

@@ -1,5 +1,9 @@
 package io.crosswind.planner.schema;
+
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
+
 /** How Java holds and compares the values of a PostgreSQL type. */
 public enum VectorType {
   BOOLEAN,
@@ -20,6 +24,8 @@ public enum VectorType {
   OPAQUE;
 
   private static final Pattern MODIFIER = Pattern.compile("\\([-0-9, ]*\\)");
+
+  private static final Set<String> UTC_NAMES = Set.of("UTC", "ETC/UTC", "GMT", "ETC/GMT");
 
   public static VectorType of(ValueType type) {
     return ofName(type.name());
@@ -51,5 +57,25 @@ public enum VectorType {
   /** Returns whether values of this type are never held as 64-bit words. */
   public boolean isTextual() {
     return this == TEXT || this == PADDED_TEXT || this == OPAQUE;
+  }
+
+  public boolean isFloat() {
+    return this == FLOAT4 || this == FLOAT8;
+  }
+
+  public boolean isDateOrTimestamp() {
+    return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
+  }
+
+  /**
+   * Returns whether Java prints this type as PostgreSQL does under the portable form of {@code
+   * settings}. Values of any other type stay in the text that PostgreSQL gave them.
+   */
+  public boolean isPrintable(SessionSettings settings) {
+    return switch (this) {
+      case TIMESTAMPTZ -> UTC_NAMES.contains(settings.timeZone().toUpperCase(Locale.ROOT));
+      case INTERVAL -> settings.intervalStyle().equals("postgres");
+      default -> true;
+    };
   }
 }

@@ -1,9 +1,11 @@
 package io.crosswind.server.batch;
+
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import com.google.common.collect.Lists;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Immutable rows. A batch may have rows but no columns.
  *
@@ -55,7 +57,7 @@ public record Batch(int rowCount, List<ColumnVector> vectors, byte @Nullable [] 
 
   /** Returns the approximate heap size, including offsets and object headers. */
   public long getHeapByteCount() {
-    long byteCount = 64 + (compressedForm == null ? 0 : compressedForm.length);
+    long byteCount = 64L + (compressedForm == null ? 0 : compressedForm.length);
     for (ColumnVector vector : vectors) {
       byteCount += vector.getHeapByteCount();
     }

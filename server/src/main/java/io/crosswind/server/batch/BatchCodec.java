@@ -1,7 +1,7 @@
 package io.crosswind.server.batch;
-import io.crosswind.planner.schema.VectorType;
 
 import com.google.common.base.Preconditions;
+import io.crosswind.planner.schema.VectorType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,7 +18,17 @@ public final class BatchCodec {
 
   /** The encoded form holds indexes into this list. */
   private static final List<VectorType> COLUMN_TYPES =
-      List.of(VectorType.TEXT, VectorType.BOOLEAN, VectorType.INTEGER, VectorType.DECIMAL, VectorType.FLOAT4, VectorType.FLOAT8, VectorType.DATE, VectorType.TIMESTAMP, VectorType.TIMESTAMPTZ, VectorType.INTERVAL);
+      List.of(
+          VectorType.TEXT,
+          VectorType.BOOLEAN,
+          VectorType.INTEGER,
+          VectorType.DECIMAL,
+          VectorType.FLOAT4,
+          VectorType.FLOAT8,
+          VectorType.DATE,
+          VectorType.TIMESTAMP,
+          VectorType.TIMESTAMPTZ,
+          VectorType.INTERVAL);
 
   /** The encoded form holds indexes into this list. */
   private static final List<ColumnEncoding> ENCODINGS =
@@ -75,7 +85,10 @@ public final class BatchCodec {
       for (int remaining = reader.readInt(); remaining > 0; remaining--) {
         VectorType type = version == 1 ? VectorType.TEXT : COLUMN_TYPES.get(reader.readInt());
         BitSet nulls = reader.readBits();
-        columns.add(type == VectorType.TEXT ? decodeColumn(reader, rowCount, nulls) : WordEncoding.readValues(reader, type, rowCount, nulls));
+        columns.add(
+            type == VectorType.TEXT
+                ? decodeColumn(reader, rowCount, nulls)
+                : WordEncoding.readValues(reader, type, rowCount, nulls));
       }
       var batch = new Batch(rowCount, columns);
       return 2L * encoded.length < batch.getByteCount()

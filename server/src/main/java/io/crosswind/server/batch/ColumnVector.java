@@ -1,5 +1,7 @@
 package io.crosswind.server.batch;
+
 import java.util.BitSet;
+
 /**
  * An immutable column of nullable values. A value of any type can be held as its text, so the same
  * column may be a {@link TextColumn} in one batch and a {@link LongVector} in the next.

@@ -1,6 +1,6 @@
 package io.crosswind.server.batch;
-import io.crosswind.server.value.Decimals;
 
+import io.crosswind.server.value.Decimals;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

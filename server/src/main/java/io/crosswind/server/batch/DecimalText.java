@@ -1,10 +1,6 @@
 package io.crosswind.server.batch;
-import io.crosswind.server.value.Decimals;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.util.stream.LongStream;
+import io.crosswind.server.value.Decimals;
 
 /** Parses and prints decimals of up to 18 digits without allocation. Not thread-safe. */
 public final class DecimalText {
@@ -63,5 +59,4 @@ public final class DecimalText {
   public void writeValue(long value, int valueScale, BatchBuilder output, int column) {
     output.setValue(column, buffer, 0, Decimals.print(value, valueScale, buffer, 0));
   }
-
 }

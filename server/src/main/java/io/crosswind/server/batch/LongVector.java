@@ -1,6 +1,8 @@
 package io.crosswind.server.batch;
-import java.util.BitSet;
+
 import io.crosswind.planner.schema.VectorType;
+import java.util.BitSet;
+
 /**
  * Values of one type as 64-bit words: a boolean as 0 or 1, an integer as itself, a float of either
  * width as the bits of a double, and the others as {@link Decimals}, {@link DateTimes} and {@link
@@ -63,7 +65,8 @@ public final class LongVector implements ColumnVector {
         gathered[index] = values[row];
       }
     }
-    return new LongVector(type, gathered, Vectors.gatherNulls(nulls, rows, count, allIndexBits < 0));
+    return new LongVector(
+        type, gathered, Vectors.gatherNulls(nulls, rows, count, allIndexBits < 0));
   }
 
   @Override
@@ -74,9 +77,14 @@ public final class LongVector implements ColumnVector {
       long sampleByteCount = 0;
       for (int index = 0; index < sampleCount; index++) {
         int row = nulls.nextClearBit((int) ((long) values.length * index / sampleCount));
-        sampleByteCount += VectorText.printValue(type, row < values.length ? values[row] : 0, buffer, 0);
+        sampleByteCount +=
+            VectorText.printValue(type, row < values.length ? values[row] : 0, buffer, 0);
       }
-      textByteCount = (int) Math.min(Integer.MAX_VALUE, sampleByteCount * (values.length - nulls.cardinality()) / sampleCount);
+      textByteCount =
+          (int)
+              Math.min(
+                  Integer.MAX_VALUE,
+                  sampleByteCount * (values.length - nulls.cardinality()) / sampleCount);
     }
     return textByteCount;
   }

@@ -1,11 +1,11 @@
 package io.crosswind.server.batch;
-import java.util.BitSet;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.common.base.Preconditions;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link SectionWriter} wrote. */
@@ -58,7 +58,10 @@ final class SectionReader implements AutoCloseable {
 
   long[] readRawLongs(int count) {
     long[] values = new long[count];
-    ByteBuffer.wrap(bytes, position, Long.BYTES * count).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(values);
+    ByteBuffer.wrap(bytes, position, Long.BYTES * count)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(values);
     position += Long.BYTES * count;
     return values;
   }

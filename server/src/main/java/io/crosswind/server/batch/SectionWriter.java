@@ -1,10 +1,10 @@
 package io.crosswind.server.batch;
-import java.util.BitSet;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Writes integers and byte sections. Each section is compressed alone, with its own statistics. */
@@ -91,7 +91,10 @@ final class SectionWriter implements AutoCloseable {
   /** Writes {@code values} as they are in memory. */
   void writeRawLongs(long[] values) {
     ensureSpace(Long.BYTES * values.length);
-    ByteBuffer.wrap(bytes, length, Long.BYTES * values.length).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(values);
+    ByteBuffer.wrap(bytes, length, Long.BYTES * values.length)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .put(values);
     length += Long.BYTES * values.length;
   }
 

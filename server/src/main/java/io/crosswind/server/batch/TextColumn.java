@@ -1,7 +1,7 @@
 package io.crosswind.server.batch;
+
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +65,13 @@ public final class TextColumn implements ColumnVector {
       }
       ends[index + 1] = (int) byteCount;
     }
-    byte[] gathered = new byte[checkByteCount(byteCount)];
+    byte[] gathered = allocateBytes(byteCount);
     for (int index = 0; index < count; index++) {
-      ShortCopies.appendBytes(bytes, starts[index], ends[index + 1] - ends[index], gathered, ends[index]);
+      ShortCopies.appendBytes(
+          bytes, starts[index], ends[index + 1] - ends[index], gathered, ends[index]);
     }
-    return new TextColumn(gathered, ends, Vectors.gatherNulls(nulls, rows, count, allIndexBits < 0));
+    return new TextColumn(
+        gathered, ends, Vectors.gatherNulls(nulls, rows, count, allIndexBits < 0));
   }
 
   @Override
@@ -79,7 +81,7 @@ public final class TextColumn implements ColumnVector {
 
   @Override
   public long getHeapByteCount() {
-    return 128 + bytes.length + (long) Integer.BYTES * offsets.length;
+    return 128L + bytes.length + (long) Integer.BYTES * offsets.length;
   }
 
   @Override
@@ -91,17 +93,18 @@ public final class TextColumn implements ColumnVector {
     return Integer.BYTES + maxLength;
   }
 
-  static int checkByteCount(long byteCount) {
+  static byte[] allocateBytes(long byteCount) {
     if (byteCount > MAX_BYTE_COUNT) {
       throw createSizeError(byteCount, MAX_BYTE_COUNT);
     }
-    return (int) byteCount;
+    return LargeArrays.allocateBytes((int) byteCount);
   }
 
   static QueryException createSizeError(long byteCount, long maxByteCount) {
     return new QueryException(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        "a column of %d bytes in one batch exceeds the limit of %d bytes".formatted(byteCount, maxByteCount));
+        "a column of %d bytes in one batch exceeds the limit of %d bytes"
+            .formatted(byteCount, maxByteCount));
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.crosswind.server.batch;
-import java.util.Arrays;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** Builds a {@link TextColumn} of a known row count, value by value. Not thread-safe. */
 public final class TextColumnBuilder {
   /** Twice the largest row that a source may send. */
@@ -26,7 +28,9 @@ public final class TextColumnBuilder {
       if (requiredCount > MAX_BYTE_COUNT) {
         throw TextColumn.createSizeError(requiredCount, MAX_BYTE_COUNT);
       }
-      bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, (int) requiredCount, MAX_BYTE_COUNT));
+      bytes =
+          LargeArrays.copyBytes(
+              bytes, Math.clamp(2L * bytes.length, (int) requiredCount, MAX_BYTE_COUNT));
     }
     end = ShortCopies.appendBytes(source, offset, length, bytes, end);
   }

@@ -1,8 +1,8 @@
 package io.crosswind.server.batch;
-import io.crosswind.server.value.Decimals;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.crosswind.server.value.Decimals;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

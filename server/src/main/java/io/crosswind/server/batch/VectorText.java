@@ -1,12 +1,15 @@
 package io.crosswind.server.batch;
-import java.util.Arrays;
-import java.util.BitSet;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.value.DateTimeText;
 import io.crosswind.server.value.Decimals;
 import io.crosswind.server.value.Floats;
 import io.crosswind.server.value.Interval;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import io.crosswind.planner.schema.VectorType;
+import java.util.Arrays;
+import java.util.BitSet;
+
 /** Converts between typed vectors and PostgreSQL's text. */
 final class VectorText {
   private VectorText() {}
@@ -62,12 +65,19 @@ final class VectorText {
     return switch (type) {
       case BOOLEAN -> printString(value == 0 ? "f" : "t", target, offset);
       case INTEGER -> Decimals.print(value, 0, target, offset);
-      case DECIMAL -> Decimals.print(Decimals.getUnscaled(value), Decimals.getScale(value), target, offset);
-      case FLOAT4, FLOAT8 -> printString(Floats.format(Double.longBitsToDouble(value), type == VectorType.FLOAT4), target, offset);
+      case DECIMAL ->
+          Decimals.print(Decimals.getUnscaled(value), Decimals.getScale(value), target, offset);
+      case FLOAT4, FLOAT8 ->
+          printString(
+              Floats.format(Double.longBitsToDouble(value), type == VectorType.FLOAT4),
+              target,
+              offset);
       case DATE -> DateTimeText.printDate(value, target, offset);
-      case TIMESTAMP, TIMESTAMPTZ -> DateTimeText.printTimestamp(value, type == VectorType.TIMESTAMPTZ, target, offset);
+      case TIMESTAMP, TIMESTAMPTZ ->
+          DateTimeText.printTimestamp(value, type == VectorType.TIMESTAMPTZ, target, offset);
       case INTERVAL -> printString(Interval.unpack(value).format(), target, offset);
-      case TEXT, PADDED_TEXT, OPAQUE -> throw new IllegalArgumentException(type + " has no word form");
+      case TEXT, PADDED_TEXT, OPAQUE ->
+          throw new IllegalArgumentException(type + " has no word form");
     };
   }
 
@@ -76,12 +86,17 @@ final class VectorText {
       case BOOLEAN -> bytes[start] == 't' ? 1 : 0;
       case INTEGER -> Decimals.parseInteger(bytes, start, end);
       case DECIMAL -> Decimals.parse(bytes, start, end);
-      case FLOAT4 -> Double.doubleToLongBits(Float.parseFloat(new String(bytes, start, end - start, US_ASCII)));
-      case FLOAT8 -> Double.doubleToLongBits(Double.parseDouble(new String(bytes, start, end - start, US_ASCII)));
+      case FLOAT4 ->
+          Double.doubleToLongBits(
+              Float.parseFloat(new String(bytes, start, end - start, US_ASCII)));
+      case FLOAT8 ->
+          Double.doubleToLongBits(
+              Double.parseDouble(new String(bytes, start, end - start, US_ASCII)));
       case DATE -> DateTimeText.parseDate(bytes, start, end);
       case TIMESTAMP, TIMESTAMPTZ -> DateTimeText.parseTimestamp(bytes, start, end);
       case INTERVAL -> Interval.parse(new String(bytes, start, end - start, US_ASCII)).pack();
-      case TEXT, PADDED_TEXT, OPAQUE -> throw new IllegalArgumentException(type + " has no word form");
+      case TEXT, PADDED_TEXT, OPAQUE ->
+          throw new IllegalArgumentException(type + " has no word form");
     };
   }
 

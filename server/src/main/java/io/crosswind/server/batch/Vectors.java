@@ -1,11 +1,13 @@
 package io.crosswind.server.batch;
-import java.util.BitSet;
-import io.crosswind.server.value.Decimals;
-import java.util.function.IntFunction;
-import io.crosswind.server.value.Interval;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+
 import io.crosswind.planner.schema.VectorType;
+import io.crosswind.server.value.Decimals;
+import io.crosswind.server.value.Interval;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
 /** Creates, converts and concatenates vectors. */
 public final class Vectors {
   private Vectors() {}
@@ -23,17 +25,22 @@ public final class Vectors {
 
   /** Returns false if {@code word} is the mark of a decimal or an interval that does not fit. */
   public static boolean isPacked(VectorType type, long word) {
-    return type == VectorType.DECIMAL ? word != Decimals.NOT_PACKED : type != VectorType.INTERVAL || word != Interval.NOT_PACKED;
+    return type == VectorType.DECIMAL
+        ? word != Decimals.NOT_PACKED
+        : type != VectorType.INTERVAL || word != Interval.NOT_PACKED;
   }
 
   public static ColumnVector createNulls(VectorType type, int rowCount) {
     var nulls = new BitSet();
     nulls.set(0, rowCount);
-    return type.isTextual() ? new TextColumn(new byte[0], new int[rowCount + 1], nulls) : new LongVector(type, new long[rowCount], nulls);
+    return type.isTextual()
+        ? new TextColumn(new byte[0], new int[rowCount + 1], nulls)
+        : new LongVector(type, new long[rowCount], nulls);
   }
 
   /** Returns the values whose text {@code printer} gives for each row; null stands for NULL. */
-  public static ColumnVector createFromText(VectorType type, int rowCount, IntFunction<@Nullable String> printer) {
+  public static ColumnVector createFromText(
+      VectorType type, int rowCount, IntFunction<@Nullable String> printer) {
     var builder = new TextColumnBuilder(rowCount);
     for (int row = 0; row < rowCount; row++) {
       builder.addString(printer.apply(row));
@@ -48,25 +55,26 @@ public final class Vectors {
     }
     int rowCount = 0;
     var nulls = new BitSet();
-    VectorType type = vectors.getFirst() instanceof LongVector first ? first.getType() : null;
+    VectorType type = VectorType.TEXT;
     for (ColumnVector vector : vectors) {
       BitSet part = vector.getNulls();
       for (int row = part.nextSetBit(0); row >= 0; row = part.nextSetBit(row + 1)) {
         nulls.set(rowCount + row);
       }
       rowCount += vector.getRowCount();
-      if (!(vector instanceof LongVector words && words.getType() == type)) {
-        type = null;
+      if (vector instanceof LongVector words) {
+        type = words.getType();
       }
     }
-    if (type == null) {
-      return concatenateText(vectors.stream().map(ColumnVector::toText).toList(), rowCount, nulls);
-    }
-    long[] values = new long[rowCount];
+    long[] values = new long[type == VectorType.TEXT ? 0 : rowCount];
     int end = 0;
     for (ColumnVector vector : vectors) {
-      System.arraycopy(((LongVector) vector).getValues(), 0, values, end, vector.getRowCount());
-      end += vector.getRowCount();
+      if (!(convert(vector, type) instanceof LongVector words)) {
+        return concatenateText(
+            vectors.stream().map(ColumnVector::toText).toList(), rowCount, nulls);
+      }
+      System.arraycopy(words.getValues(), 0, values, end, words.getRowCount());
+      end += words.getRowCount();
     }
     return new LongVector(type, values, nulls);
   }
@@ -92,12 +100,18 @@ public final class Vectors {
   }
 
   private static TextColumn concatenateText(List<TextColumn> columns, int rowCount, BitSet nulls) {
-    byte[] bytes = new byte[TextColumn.checkByteCount(columns.stream().mapToLong(TextColumn::getTextByteCount).sum())];
+    byte[] bytes =
+        TextColumn.allocateBytes(columns.stream().mapToLong(TextColumn::getTextByteCount).sum());
     int[] offsets = new int[rowCount + 1];
     int firstRow = 0;
     for (TextColumn column : columns) {
       int shift = offsets[firstRow] - column.getOffset(0);
-      System.arraycopy(column.getBytes(), column.getOffset(0), bytes, offsets[firstRow], (int) column.getTextByteCount());
+      System.arraycopy(
+          column.getBytes(),
+          column.getOffset(0),
+          bytes,
+          offsets[firstRow],
+          (int) column.getTextByteCount());
       int count = column.getRowCount();
       for (int row = 1; row <= count; row++) {
         offsets[firstRow + row] = column.getOffset(row) + shift;

@@ -1,8 +1,10 @@
 package io.crosswind.server.batch;
-import java.util.BitSet;
+
+import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.value.DateTimes;
 import io.crosswind.server.value.Decimals;
-import io.crosswind.planner.schema.VectorType;
+import java.util.BitSet;
+
 /** The encoded form of the values of a {@link LongVector}. */
 final class WordEncoding {
   /** Marks words that are stored as they are in memory. Any other header is a common divisor. */
@@ -37,7 +39,8 @@ final class WordEncoding {
     long divisor = reader.readLong();
     int count = rowCount - nulls.cardinality();
     if (divisor == RAW || count == 0) {
-      return new LongVector(type, divisor == RAW ? reader.readRawLongs(rowCount) : new long[rowCount], nulls);
+      return new LongVector(
+          type, divisor == RAW ? reader.readRawLongs(rowCount) : new long[rowCount], nulls);
     }
     long[] words = reader.readLongs(count);
     if (type == VectorType.DECIMAL) {
@@ -50,7 +53,8 @@ final class WordEncoding {
         words[index] *= divisor;
       }
     }
-    return new LongVector(type, count == rowCount ? words : insertNulls(words, nulls, rowCount), nulls);
+    return new LongVector(
+        type, count == rowCount ? words : insertNulls(words, nulls, rowCount), nulls);
   }
 
   /** Divides the words by a million if that is exact, as it is for timestamps without fractions. */

@@ -84,8 +84,7 @@ public final class Operators {
         builder.flush();
       }
       case Operation.PartitionUnion union -> unitePartitions(union, inputs, cancellableOutput);
-      case Operation.SourceSql _, Operation.LocalSql _ ->
-          throw new IllegalArgumentException("not a Java operator: " + operation);
+      default -> throw new IllegalArgumentException("not a Java operator: " + operation);
     }
   }
 

@@ -1,6 +1,9 @@
 package io.crosswind.server.value;
-import java.time.LocalDate;
+
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.time.LocalDate;
+
 /** The ISO text of the values of {@link DateTimes}. */
 public final class DateTimeText {
   public static final int MAX_TEXT_LENGTH = 36;
@@ -19,7 +22,10 @@ public final class DateTimeText {
       year = 10 * year + bytes[index++] - '0';
     }
     return DateTimes.toDate(
-        LocalDate.of(bytes[end - 1] == 'C' ? 1 - year : year, parseTwoDigits(bytes, index + 1), parseTwoDigits(bytes, index + 4)));
+        LocalDate.of(
+            bytes[end - 1] == 'C' ? 1 - year : year,
+            parseTwoDigits(bytes, index + 1),
+            parseTwoDigits(bytes, index + 4)));
   }
 
   /** Parses a timestamp, and converts it to UTC if it has an offset. */
@@ -119,7 +125,8 @@ public final class DateTimeText {
     } else {
       end = Decimals.print(year, 0, target, offset);
     }
-    return printField('-', date.getDayOfMonth(), target, printField('-', date.getMonthValue(), target, end));
+    return printField(
+        '-', date.getDayOfMonth(), target, printField('-', date.getMonthValue(), target, end));
   }
 
   private static int printField(char separator, int value, byte[] target, int offset) {

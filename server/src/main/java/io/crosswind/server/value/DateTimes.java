@@ -1,5 +1,8 @@
 package io.crosswind.server.value;
+
+import com.google.common.math.LongMath;
 import java.time.LocalDate;
+
 /**
  * Dates as days and timestamps as microseconds since 2000-01-01, in the proleptic Gregorian
  * calendar. The extremes of a long stand for {@code infinity} and {@code -infinity}.
@@ -75,7 +78,7 @@ public final class DateTimes {
     }
     date = checkTimestampDate(date + interval.days());
     long start = date * MICROS_PER_DAY + Math.floorMod(timestamp, MICROS_PER_DAY);
-    return checkTimestamp(com.google.common.math.LongMath.saturatedAdd(start, interval.micros()));
+    return checkTimestamp(LongMath.saturatedAdd(start, interval.micros()));
   }
 
   public static long checkTimestamp(long timestamp) {

@@ -1,10 +1,13 @@
 package io.crosswind.server.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
 import java.util.stream.LongStream;
-import java.lang.invoke.MethodHandles;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.lang.invoke.VarHandle;
+
 /**
  * Decimals packed into a long: the unscaled value in the upper 59 bits and the scale in the lower
  * 5. An operation whose result does not fit returns {@link #NOT_PACKED}; see {@link Numerics}.
@@ -27,11 +30,15 @@ public final class Decimals {
 
   public static long pack(long unscaled, int scale) {
     long shifted = unscaled << SCALE_BIT_COUNT;
-    return shifted >> SCALE_BIT_COUNT == unscaled && scale <= MAX_SCALE ? shifted | scale : NOT_PACKED;
+    return shifted >> SCALE_BIT_COUNT == unscaled && scale <= MAX_SCALE
+        ? shifted | scale
+        : NOT_PACKED;
   }
 
   public static long pack(Number value) {
-    return value instanceof BigDecimal decimal && decimal.precision() <= MAX_SCALE && decimal.scale() >= 0
+    return value instanceof BigDecimal decimal
+            && decimal.precision() <= MAX_SCALE
+            && decimal.scale() >= 0
         ? pack(decimal.unscaledValue().longValue(), decimal.scale())
         : NOT_PACKED;
   }
@@ -141,7 +148,8 @@ public final class Decimals {
     for (int index = isNegative ? start + 1 : start; index < end; index++) {
       int digit = bytes[index] - '0';
       if (digit < 0 || digit > 9) {
-        throw new NumberFormatException("not an integer: " + new String(bytes, start, end - start, UTF_8));
+        throw new NumberFormatException(
+            "not an integer: " + new String(bytes, start, end - start, UTF_8));
       }
       value = 10 * value + digit;
     }
@@ -156,7 +164,8 @@ public final class Decimals {
     }
     // The negative range includes the magnitude of every long.
     long rest = unscaled < 0 ? unscaled : -unscaled;
-    int digitCount = Math.max(scale + 1, rest <= -POWERS_OF_TEN[MAX_SCALE] ? MAX_SCALE + 1 : countDigits(-rest));
+    int digitCount =
+        Math.max(scale + 1, rest <= -POWERS_OF_TEN[MAX_SCALE] ? MAX_SCALE + 1 : countDigits(-rest));
     int end = start + digitCount + (scale > 0 ? 1 : 0);
     int index = end;
     if (scale > 0) {
@@ -188,7 +197,9 @@ public final class Decimals {
 
   private static int compareProduct(long value, long factor, long other) {
     long product = value * factor;
-    return Math.multiplyHigh(value, factor) == product >> 63 ? Long.compare(product, other) : Long.signum(value);
+    return Math.multiplyHigh(value, factor) == product >> 63
+        ? Long.compare(product, other)
+        : Long.signum(value);
   }
 
   private static short[] createDigitPairs() {

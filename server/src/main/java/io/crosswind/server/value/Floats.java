@@ -1,9 +1,11 @@
 package io.crosswind.server.value;
-import java.math.BigDecimal;
-import java.util.List;
-import java.math.MathContext;
+
 import io.crosswind.planner.error.QueryException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
+
 /** The text, order and range checks of {@code real} and {@code double precision}. */
 public final class Floats {
   public static final int MAX_TEXT_LENGTH = 25;
@@ -74,13 +76,18 @@ public final class Floats {
    * large values, and it has two digits where one identifies a subnormal value.
    */
   private static BigDecimal findShortestDecimal(double value, boolean isReal) {
-    if (isReal ? value >= Float.MIN_NORMAL && value < 0x1p24 : value >= Double.MIN_NORMAL && value < 0x1p53) {
+    if (isReal
+        ? value >= Float.MIN_NORMAL && value < 0x1p24
+        : value >= Double.MIN_NORMAL && value < 0x1p53) {
       return new BigDecimal(isReal ? Float.toString((float) value) : Double.toString(value));
     }
     var exact = new BigDecimal(value);
     double previous = isReal ? Math.nextDown((float) value) : Math.nextDown(value);
     BigDecimal lower = exact.add(new BigDecimal(previous)).divide(BigDecimal.TWO);
-    BigDecimal upper = exact.add(new BigDecimal(isReal ? Math.ulp((float) value) : Math.ulp(value)).divide(BigDecimal.TWO));
+    BigDecimal upper =
+        exact.add(
+            new BigDecimal(isReal ? Math.ulp((float) value) : Math.ulp(value))
+                .divide(BigDecimal.TWO));
     for (int digitCount = 1; ; digitCount++) {
       for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
         BigDecimal candidate = exact.round(new MathContext(digitCount, mode));

@@ -1,10 +1,13 @@
 package io.crosswind.server.value;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.base.Splitter;
+import io.crosswind.planner.error.QueryException;
 import java.math.BigDecimal;
 import java.util.List;
-import io.crosswind.planner.error.QueryException;
-import com.google.common.base.Splitter;
 import java.util.StringJoiner;
-import static java.nio.charset.StandardCharsets.US_ASCII;
+
 /**
  * A value of the type {@code interval}. One without months, whose time is under a day and has the
  * sign of its days, packs into its total microseconds. Differences of timestamps have that form.
@@ -18,7 +21,8 @@ public record Interval(int months, int days, long micros) {
   private static final long MAX_PACKED_DAY_COUNT = Long.MAX_VALUE / DateTimes.MICROS_PER_DAY - 1;
 
   public static Interval unpack(long packed) {
-    return new Interval(0, (int) (packed / DateTimes.MICROS_PER_DAY), packed % DateTimes.MICROS_PER_DAY);
+    return new Interval(
+        0, (int) (packed / DateTimes.MICROS_PER_DAY), packed % DateTimes.MICROS_PER_DAY);
   }
 
   public long pack() {
@@ -52,7 +56,9 @@ public record Interval(int months, int days, long micros) {
   }
 
   public String format() {
-    if (months == days && (months == Integer.MAX_VALUE || months == Integer.MIN_VALUE) && !DateTimes.isFinite(micros)) {
+    if (months == days
+        && (months == Integer.MAX_VALUE || months == Integer.MIN_VALUE)
+        && !DateTimes.isFinite(micros)) {
       return micros < 0 ? "-infinity" : "infinity";
     }
     var text = new StringJoiner(" ");
@@ -68,7 +74,9 @@ public record Interval(int months, int days, long micros) {
     }
     if (micros != 0 || text.length() == 0) {
       byte[] time = new byte[MAX_PACKED_TEXT_LENGTH];
-      text.add((micros < 0 ? "-" : plusSign) + new String(time, 0, DateTimeText.printTime(micros, time, 0), US_ASCII));
+      text.add(
+          (micros < 0 ? "-" : plusSign)
+              + new String(time, 0, DateTimeText.printTime(micros, time, 0), US_ASCII));
     }
     return text.toString();
   }
@@ -90,7 +98,10 @@ public record Interval(int months, int days, long micros) {
 
   public Interval add(Interval other) {
     try {
-      return new Interval(Math.addExact(months, other.months), Math.addExact(days, other.days), Math.addExact(micros, other.micros));
+      return new Interval(
+          Math.addExact(months, other.months),
+          Math.addExact(days, other.days),
+          Math.addExact(micros, other.micros));
     } catch (ArithmeticException _) {
       throw createRangeError();
     }
@@ -98,7 +109,10 @@ public record Interval(int months, int days, long micros) {
 
   public Interval subtract(Interval other) {
     try {
-      return new Interval(Math.subtractExact(months, other.months), Math.subtractExact(days, other.days), Math.subtractExact(micros, other.micros));
+      return new Interval(
+          Math.subtractExact(months, other.months),
+          Math.subtractExact(days, other.days),
+          Math.subtractExact(micros, other.micros));
     } catch (ArithmeticException _) {
       throw createRangeError();
     }
@@ -125,7 +139,8 @@ public record Interval(int months, int days, long micros) {
       throw createRangeError();
     }
     double carriedDays = roundToMicros((months - (int) months) * DAYS_PER_MONTH);
-    double seconds = roundToMicros((days - (int) days + carriedDays - (int) carriedDays) * SECONDS_PER_DAY);
+    double seconds =
+        roundToMicros((days - (int) days + carriedDays - (int) carriedDays) * SECONDS_PER_DAY);
     int extraDays = (int) (seconds / SECONDS_PER_DAY);
     double time = Math.rint(micros + (seconds - (double) extraDays * SECONDS_PER_DAY) * 1e6);
     if (!(time >= -0x1p63 && time < 0x1p63)) {

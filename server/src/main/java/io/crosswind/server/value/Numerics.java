@@ -1,8 +1,10 @@
 package io.crosswind.server.value;
-import java.math.BigDecimal;
+
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
+
 /**
  * The type {@code numeric} at any size. A value is a BigDecimal with a scale of 0 or more, or a
  * Double that is NaN or infinite.
@@ -57,7 +59,8 @@ public final class Numerics {
   public static Number multiply(Number left, Number right) {
     if (left instanceof BigDecimal first && right instanceof BigDecimal second) {
       BigDecimal product = first.multiply(second);
-      return checkRange(product.setScale(Math.min(product.scale(), MAX_SCALE), RoundingMode.HALF_UP));
+      return checkRange(
+          product.setScale(Math.min(product.scale(), MAX_SCALE), RoundingMode.HALF_UP));
     }
     return toSignOrSpecial(left) * toSignOrSpecial(right);
   }
@@ -65,7 +68,8 @@ public final class Numerics {
   public static Number divide(Number left, Number right) {
     checkDivisor(left, right);
     if (left instanceof BigDecimal first && right instanceof BigDecimal second) {
-      return checkRange(first.divide(second, selectQuotientScale(first, second), RoundingMode.HALF_UP));
+      return checkRange(
+          first.divide(second, selectQuotientScale(first, second), RoundingMode.HALF_UP));
     }
     double quotient = toSignOrSpecial(left) / toSignOrSpecial(right);
     if (quotient == 0) {
@@ -77,7 +81,9 @@ public final class Numerics {
   public static Number computeRemainder(Number left, Number right) {
     checkDivisor(left, right);
     if (left instanceof BigDecimal first && right instanceof BigDecimal second) {
-      return first.remainder(second).setScale(Math.max(first.scale(), second.scale()), RoundingMode.UNNECESSARY);
+      return first
+          .remainder(second)
+          .setScale(Math.max(first.scale(), second.scale()), RoundingMode.UNNECESSARY);
     }
     if (left instanceof BigDecimal && Double.isInfinite(right.doubleValue())) {
       return left;
@@ -102,7 +108,9 @@ public final class Numerics {
       if (decimal.signum() == 0 || decimal.precision() - decimal.scale() <= digitCount) {
         return decimal;
       }
-      problem = "must round to an absolute value less than " + (digitCount == 0 ? "1" : "10^" + digitCount);
+      problem =
+          "must round to an absolute value less than "
+              + (digitCount == 0 ? "1" : "10^" + digitCount);
     } else if (Double.isNaN(rounded.doubleValue())) {
       return rounded;
     } else {
@@ -110,7 +118,8 @@ public final class Numerics {
     }
     String detail = "A field with precision %d, scale %d %s.".formatted(precision, scale, problem);
     throw new QueryException(
-        new QueryError("22003", "numeric field overflow", detail, null, 0, 0, QueryError.Kind.PERMANENT));
+        new QueryError(
+            "22003", "numeric field overflow", detail, null, 0, 0, QueryError.Kind.PERMANENT));
   }
 
   /** Returns the scale of {@code dividend / divisor}, as PostgreSQL's {@code select_div_scale}. */
@@ -120,11 +129,14 @@ public final class Numerics {
       weight--;
     }
     int scale = MIN_QUOTIENT_DIGIT_COUNT - weight * GROUP_DIGIT_COUNT;
-    return Math.min(Math.max(scale, Math.max(dividend.scale(), divisor.scale())), MAX_QUOTIENT_SCALE);
+    return Math.min(
+        Math.max(scale, Math.max(dividend.scale(), divisor.scale())), MAX_QUOTIENT_SCALE);
   }
 
   private static int computeWeight(BigDecimal value) {
-    return value.signum() == 0 ? 0 : Math.floorDiv(value.precision() - value.scale() - 1, GROUP_DIGIT_COUNT);
+    return value.signum() == 0
+        ? 0
+        : Math.floorDiv(value.precision() - value.scale() - 1, GROUP_DIGIT_COUNT);
   }
 
   private static int computeFirstGroup(BigDecimal value) {

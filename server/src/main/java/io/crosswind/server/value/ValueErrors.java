@@ -1,5 +1,7 @@
 package io.crosswind.server.value;
+
 import io.crosswind.planner.error.QueryException;
+
 /** The errors of PostgreSQL's arithmetic, with its SQLSTATE codes and messages. */
 public final class ValueErrors {
   private ValueErrors() {}
