@@ -101,6 +101,9 @@ public enum JavaFunction {
         call.arguments().stream()
             .map(argument -> abbreviateType(argument.type()))
             .collect(Collectors.joining());
+    if (call.routine().extension() != null) {
+      return Optional.empty();
+    }
     if (call.routine().syntax() == Routine.Syntax.CAST) {
       return isSupportedCast(call, signature) ? Optional.of(CAST) : Optional.empty();
     }
@@ -139,7 +142,9 @@ public enum JavaFunction {
   private static boolean isSupportedCast(Scalar.Call call, String signature) {
     String target = call.type().name();
     boolean hasModifier = target.contains("(");
+    boolean isViaText = call.routine().implementation().equals(Routine.TEXT_CAST);
     return signature.length() == 1
+        && (!isViaText || (abbreviateType(call.type()).equals("s") && !signature.equals("p")))
         && CASTS.matcher(signature + abbreviateType(call.type())).matches()
         && (!hasModifier || target.startsWith("numeric"));
   }

@@ -43,7 +43,9 @@ public record Batch(int rowCount, List<ColumnVector> vectors, byte @Nullable [] 
 
   /** Returns the same rows with every column as text. */
   public Batch toText() {
-    return new Batch(rowCount, List.<ColumnVector>copyOf(columns()), compressedForm);
+    return vectors.stream().allMatch(TextColumn.class::isInstance)
+        ? this
+        : new Batch(rowCount, List.copyOf(columns()));
   }
 
   /** Returns the size as uncompressed text, with one separator for each value. */

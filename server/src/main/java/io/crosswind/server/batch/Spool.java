@@ -28,15 +28,26 @@ public final class Spool implements AutoCloseable {
 
   private final ByteBudget memoryBudget;
   private final SpillFile spillFile;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Morsel> entries = new ArrayList<>();
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+  private final CompletableFuture<Long> completion = new CompletableFuture<>();
   private long reservedByteCount;
   private long rowCount;
   private long byteCount;
   private boolean isFinished;
   private @Nullable QueryError error;
 
-  private record Entry(Supplier<Batch> reader, boolean needsDecoding) {}
+  /**
+   * A batch that {@code reader} returns, on any thread, after decoding it if {@code needsDecoding}.
+   */
+  public record Morsel(int rowCount, Supplier<Batch> reader, boolean needsDecoding) {}
+
+  /**
+   * The batches from some index on.
+   *
+   * @param nextChange completes when there is more to read; null if the spool has finished
+   */
+  public record Tail(List<Morsel> morsels, @Nullable CompletableFuture<Boolean> nextChange) {}
 
   Spool(ByteBudget memoryBudget, SpillFile spillFile) {
     this.memoryBudget = memoryBudget;
@@ -45,20 +56,20 @@ public final class Spool implements AutoCloseable {
 
   /** Appends a batch. Throws the spool's error if it has failed or is closed. */
   public void append(Batch batch) {
-    Entry entry =
+    Morsel entry =
         tryReserveMemory(batch.getHeapByteCount())
-            ? new Entry(() -> batch, false)
-            : spillBytes(spillFile.encodeBatch(batch));
-    appendEntry(entry, batch.rowCount(), batch.getByteCount());
+            ? new Morsel(batch.rowCount(), () -> batch, false)
+            : spillBytes(batch.rowCount(), spillFile.encodeBatch(batch));
+    appendEntry(entry, batch.getByteCount());
   }
 
   /** Like {@link #append}, but each reader decodes the batch. */
   public void appendEncoded(EncodedBatch batch) {
-    Entry entry =
+    Morsel entry =
         tryReserveMemory(ENCODED_OVERHEAD_BYTE_COUNT + batch.bytes().length)
-            ? new Entry(batch::decode, true)
-            : spillBytes(batch.bytes());
-    appendEntry(entry, batch.rowCount(), batch.textByteCount());
+            ? new Morsel(batch.rowCount(), batch::decode, true)
+            : spillBytes(batch.rowCount(), batch.bytes());
+    appendEntry(entry, batch.textByteCount());
   }
 
   public synchronized void finish() {
@@ -84,7 +95,7 @@ public final class Spool implements AutoCloseable {
       @Override
       public @Nullable Batch readBatch() {
         yieldAfterTimeSlice();
-        Entry entry = awaitEntry(nextIndex, cancellation);
+        Morsel entry = awaitEntry(nextIndex, cancellation);
         if (entry == null) {
           return null;
         }
@@ -104,9 +115,26 @@ public final class Spool implements AutoCloseable {
     };
   }
 
+  /**
+   * Returns the batches from {@code startIndex} on without waiting, or throws the spool's error.
+   */
+  public synchronized Tail readTail(int startIndex) {
+    throwIfFailed();
+    return new Tail(
+        List.copyOf(entries.subList(startIndex, entries.size())), isFinished ? null : nextChange);
+  }
+
+  /** Completes with the row count at {@link #finish}, or fails with the spool's error. */
+  public CompletableFuture<Long> getCompletion() {
+    return completion;
+  }
+
   /** Waits for {@link #finish}, and throws the spool's error or the cancellation. */
   public void awaitFinished(CancellationToken cancellation) {
-    awaitEntry(Integer.MAX_VALUE, cancellation);
+    var _ = cancellation.await(completion);
+    synchronized (this) {
+      throwIfFailed();
+    }
   }
 
   /** Returns whether the spool holds its complete contents. */
@@ -136,16 +164,16 @@ public final class Spool implements AutoCloseable {
     spillFile.close();
   }
 
-  private Entry spillBytes(byte[] encoded) {
+  private Morsel spillBytes(int batchRowCount, byte[] encoded) {
     SpillFile.Extent extent = spillFile.writeBytes(encoded);
-    return new Entry(() -> spillFile.readBatch(extent), true);
+    return new Morsel(batchRowCount, () -> spillFile.readBatch(extent), true);
   }
 
-  private synchronized void appendEntry(Entry entry, int entryRowCount, long entryByteCount) {
+  private synchronized void appendEntry(Morsel entry, long entryByteCount) {
     throwIfFailed();
     Preconditions.checkState(!isFinished, "append after finish");
     entries.add(entry);
-    rowCount += entryRowCount;
+    rowCount += entry.rowCount();
     byteCount += entryByteCount;
     signalChange();
   }
@@ -167,7 +195,7 @@ public final class Spool implements AutoCloseable {
     return true;
   }
 
-  private @Nullable Entry awaitEntry(int index, CancellationToken cancellation) {
+  private @Nullable Morsel awaitEntry(int index, CancellationToken cancellation) {
     while (true) {
       cancellation.throwIfCancelled();
       CompletableFuture<Boolean> change;
@@ -188,6 +216,11 @@ public final class Spool implements AutoCloseable {
   private void signalChange() {
     nextChange.complete(true);
     nextChange = new CompletableFuture<>();
+    if (error != null && !completion.isDone()) {
+      completion.completeExceptionally(new QueryException(error));
+    } else if (isFinished) {
+      completion.complete(rowCount);
+    }
   }
 
   private void throwIfFailed() {

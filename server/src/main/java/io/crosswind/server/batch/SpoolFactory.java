@@ -18,6 +18,8 @@ public final class SpoolFactory {
   private final LoadingCache<String, ByteBudget> userMemoryBudgets;
   private final LoadingCache<String, ByteBudget> userDiskBudgets;
 
+  private final LoadingCache<String, ByteBudget> userOperatorBudgets;
+
   /** Creates {@code spillDirectory} if it is missing. Spill files vanish with the process. */
   public SpoolFactory(Path spillDirectory, long maxMemoryBytes, long maxDiskBytes) {
     try {
@@ -29,6 +31,7 @@ public final class SpoolFactory {
     diskBudget = new ByteBudget(maxDiskBytes);
     userMemoryBudgets = createUserBudgets(memoryBudget);
     userDiskBudgets = createUserBudgets(diskBudget);
+    userOperatorBudgets = createUserBudgets(new ByteBudget(maxMemoryBytes));
   }
 
   /** Creates a spool that counts against the share of {@code user}. */
@@ -39,6 +42,13 @@ public final class SpoolFactory {
 
   public Spool createSpool() {
     return new Spool(memoryBudget, new SpillFile(spillDirectory, diskBudget));
+  }
+
+  /**
+   * Returns the share of {@code user} in the operators' budget, which is as large as the spools'.
+   */
+  public ByteBudget getOperatorBudget(String user) {
+    return userOperatorBudgets.get(user);
   }
 
   public ByteBudget getMemoryBudget() {

@@ -61,7 +61,7 @@ public final class TextColumn implements ColumnVector {
       allIndexBits |= row;
       if (row >= 0) {
         starts[index] = offsets[row];
-        byteCount += offsets[row + 1] - offsets[row];
+        byteCount += getLength(row);
       }
       ends[index + 1] = (int) byteCount;
     }
@@ -76,7 +76,7 @@ public final class TextColumn implements ColumnVector {
 
   @Override
   public long getTextByteCount() {
-    return offsets[offsets.length - 1] - offsets[0];
+    return (long) offsets[offsets.length - 1] - offsets[0];
   }
 
   @Override

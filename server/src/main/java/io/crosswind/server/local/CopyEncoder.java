@@ -16,7 +16,8 @@ final class CopyEncoder {
     this.writer = writer;
   }
 
-  void writeBatch(Batch batch) {
+  void writeBatch(Batch rows) {
+    Batch batch = rows.toText();
     // An escape doubles a byte, and NULL with its separator takes 3 bytes.
     int capacity = (int) Math.min(BUFFER_BYTE_COUNT, 3 * batch.getByteCount() + 3);
     if (buffer.length < capacity) {

@@ -2,13 +2,13 @@ package io.crosswind.server.operator;
 
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
-import io.crosswind.planner.plan.Projection;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.engine.Engine;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,22 +18,13 @@ import java.util.function.Consumer;
 public final class Operators {
   private final SpoolFactory spoolFactory;
   private final ByteBudget memoryBudget;
+  private final Engine engine;
 
   /** Hash tables share a memory budget of their own, as large as that of the spools. */
   public Operators(SpoolFactory spoolFactory) {
     this.spoolFactory = spoolFactory;
+    engine = new Engine(spoolFactory, Runtime.getRuntime().availableProcessors());
     memoryBudget = new ByteBudget(spoolFactory.getMemoryBudget().getMaxByteCount());
-  }
-
-  public BatchSource applyProjection(BatchSource input, Projection projection) {
-    BatchSource selected =
-        () -> {
-          Batch batch = input.readBatch();
-          return batch == null ? null : batch.selectColumns(projection.columns());
-        };
-    return projection.isKeySet()
-        ? new KeySetSource(selected, projection.columns().size())
-        : selected;
   }
 
   /** Runs an operation to its end on the calling thread. */
@@ -119,5 +110,9 @@ public final class Operators {
         inputs.get(index).forEachBatch(output);
       }
     }
+  }
+
+  public Engine getEngine() {
+    return engine;
   }
 }

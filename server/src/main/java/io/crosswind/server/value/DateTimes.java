@@ -67,6 +67,18 @@ public final class DateTimes {
     return left - right;
   }
 
+  /** Returns the difference as a packed {@link Interval}. */
+  public static long subtractTimestamps(long left, long right) {
+    if (!isFinite(left) || !isFinite(right)) {
+      throw ValueErrors.createDateTimeRangeError("cannot subtract infinite timestamps");
+    }
+    long difference = LongMath.saturatedSubtract(left, right);
+    if (!isFinite(difference)) {
+      throw ValueErrors.createDateTimeRangeError("interval out of range");
+    }
+    return difference;
+  }
+
   /** Adds the months, the days and the time of {@code interval}, in that order. */
   public static long addInterval(long timestamp, Interval interval) {
     if (!isFinite(timestamp)) {

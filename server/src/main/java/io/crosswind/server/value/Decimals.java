@@ -57,7 +57,7 @@ public final class Decimals {
 
   /** Returns the number of digits of a {@code magnitude} below 10^18, which is 0 for 0. */
   public static int countDigits(long magnitude) {
-    int estimate = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233 >>> 12;
+    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12;
     return magnitude >= POWERS_OF_TEN[estimate] ? estimate + 1 : estimate;
   }
 

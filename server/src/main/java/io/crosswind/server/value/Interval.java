@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Splitter;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.StringJoiner;
@@ -18,7 +19,6 @@ public record Interval(int months, int days, long micros) {
 
   private static final int DAYS_PER_MONTH = 30;
   private static final int SECONDS_PER_DAY = 86_400;
-  private static final long MAX_PACKED_DAY_COUNT = Long.MAX_VALUE / DateTimes.MICROS_PER_DAY - 1;
 
   public static Interval unpack(long packed) {
     return new Interval(
@@ -30,7 +30,7 @@ public record Interval(int months, int days, long micros) {
         months == 0
             && micros / DateTimes.MICROS_PER_DAY == 0
             && Long.signum(micros) * Integer.signum(days) >= 0
-            && Math.abs((long) days) <= MAX_PACKED_DAY_COUNT;
+            && Math.abs((long) days) < Long.MAX_VALUE / DateTimes.MICROS_PER_DAY;
     return isPackable ? days * DateTimes.MICROS_PER_DAY + micros : NOT_PACKED;
   }
 
@@ -56,9 +56,7 @@ public record Interval(int months, int days, long micros) {
   }
 
   public String format() {
-    if (months == days
-        && (months == Integer.MAX_VALUE || months == Integer.MIN_VALUE)
-        && !DateTimes.isFinite(micros)) {
+    if (isInfinite()) {
       return micros < 0 ? "-infinity" : "infinity";
     }
     var text = new StringJoiner(" ");
@@ -131,6 +129,21 @@ public record Interval(int months, int days, long micros) {
       throw ValueErrors.createDivisionByZero();
     }
     return createFromFractions(months / divisor, days / divisor, (double) micros / divisor);
+  }
+
+  /** PostgreSQL has infinite intervals from version 17 on. Java only compares and moves them. */
+  public Interval checkFinite() {
+    if (isInfinite()) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED, "arithmetic on infinite intervals is not supported");
+    }
+    return this;
+  }
+
+  private boolean isInfinite() {
+    return months == days
+        && (months == Integer.MAX_VALUE || months == Integer.MIN_VALUE)
+        && !DateTimes.isFinite(micros);
   }
 
   /** Carries fractions of months into days, and fractions of days into time, as PostgreSQL does. */

@@ -22,6 +22,7 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.engine.Engine;
 import io.crosswind.server.local.LocalDatabase;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -224,8 +225,7 @@ class OperatorsTest {
   void keySetDropsDuplicatesAndKeepsNullApartFromEmptyText() {
     try (Spool input = createSpool(40_000, 4)) {
       BatchSource keys =
-          operators.applyProjection(
-              input.openReader(cancellation), new Projection(List.of(1), true));
+          Engine.applyProjection(input.openReader(cancellation), new Projection(List.of(1), true));
       assertThat(TestBatches.readRows(keys).stream().map(List::getFirst))
           .containsExactlyInAnyOrder(null, "", "1");
     }

@@ -42,7 +42,8 @@ final class ResultReader implements BatchSource {
     if (source == null) {
       source = openCurrent(this::tryOpenResult);
     }
-    return source.readBatch();
+    Batch batch = source.readBatch();
+    return batch == null ? null : batch.toText();
   }
 
   private @Nullable BatchSource tryOpenResult(ResultView view) {

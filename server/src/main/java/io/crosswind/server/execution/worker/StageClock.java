@@ -40,6 +40,11 @@ final class StageClock implements StatementListener {
     enterState(State.RUNNING);
   }
 
+  /** Counts the time in which a running operator waits for rows as input wait. */
+  void setWaiting(boolean isWaiting) {
+    enterState(isWaiting ? State.WAITING : State.RUNNING);
+  }
+
   void markFinished() {
     enterState(State.FINISHED);
   }
@@ -75,7 +80,7 @@ final class StageClock implements StatementListener {
       enterState(State.WAITING);
       Batch batch = input.readBatch();
       enterState(State.RUNNING);
-      return batch;
+      return batch == null ? null : batch.toText();
     };
   }
 

@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Waits for the inputs of a stage. A SQL stage takes no slot until they are complete. */
 final class StageInputs {
@@ -31,36 +34,47 @@ final class StageInputs {
               .withKind(QueryError.Kind.TRANSIENT));
     }
     List<Batch> batches = new ArrayList<>();
-    spools.forEach(spool -> spool.openReader(cancellation).forEachBatch(batches::add));
+    spools.forEach(
+        spool -> spool.openReader(cancellation).forEachBatch(batch -> batches.add(batch.toText())));
     return batches;
   }
 
   /** Returns true once all inputs are complete, or false as soon as a required one ends empty. */
   static boolean awaitInputs(
       Stage stage, List<List<Spool>> inputs, CancellationToken cancellation) {
-    return inputs.isEmpty() || cancellation.await(watchInputs(stage, inputs, cancellation));
+    return inputs.isEmpty() || cancellation.await(watchInputs(stage, inputs));
   }
 
   /** Returns the future result of {@link #awaitInputs}. {@code inputs} must not be empty. */
-  static CompletableFuture<Boolean> watchInputs(
-      Stage stage, List<List<Spool>> inputs, CancellationToken cancellation) {
+  static CompletableFuture<Boolean> watchInputs(Stage stage, List<List<Spool>> inputs) {
     CompletableFuture<Boolean> mayHaveRows = new CompletableFuture<>();
-    AtomicInteger incompleteCount = new AtomicInteger(inputs.size());
+    var incompleteCount = new AtomicInteger(inputs.size());
     for (int index = 0; index < inputs.size(); index++) {
       List<Spool> spools = inputs.get(index);
       boolean isRequired = stage.isInputRequired(index);
-      Thread.startVirtualThread(() -> {
-        try {
-          spools.forEach(spool -> spool.awaitFinished(cancellation));
-          if (isRequired && spools.stream().allMatch(spool -> spool.getRowCount() == 0)) {
-            mayHaveRows.complete(false);
-          } else if (incompleteCount.decrementAndGet() == 0) {
-            mayHaveRows.complete(true);
-          }
-        } catch (RuntimeException failure) {
-          mayHaveRows.completeExceptionally(failure);
-        }
-      });
+      // One more than the spools, so that an input without producers completes too.
+      var remainingCount = new AtomicInteger(spools.size() + 1);
+      var rowCount = new AtomicLong();
+      BiConsumer<Long, @Nullable Throwable> listener =
+          (spoolRowCount, failure) -> {
+            if (failure != null) {
+              mayHaveRows.completeExceptionally(failure);
+              return;
+            }
+            rowCount.addAndGet(spoolRowCount);
+            if (remainingCount.decrementAndGet() > 0) {
+              return;
+            }
+            if (isRequired && rowCount.get() == 0) {
+              mayHaveRows.complete(false);
+            } else if (incompleteCount.decrementAndGet() == 0) {
+              mayHaveRows.complete(true);
+            }
+          };
+      for (Spool spool : spools) {
+        var _ = spool.getCompletion().whenComplete(listener);
+      }
+      listener.accept(0L, null);
     }
     return mayHaveRows;
   }

@@ -11,6 +11,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.engine.Engine;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
 import io.crosswind.server.source.StatementSplitter;
@@ -245,12 +246,26 @@ final class StageRun {
     try (var _ = cancellation.onCancel(() -> operatorCancellation.cancel(NOT_NEEDED))) {
       if (IntStream.range(0, inputs.size()).anyMatch(stage::isInputRequired)) {
         var _ =
-            StageInputs.watchInputs(stage, inputs, cancellation)
+            StageInputs.watchInputs(stage, inputs)
                 .thenAccept(mayHaveRows -> {
                   if (!mayHaveRows) {
                     operatorCancellation.cancel(NOT_NEEDED);
                   }
                 });
+      }
+      if (stage.operation() instanceof Operation.Evaluate
+          || stage.operation() instanceof Operation.KeySummaryBuild
+          || stage.operation() instanceof Operation.KeySummaryProbe) {
+        clock.markRunning();
+        services
+            .engine()
+            .runStage(
+                new Engine.Request(
+                    stage.operation(), stage.inputs(), inputs, context.settings(), context.user()),
+                this::appendBatch,
+                clock::setWaiting,
+                operatorCancellation);
+        return;
       }
       List<BatchSource> sources =
           inputs.stream()

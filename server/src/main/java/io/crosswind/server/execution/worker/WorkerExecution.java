@@ -2,12 +2,15 @@ package io.crosswind.server.execution.worker;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.Partitioning;
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.engine.Engine;
+import io.crosswind.server.engine.runtime.PartitionedRows;
 import io.crosswind.server.execution.stream.InboundStream;
 import io.crosswind.server.execution.stream.OutboundStream;
 import io.crosswind.server.execution.stream.StreamChunk;
@@ -40,6 +43,7 @@ final class WorkerExecution {
   private final Map<Integer, InboundStream> inboundStreams = new HashMap<>();
   private final Map<Integer, OutboundStream> outboundStreams = new HashMap<>();
   private final Set<Integer> startedTransferIds = new HashSet<>();
+  private final Map<PartitionedOutput, PartitionedRows> partitionedOutputs = new HashMap<>();
   private final SnapshotLedger ledger = new SnapshotLedger();
 
   /** The sites whose snapshots stay open for a later attempt's stages. */
@@ -52,6 +56,8 @@ final class WorkerExecution {
   private volatile @Nullable Assignment lastAssignment;
   private volatile long coordinatorSeenNanos = createdNanos;
   private int version;
+
+  private record PartitionedOutput(int producerNumber, Projection projection) {}
 
   WorkerExecution(long executionId, WorkerServices services, StreamSender streamSender) {
     this.executionId = executionId;
@@ -239,6 +245,7 @@ final class WorkerExecution {
         .filter(stream -> !adoptedOutputs.contains(stream.getSpool()))
         .forEach(InboundStream::close);
     runs.values().forEach(StageRun::close);
+    partitionedOutputs.values().forEach(PartitionedRows::close);
     pinnedSnapshots.values().forEach(SiteSnapshot::removeStage);
     pinnedSnapshots.clear();
     if (reporter != null) {
@@ -277,9 +284,13 @@ final class WorkerExecution {
   private void startTransfer(Assignment.TransferTask transfer, StageRun producer) {
     boolean isLocal = transfer.targetNode().equals(services.membership().getLocalNode());
     Projection projection = transfer.projection();
-    if (isLocal && projection.equals(Projection.ofAllColumns(producer.getColumnCount()))) {
-      inboundStreams.put(
-          transfer.streamId(), new InboundStream(transfer.streamId(), producer.getOutput()));
+    Spool rows =
+        projection.partitioning() == null ? producer.getOutput() : getPartition(transfer, producer);
+    if (isLocal
+        && !projection.isKeySet()
+        && (projection.partitioning() != null
+            || projection.equals(Projection.ofAllColumns(producer.getColumnCount())))) {
+      inboundStreams.put(transfer.streamId(), new InboundStream(transfer.streamId(), rows));
       return;
     }
     Consumer<BatchSource> sink;
@@ -290,20 +301,44 @@ final class WorkerExecution {
           streamSender.createStream(
               executionId, transfer.streamId(), transfer.targetNode(), cancellation);
       outboundStreams.put(transfer.streamId(), stream);
-      sink = rows -> stream.sendAll(rows, () -> ledger.takeUnsentSnapshots(transfer.targetNode()));
+      sink =
+          batches ->
+              stream.sendAll(batches, () -> ledger.takeUnsentSnapshots(transfer.targetNode()));
     }
     Thread.startVirtualThread(() -> {
       try {
-        sink.accept(
-            services
-                .operators()
-                .applyProjection(producer.getOutput().openReader(cancellation), projection));
+        sink.accept(Engine.applyProjection(rows.openReader(cancellation), projection));
       } catch (RuntimeException | OutOfMemoryError failure) {
         if (!cancellation.isCancelled()) {
           producer.fail(failure);
         }
       }
     });
+  }
+
+  /** The first transfer of a partition starts to compute all partitions. */
+  private Spool getPartition(Assignment.TransferTask transfer, StageRun producer) {
+    Partitioning partitioning = Objects.requireNonNull(transfer.projection().partitioning());
+    Projection projection =
+        new Projection(transfer.projection().columns(), false)
+            .withPartitioning(partitioning.withIndex(0));
+    String user = Objects.requireNonNull(lastAssignment).context().user();
+    Consumer<Throwable> failureListener =
+        failure -> {
+          if (!cancellation.isCancelled()) {
+            producer.fail(failure);
+          }
+        };
+    return partitionedOutputs
+        .computeIfAbsent(
+            new PartitionedOutput(transfer.producerNumber(), projection),
+            _ ->
+                services
+                    .engine()
+                    .startPartitioning(
+                        producer.getOutput(), projection, user, failureListener, cancellation))
+        .listSpools()
+        .get(partitioning.partitionIndex());
   }
 
   private StageRun getRun(int number) {

@@ -3,6 +3,7 @@ package io.crosswind.server.execution.worker;
 import io.crosswind.server.balancing.ReplicaBalancer;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.engine.Engine;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.operator.Operators;
@@ -19,4 +20,9 @@ public record WorkerServices(
     Operators operators,
     SpoolFactory spoolFactory,
     Telemetry telemetry,
-    ReplicaBalancer balancer) {}
+    ReplicaBalancer balancer) {
+
+  Engine engine() {
+    return operators.getEngine();
+  }
+}

@@ -1,0 +1,174 @@
+package io.crosswind.server.engine;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Partitioning;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.VectorType;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.batch.Vectors;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.engine.key.KeyColumn;
+import io.crosswind.server.engine.key.Keys;
+import io.crosswind.server.engine.operator.MapOperator;
+import io.crosswind.server.engine.runtime.MorselPool;
+import io.crosswind.server.engine.runtime.PartitionedRows;
+import io.crosswind.server.engine.runtime.RowSource;
+import io.crosswind.server.engine.runtime.SpoolScan;
+import io.crosswind.server.engine.runtime.StageContext;
+import io.crosswind.server.engine.runtime.StageOutput;
+import io.crosswind.server.engine.summary.KeySet;
+import io.crosswind.server.engine.summary.KeySummaryBuilder;
+import io.crosswind.server.engine.summary.KeySummaryFilter;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** A node's Java stages and the threads that they share. Thread-safe. */
+public final class Engine implements AutoCloseable {
+  private final SpoolFactory spoolFactory;
+  private final MorselPool pool;
+
+  public Engine(SpoolFactory spoolFactory, int threadCount) {
+    this.spoolFactory = spoolFactory;
+    pool = new MorselPool(threadCount);
+  }
+
+  /**
+   * One run of a Java stage.
+   *
+   * @param spools for each input, the rows of each producer
+   */
+  public record Request(
+      Operation operation,
+      List<Input> inputs,
+      List<List<Spool>> spools,
+      SessionSettings settings,
+      String user) {}
+
+  /** Runs a stage to its end, with the calling thread as its driver. Tasks call {@code output}. */
+  public void runStage(
+      Request request,
+      Consumer<Batch> output,
+      StageContext.WaitListener waitListener,
+      CancellationToken cancellation) {
+    var stageOutput = new StageOutput(output);
+    var runCancellation = new CancellationToken();
+    StageContext.WaitListener flushingListener =
+        isWaiting -> {
+          if (isWaiting) {
+            stageOutput.flush();
+          }
+          waitListener.setWaiting(isWaiting);
+        };
+    try (var _ =
+        cancellation.onCancel(
+            () -> runCancellation.cancel(cancellation.findReason().orElseThrow()))) {
+      compileOperation(
+              request,
+              new StageContext(
+                  pool, spoolFactory, request.user(), runCancellation, flushingListener))
+          .produceRows(stageOutput::addBatch);
+      stageOutput.flush();
+    }
+  }
+
+  /**
+   * Starts to split the rows of {@code rows}, as they arrive, into every partition of {@code
+   * projection}'s partitioning. The caller closes the result.
+   */
+  public PartitionedRows startPartitioning(
+      Spool rows,
+      Projection projection,
+      String user,
+      Consumer<Throwable> failureListener,
+      CancellationToken cancellation) {
+    Partitioning partitioning = Objects.requireNonNull(projection.partitioning());
+    List<KeyColumn> keys =
+        KeyColumn.listColumns(partitioning.keyColumns(), partitioning.keyTypes());
+    int count = partitioning.partitionCount();
+    var runCancellation = new CancellationToken();
+    var context = new StageContext(pool, spoolFactory, user, runCancellation, _ -> {});
+    var partitions =
+        new PartitionedRows(
+            context,
+            count,
+            batch ->
+                PartitionedRows.assignPartitions(
+                    Keys.encodeRows(batch, keys).computeHashes(), 0, count),
+            batch -> batch.selectColumns(projection.columns()));
+    Thread.startVirtualThread(() -> {
+      try (var _ =
+          cancellation.onCancel(
+              () -> runCancellation.cancel(cancellation.findReason().orElseThrow()))) {
+        new SpoolScan(context, rows).produceRows(partitions::addBatch);
+        context.runTask(rows.getRowCount(), partitions::finish);
+      } catch (RuntimeException failure) {
+        failureListener.accept(failure);
+      }
+    });
+    return partitions;
+  }
+
+  /** Returns the columns of {@code projection}, without repeated rows if it is a key set. */
+  public static BatchSource applyProjection(BatchSource input, Projection projection) {
+    KeySet keySet = projection.isKeySet() ? new KeySet(projection) : null;
+    return () -> {
+      for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+        // Partitions have the projected columns already.
+        Batch selected =
+            projection.partitioning() == null ? batch.selectColumns(projection.columns()) : batch;
+        Batch rows = keySet == null ? selected : keySet.selectNewRows(selected);
+        if (rows.rowCount() > 0) {
+          return rows;
+        }
+      }
+      return null;
+    };
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+
+  private static RowSource compileOperation(Request request, StageContext context) {
+    List<List<Spool>> spools = request.spools();
+    return switch (request.operation()) {
+      case Operation.Evaluate(Relation relation) -> {
+        RowSource rows =
+            new RelationCompiler(context, request.settings(), spools, relation)
+                .compileRelation(relation, relation.columns(), true);
+        yield relation.columns().isEmpty()
+            ? new MapOperator(
+                rows,
+                batch ->
+                    batch.appendColumns(
+                        List.of(Vectors.createNulls(VectorType.OPAQUE, batch.rowCount()))))
+            : rows;
+      }
+      case Operation.KeySummaryBuild _ ->
+          new KeySummaryBuilder(
+              context,
+              spools.getFirst(),
+              request.inputs().getFirst().types().stream().map(VectorType::of).toList());
+      case Operation.KeySummaryProbe(var keyColumns, boolean isNegated) ->
+          new KeySummaryFilter(
+              context,
+              new SpoolScan(context, spools.get(0), false),
+              new SpoolScan(context, spools.get(1), false),
+              keyColumns.stream()
+                  .map(column ->
+                      new KeyColumn(
+                          column, VectorType.of(request.inputs().getFirst().types().get(column))))
+                  .toList(),
+              isNegated);
+      default -> throw new IllegalArgumentException("not a Java stage: " + request.operation());
+    };
+  }
+}

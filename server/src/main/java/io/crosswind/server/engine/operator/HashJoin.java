@@ -1,0 +1,157 @@
+package io.crosswind.server.engine.operator;
+
+import com.google.common.collect.Sets;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.engine.operator.JoinDefinition.Output;
+import io.crosswind.server.engine.runtime.BatchScan;
+import io.crosswind.server.engine.runtime.MemoryReservation;
+import io.crosswind.server.engine.runtime.PartitionedRows;
+import io.crosswind.server.engine.runtime.RowCollector;
+import io.crosswind.server.engine.runtime.RowSource;
+import io.crosswind.server.engine.runtime.SpoolScan;
+import io.crosswind.server.engine.runtime.StageContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Builds a table of the right input, or of the left one if that is known to be much smaller, and
+ * streams the other input through it. Inputs that do not fit are partitioned by hash, and a
+ * partition that is one frequent key is joined block by block.
+ *
+ * @param depth the number of times that the inputs have already been partitioned
+ */
+public record HashJoin(
+    StageContext context,
+    JoinDefinition definition,
+    Set<Output> outputs,
+    RowSource left,
+    RowSource right,
+    int depth)
+    implements RowSource {
+  private static final int MAX_DEPTH = 3;
+
+  /** A smaller table fits the caches, so it is not worth replacing with the other input. */
+  private static final long MIN_SWAPPED_ROW_COUNT = 65_536;
+
+  @Override
+  public void produceRows(Consumer<Batch> sink) {
+    if (depth == MAX_DEPTH || (depth > 0 && definition.leftKeys().isEmpty())) {
+      joinBlocks(sink);
+      return;
+    }
+    long rightRowCount = right.getMaxRowCount();
+    if (rightRowCount != Long.MAX_VALUE && isLeftSmaller(rightRowCount)) {
+      joinInputs(true, sink);
+    } else {
+      joinInputs(false, sink);
+    }
+  }
+
+  private boolean isLeftSmaller(long rightRowCount) {
+    return (depth > 0 || rightRowCount > MIN_SWAPPED_ROW_COUNT)
+        && left.getMaxRowCount() < rightRowCount / 2;
+  }
+
+  private void joinInputs(boolean isTableLeft, Consumer<Batch> sink) {
+    RowSource probeInput = isTableLeft ? right : left;
+    try (var collector =
+        new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE)) {
+      (isTableLeft ? left : right).produceRows(collector::addBatch);
+      List<Spool> partitions = collector.finishPartitions();
+      if (partitions != null) {
+        joinPartitions(partitions, isTableLeft, probeInput, sink);
+      } else if (!isTableLeft && isLeftSmaller(collector.getRowCount())) {
+        new HashJoin(
+                context,
+                definition,
+                outputs,
+                left,
+                new BatchScan(context, collector.listBatches()),
+                depth)
+            .joinInputs(true, sink);
+      } else if (collector.getRowCount() > 0 || returnsUnmatchedRows(!isTableLeft)) {
+        joinInMemory(collector.listBatches(), isTableLeft, probeInput, outputs, sink);
+      }
+    }
+  }
+
+  private boolean returnsUnmatchedRows(boolean isLeft) {
+    return outputs.contains(isLeft ? Output.UNMATCHED_LEFT : Output.UNMATCHED_RIGHT);
+  }
+
+  private void joinInMemory(
+      List<Batch> tableRows,
+      boolean isTableLeft,
+      RowSource probeInput,
+      Set<Output> selectedOutputs,
+      Consumer<Batch> sink) {
+    var table = new JoinTable(context, definition, isTableLeft, tableRows);
+    var probe = new JoinProbe(context, definition, selectedOutputs, table, isTableLeft, sink);
+    probeInput.produceRows(probe::probeBatch);
+    probe.emitTableRows();
+  }
+
+  private void joinPartitions(
+      List<Spool> tablePartitions,
+      boolean isTableLeft,
+      RowSource probeInput,
+      Consumer<Batch> sink) {
+    try (var probeRows =
+        PartitionedRows.createForOperator(context, definition.getKeys(!isTableLeft), depth)) {
+      probeInput.produceRows(probeRows::addBatch);
+      context.runTask(Integer.MAX_VALUE, probeRows::finish);
+      for (int index = 0; index < tablePartitions.size(); index++) {
+        try (Spool tableSpool = tablePartitions.get(index);
+            Spool probeSpool = probeRows.listSpools().get(index)) {
+          var tableScan = new SpoolScan(context, tableSpool);
+          var probeScan = new SpoolScan(context, probeSpool);
+          new HashJoin(
+                  context,
+                  definition,
+                  outputs,
+                  isTableLeft ? tableScan : probeScan,
+                  isTableLeft ? probeScan : tableScan,
+                  depth + 1)
+              .produceRows(sink);
+        }
+      }
+    }
+  }
+
+  /** Only a row in the table learns whether it has a match, so each input may need a pass. */
+  private void joinBlocks(Consumer<Batch> sink) {
+    Set<Output> rightOutputs = Sets.intersection(outputs, Set.of(Output.UNMATCHED_RIGHT));
+    if (!rightOutputs.isEmpty()) {
+      joinBlocksOfInput(false, rightOutputs, sink);
+    }
+    joinBlocksOfInput(true, Sets.difference(outputs, rightOutputs), sink);
+  }
+
+  private void joinBlocksOfInput(
+      boolean isTableLeft, Set<Output> selectedOutputs, Consumer<Batch> sink) {
+    Spool spool = ((SpoolScan) (isTableLeft ? left : right)).spools().getFirst();
+    Deque<Spool.Morsel> morsels = new ArrayDeque<>(spool.readTail(0).morsels());
+    while (!morsels.isEmpty()) {
+      try (MemoryReservation memory = context.createReservation()) {
+        List<Batch> block = new ArrayList<>();
+        context.runTask(
+            spool.getRowCount(),
+            () -> {
+              do {
+                block.add(morsels.remove().reader().get());
+              } while (!morsels.isEmpty()
+                  && memory.tryGrow(
+                      RowCollector.estimateWorkingSet(
+                          block.getLast().rowCount(), block.getLast().getHeapByteCount())));
+            });
+        joinInMemory(
+            block, isTableLeft, isTableLeft ? right : left, Set.copyOf(selectedOutputs), sink);
+      }
+    }
+  }
+}

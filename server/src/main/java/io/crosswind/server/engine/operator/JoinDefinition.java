@@ -1,0 +1,64 @@
+package io.crosswind.server.engine.operator;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.schema.VectorType;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.engine.expression.RowFilter;
+import io.crosswind.server.engine.key.KeyColumn;
+import io.crosswind.server.engine.key.Keys;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A join of two inputs. A column index counts the left input's columns first.
+ *
+ * @param isNullSafe for each key, whether NULL matches NULL
+ * @param residual the rest of the condition, over the columns of both inputs; null if there is none
+ * @param usedColumns the columns that the residual or the output reads
+ * @param types the storage type of each column
+ */
+public record JoinDefinition(
+    List<KeyColumn> leftKeys,
+    List<KeyColumn> rightKeys,
+    List<Boolean> isNullSafe,
+    @Nullable RowFilter residual,
+    List<Integer> outputColumns,
+    Set<Integer> usedColumns,
+    List<VectorType> types,
+    int leftColumnCount) {
+
+  /** The kinds of rows that a join returns. */
+  public enum Output {
+    PAIRS,
+    MATCHED_LEFT,
+    UNMATCHED_LEFT,
+    UNMATCHED_RIGHT;
+
+    public static Set<Output> listOutputs(Relation.JoinKind kind) {
+      return switch (kind) {
+        case INNER -> Set.of(PAIRS);
+        case LEFT -> Set.of(PAIRS, UNMATCHED_LEFT);
+        case FULL -> Set.of(PAIRS, UNMATCHED_LEFT, UNMATCHED_RIGHT);
+        case SEMI -> Set.of(MATCHED_LEFT);
+        case ANTI -> Set.of(UNMATCHED_LEFT);
+      };
+    }
+  }
+
+  List<KeyColumn> getKeys(boolean isLeft) {
+    return isLeft ? leftKeys : rightKeys;
+  }
+
+  /** Returns the rows of one input that match nothing because a key is NULL. */
+  BitSet findNullKeys(Batch batch, boolean isLeft) {
+    return Keys.findNullRows(
+        batch,
+        IntStream.range(0, isNullSafe.size())
+            .filter(index -> !isNullSafe.get(index))
+            .mapToObj(getKeys(isLeft)::get)
+            .toList());
+  }
+}

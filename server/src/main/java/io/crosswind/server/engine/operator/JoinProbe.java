@@ -1,0 +1,235 @@
+package io.crosswind.server.engine.operator;
+
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.ColumnVector;
+import io.crosswind.server.batch.Vectors;
+import io.crosswind.server.engine.expression.RowFilter;
+import io.crosswind.server.engine.key.Keys;
+import io.crosswind.server.engine.operator.JoinDefinition.Output;
+import io.crosswind.server.engine.runtime.BatchSizes;
+import io.crosswind.server.engine.runtime.StageContext;
+import java.util.AbstractList;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Joins batches of one input with a {@link JoinTable} of the other. Thread-safe. */
+final class JoinProbe {
+  private final StageContext context;
+  private final JoinDefinition definition;
+  private final Set<Output> outputs;
+  private final JoinTable table;
+  private final boolean isTableLeft;
+  private final Consumer<Batch> sink;
+
+  /** Empty unless rows of the table are returned alone. Tasks only ever store true. */
+  private final boolean[] matchedTableRows;
+
+  JoinProbe(
+      StageContext context,
+      JoinDefinition definition,
+      Set<Output> outputs,
+      JoinTable table,
+      boolean isTableLeft,
+      Consumer<Batch> sink) {
+    this.context = context;
+    this.definition = definition;
+    this.outputs = outputs;
+    this.table = table;
+    this.isTableLeft = isTableLeft;
+    this.sink = sink;
+    matchedTableRows =
+        new boolean[returnsRowsAlone(outputs, isTableLeft) ? table.rows.rowCount() : 0];
+  }
+
+  /** Returns whether the join returns rows of one input without a row of the other. */
+  static boolean returnsRowsAlone(Set<Output> outputs, boolean isLeft) {
+    return isLeft
+        ? outputs.contains(Output.MATCHED_LEFT) || outputs.contains(Output.UNMATCHED_LEFT)
+        : outputs.contains(Output.UNMATCHED_RIGHT);
+  }
+
+  /** Walks all rows' chains one link at a time, so that their cache misses overlap. */
+  void probeBatch(Batch batch) {
+    Keys keys = Keys.encodeRows(batch, definition.getKeys(!isTableLeft));
+    long[] hashes = keys.computeHashes();
+    int[] rows = new int[hashes.length];
+    int[] links = new int[hashes.length];
+    int count = findChains(hashes, definition.findNullKeys(batch, !isTableLeft), rows, links);
+    var pairs = new Pairs(batch);
+    boolean returnsPairs = outputs.contains(Output.PAIRS);
+    boolean needsFirstMatchOnly = !returnsPairs && matchedTableRows.length == 0;
+    // Without a residual, whoever matched a row of the table goes on to match its duplicates.
+    boolean stopsAtMatchedRow =
+        !returnsPairs && matchedTableRows.length > 0 && definition.residual() == null;
+    while (count > 0) {
+      int remainingCount = 0;
+      for (int index = 0; index < count; index++) {
+        int row = rows[index];
+        int tableRow = links[index] - 1;
+        int link = table.links[tableRow];
+        if (table.hashes[tableRow] == hashes[row] && table.hasEqualKey(tableRow, keys, row)) {
+          if ((needsFirstMatchOnly && pairs.matchedRows[row])
+              || (stopsAtMatchedRow && matchedTableRows[tableRow])) {
+            continue;
+          }
+          pairs.addPair(row, tableRow);
+        }
+        rows[remainingCount] = row;
+        links[remainingCount] = link;
+        remainingCount += link == 0 ? 0 : 1;
+      }
+      count = remainingCount;
+      if (needsFirstMatchOnly && definition.residual() == null) {
+        pairs.flush();
+      }
+    }
+    pairs.flush();
+    if (returnsRowsAlone(outputs, !isTableLeft)) {
+      emitRowsAlone(batch, !isTableLeft, pairs.matchedRows, 0, batch.rowCount());
+    }
+  }
+
+  /** Returns the rows of the table that are returned alone. All probes must have ended. */
+  void emitTableRows() {
+    int stride = BatchSizes.computeMaxRowCount(table.maxRowByteCount);
+    int rowCount = matchedTableRows.length;
+    context.runTasks(
+        Math.ceilDiv(rowCount, stride),
+        rowCount,
+        index ->
+            emitRowsAlone(
+                table.rows,
+                isTableLeft,
+                matchedTableRows,
+                index * stride,
+                Math.min(rowCount, (index + 1) * stride)));
+  }
+
+  private int findChains(long[] hashes, BitSet nullKeys, int[] rows, int[] links) {
+    int[] slots = table.slots;
+    for (int row = 0; row < hashes.length; row++) {
+      links[row] = slots[(int) hashes[row] & (slots.length - 1)];
+    }
+    for (int row = nullKeys.nextSetBit(0); row >= 0; row = nullKeys.nextSetBit(row + 1)) {
+      links[row] = 0;
+    }
+    int count = 0;
+    for (int row = 0; row < hashes.length; row++) {
+      int link = links[row];
+      rows[count] = row;
+      links[count] = link;
+      count += link == 0 ? 0 : 1;
+    }
+    return count;
+  }
+
+  private void emitRowsAlone(Batch batch, boolean isLeft, boolean[] isMatched, int start, int end) {
+    boolean returnsMatched = outputs.contains(Output.MATCHED_LEFT);
+    int[] rows = new int[end - start];
+    int count = 0;
+    for (int row = start; row < end; row++) {
+      rows[count] = row;
+      count += isMatched[row] == returnsMatched ? 1 : 0;
+    }
+    if (count > 0) {
+      Side side = new Side(batch, rows);
+      sink.accept(
+          viewPairs(isLeft ? side : null, isLeft ? null : side, count)
+              .selectColumns(definition.outputColumns()));
+    }
+  }
+
+  /** Returns rows whose columns are copied when they are read. A side that is null is NULL. */
+  private Batch viewPairs(@Nullable Side left, @Nullable Side right, int count) {
+    return new Batch(
+        count,
+        new AbstractList<ColumnVector>() {
+          @Override
+          public ColumnVector get(int column) {
+            boolean isLeft = column < definition.leftColumnCount();
+            Side side = isLeft ? left : right;
+            return side == null
+                ? Vectors.createNulls(definition.types().get(column), count)
+                : side.batch()
+                    .vectors()
+                    .get(isLeft ? column : column - definition.leftColumnCount())
+                    .gather(side.rows(), count);
+          }
+
+          @Override
+          public int size() {
+            return definition.types().size();
+          }
+        });
+  }
+
+  private record Side(Batch batch, int[] rows) {}
+
+  /** The pairs with equal keys that one batch has found and not yet passed on. */
+  private final class Pairs {
+    private static final int MIN_CAPACITY = 256;
+
+    final boolean[] matchedRows;
+    private final Batch batch;
+    private final int maxCount;
+    private int[] rows;
+    private int[] tableRows;
+    private int count;
+
+    Pairs(Batch batch) {
+      this.batch = batch;
+      matchedRows = new boolean[batch.rowCount()];
+      maxCount = BatchSizes.computeMaxRowCount(batch.getMaxRowByteCount() + table.maxRowByteCount);
+      rows = new int[Math.min(maxCount, Math.max(MIN_CAPACITY, batch.rowCount()))];
+      tableRows = new int[rows.length];
+    }
+
+    void addPair(int row, int tableRow) {
+      rows[count] = row;
+      tableRows[count] = tableRow;
+      if (++count == rows.length) {
+        flush();
+        if (rows.length < maxCount) {
+          rows = new int[Math.min(maxCount, 2 * rows.length)];
+          tableRows = new int[rows.length];
+        }
+      }
+    }
+
+    void flush() {
+      if (count == 0) {
+        return;
+      }
+      context.checkProgress();
+      RowFilter residual = definition.residual();
+      if (residual != null) {
+        int[] passing = residual.selectRows(viewRows());
+        count = passing.length;
+        for (int index = 0; index < count; index++) {
+          rows[index] = rows[passing[index]];
+          tableRows[index] = tableRows[passing[index]];
+        }
+      }
+      for (int index = 0; index < count; index++) {
+        matchedRows[rows[index]] = true;
+      }
+      for (int index = 0; index < count && matchedTableRows.length > 0; index++) {
+        matchedTableRows[tableRows[index]] = true;
+      }
+      if (count > 0 && outputs.contains(Output.PAIRS)) {
+        sink.accept(viewRows().selectColumns(definition.outputColumns()));
+      }
+      count = 0;
+    }
+
+    private Batch viewRows() {
+      var probeSide = new Side(batch, rows);
+      var tableSide = new Side(table.rows, tableRows);
+      return isTableLeft
+          ? viewPairs(tableSide, probeSide, count)
+          : viewPairs(probeSide, tableSide, count);
+    }
+  }
+}

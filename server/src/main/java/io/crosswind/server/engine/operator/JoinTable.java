@@ -1,0 +1,98 @@
+package io.crosswind.server.engine.operator;
+
+import io.crosswind.planner.schema.VectorType;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.ColumnVector;
+import io.crosswind.server.batch.Vectors;
+import io.crosswind.server.engine.key.Keys;
+import io.crosswind.server.engine.runtime.StageContext;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One input of a join, in chains of the rows whose keys fall into one slot. Tasks insert rows
+ * without locks (Leis et al., <i>Morsel-Driven Parallelism</i>, 2014).
+ */
+final class JoinTable {
+  private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final ColumnVector UNUSED_COLUMN = Vectors.createNulls(VectorType.OPAQUE, 0);
+
+  /** A link is a row's index + 1, or 0 at the end of a chain. */
+  final int[] slots;
+
+  final int[] links;
+  final long[] hashes;
+  final Batch rows;
+  final long maxRowByteCount;
+
+  /** Null if every key is one word, which its hash identifies. */
+  private final @Nullable Keys keys;
+
+  JoinTable(StageContext context, JoinDefinition definition, boolean isLeft, List<Batch> batches) {
+    int[] firstRows = new int[batches.size() + 1];
+    for (int index = 0; index < batches.size(); index++) {
+      firstRows[index + 1] = firstRows[index] + batches.get(index).rowCount();
+    }
+    int rowCount = firstRows[batches.size()];
+    slots = new int[Integer.highestOneBit(Math.max(1, 3 * rowCount))];
+    links = new int[rowCount];
+    hashes = new long[rowCount];
+    int firstColumn = isLeft ? 0 : definition.leftColumnCount();
+    int columnCount =
+        isLeft ? definition.leftColumnCount() : definition.types().size() - firstColumn;
+    ColumnVector[] columns = new ColumnVector[columnCount];
+    Arrays.fill(columns, UNUSED_COLUMN);
+    Keys[] keyParts = new Keys[batches.size()];
+    var rowByteCount = new AtomicLong();
+    context.runTasks(
+        columnCount + batches.size(),
+        rowCount,
+        task -> {
+          int index = task - columnCount;
+          if (index >= 0) {
+            keyParts[index] = Keys.encodeRows(batches.get(index), definition.getKeys(isLeft));
+            insertRows(
+                keyParts[index].computeHashes(),
+                definition.findNullKeys(batches.get(index), isLeft),
+                firstRows[index]);
+          } else if (rowCount > 0 && definition.usedColumns().contains(firstColumn + task)) {
+            columns[task] = Batch.concatenateColumn(batches, task);
+            rowByteCount.addAndGet(columns[task].getMaxValueByteCount());
+          }
+        });
+    rows = new Batch(rowCount, List.of(columns));
+    maxRowByteCount = rowByteCount.get();
+    keys =
+        Stream.of(keyParts).allMatch(Keys::hasSingleWords)
+            ? null
+            : Keys.concatenate(List.of(keyParts));
+  }
+
+  /** Returns whether two keys whose hashes are equal are equal. */
+  boolean hasEqualKey(int row, Keys probeKeys, int probeRow) {
+    return keys == null
+        ? probeKeys.isSingleWord(probeRow)
+        : keys.compareRows(row, probeKeys, probeRow) == 0;
+  }
+
+  private void insertRows(long[] rowHashes, BitSet nullKeys, int firstRow) {
+    System.arraycopy(rowHashes, 0, hashes, firstRow, rowHashes.length);
+    int mask = slots.length - 1;
+    // Plain loads overlap their cache misses, which the atomic exchanges would take one by one.
+    for (int row = 0; row < rowHashes.length; row++) {
+      links[firstRow + row] = slots[(int) rowHashes[row] & mask];
+    }
+    for (int row = 0; row < rowHashes.length; row++) {
+      if (!nullKeys.get(row)) {
+        links[firstRow + row] =
+            (int) SLOTS.getAndSet(slots, (int) rowHashes[row] & mask, firstRow + row + 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.crosswind.server.engine.operator;
+
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.ColumnVector;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.Vectors;
+import io.crosswind.server.engine.key.KeyColumn;
+import io.crosswind.server.engine.runtime.BatchSizes;
+import io.crosswind.server.engine.runtime.MemoryReservation;
+import io.crosswind.server.engine.runtime.RowCollector;
+import io.crosswind.server.engine.runtime.RowSource;
+import io.crosswind.server.engine.runtime.SpoolScan;
+import io.crosswind.server.engine.runtime.StageContext;
+import io.crosswind.server.engine.window.SortedWindow;
+import io.crosswind.server.engine.window.WindowFunction;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+
+/**
+ * Appends the results of window functions. The input is partitioned by hash, and each part is
+ * sorted and evaluated by one task.
+ *
+ * @param depth the number of times that the input has already been partitioned
+ */
+public record WindowOperator(
+    StageContext context,
+    RowSource input,
+    List<KeyColumn> partitionKeys,
+    List<KeyColumn> orderKeys,
+    List<WindowFunction> functions,
+    int depth)
+    implements RowSource {
+  private static final int MAX_UNPARTITIONED_ROW_COUNT = 32_768;
+  private static final int MAX_DEPTH = 4;
+
+  @Override
+  public void produceRows(Consumer<Batch> sink) {
+    if (partitionKeys.isEmpty() || depth == MAX_DEPTH) {
+      evaluateUnpartitioned(sink);
+      return;
+    }
+    try (var collector =
+        new RowCollector(context, partitionKeys, depth, MAX_UNPARTITIONED_ROW_COUNT)) {
+      input.produceRows(collector::addBatch);
+      List<Spool> partitions = collector.finishPartitions();
+      if (partitions == null) {
+        evaluateBatches(collector.listBatches(), sink);
+        return;
+      }
+      // The largest come first, so that a partition beyond the memory fails before any output.
+      PartitionWaves.processPartitions(
+          context,
+          partitions.stream()
+              .sorted(Comparator.comparingLong(Spool::getByteCount).reversed())
+              .toList(),
+          wave ->
+              context.runTasks(
+                  wave.size(),
+                  PartitionWaves.countRows(wave),
+                  index -> evaluateRows(PartitionWaves.readPartition(wave.get(index)), sink)),
+          spool ->
+              new WindowOperator(
+                      context,
+                      new SpoolScan(context, spool),
+                      partitionKeys,
+                      orderKeys,
+                      functions,
+                      depth + 1)
+                  .produceRows(sink));
+    }
+  }
+
+  @Override
+  public long getMaxRowCount() {
+    return input.getMaxRowCount();
+  }
+
+  private void evaluateUnpartitioned(Consumer<Batch> sink) {
+    try (MemoryReservation memory = context.createReservation()) {
+      Queue<Batch> batches = new ConcurrentLinkedQueue<>();
+      input.produceRows(batch -> {
+        memory.grow(
+            RowCollector.estimateWorkingSet(batch.rowCount(), batch.getHeapByteCount()),
+            "a window partition");
+        batches.add(batch);
+      });
+      evaluateBatches(List.copyOf(batches), sink);
+    }
+  }
+
+  private void evaluateBatches(List<Batch> batches, Consumer<Batch> sink) {
+    if (!batches.isEmpty()) {
+      context.runTask(
+          batches.stream().mapToLong(Batch::rowCount).sum(),
+          () -> evaluateRows(Batch.concatenate(batches), sink));
+    }
+  }
+
+  private void evaluateRows(Batch rows, Consumer<Batch> sink) {
+    SortedWindow window = SortedWindow.sortRows(rows, partitionKeys, orderKeys);
+    List<ColumnVector> results = new ArrayList<>();
+    for (WindowFunction function : functions) {
+      context.checkProgress();
+      results.add(function.evaluate(window));
+    }
+    BatchSizes.emitRows(
+        context, window.rows().appendColumns(results), Vectors.listRows(0, rows.rowCount()), sink);
+  }
+}

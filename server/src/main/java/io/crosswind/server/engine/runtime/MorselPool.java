@@ -1,0 +1,78 @@
+package io.crosswind.server.engine.runtime;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.List;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The platform threads that compute for all stages of a node. Tasks run in the order of their
+ * deadlines, which favor the stages that have had the least CPU time. Thread-safe.
+ */
+public final class MorselPool implements AutoCloseable {
+  /** Bounds the stack of tasks that a thread has suspended in {@link #runEarlierTask}. */
+  private static final int MAX_SUSPENDED_TASK_COUNT = 4;
+
+  private final PriorityBlockingQueue<Task> tasks =
+      new PriorityBlockingQueue<>(
+          64, (first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos()));
+  private final List<PoolThread> threads;
+
+  private record Task(long deadlineNanos, @Nullable Runnable action) {}
+
+  private final class PoolThread extends Thread {
+    private int suspendedTaskCount;
+
+    PoolThread(int index) {
+      super("engine-" + index);
+      setDaemon(true);
+    }
+
+    @Override
+    public void run() {
+      for (Runnable action = takeAction(); action != null; action = takeAction()) {
+        action.run();
+      }
+    }
+  }
+
+  public MorselPool(int threadCount) {
+    threads = IntStream.range(0, threadCount).mapToObj(PoolThread::new).toList();
+    threads.forEach(Thread::start);
+  }
+
+  /** Ends the threads after the tasks that are queued. */
+  @Override
+  public void close() {
+    threads.forEach(_ -> tasks.add(new Task(System.nanoTime() + Long.MAX_VALUE / 4, null)));
+  }
+
+  int getThreadCount() {
+    return threads.size();
+  }
+
+  /** {@code action} must not throw. */
+  void submitTask(long deadlineNanos, Runnable action) {
+    tasks.add(new Task(deadlineNanos, action));
+  }
+
+  /** Lets a long task give way: runs one task that is due before {@code deadlineNanos}, if any. */
+  void runEarlierTask(long deadlineNanos) {
+    Task task = tasks.peek();
+    if (task != null
+        && task.action() != null
+        && task.deadlineNanos() - deadlineNanos < 0
+        && Thread.currentThread() instanceof PoolThread thread
+        && thread.suspendedTaskCount < MAX_SUSPENDED_TASK_COUNT
+        && tasks.remove(task)) {
+      thread.suspendedTaskCount++;
+      task.action().run();
+      thread.suspendedTaskCount--;
+    }
+  }
+
+  private @Nullable Runnable takeAction() {
+    return Uninterruptibles.takeUninterruptibly(tasks).action();
+  }
+}

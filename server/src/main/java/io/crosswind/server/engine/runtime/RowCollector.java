@@ -1,0 +1,95 @@
+package io.crosswind.server.engine.runtime;
+
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.engine.key.KeyColumn;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds an operator's input in memory, and partitions it by hash from the moment when it no longer
+ * fits. Thread-safe.
+ */
+public final class RowCollector implements AutoCloseable {
+  /** For each byte of input: the batches, their concatenation, and keys or sorted copies. */
+  private static final int WORKING_SET_FACTOR = 3;
+
+  private static final int INDEX_BYTES_PER_ROW = 32;
+
+  private final StageContext context;
+  private final List<KeyColumn> keys;
+  private final int depth;
+  private final long maxRowCount;
+  private final MemoryReservation memory;
+  private List<Batch> batches = new ArrayList<>();
+  private long rowCount;
+  private @Nullable PartitionedRows partitions;
+
+  /** More than {@code maxRowCount} rows are partitioned even if they fit. */
+  public RowCollector(StageContext context, List<KeyColumn> keys, int depth, long maxRowCount) {
+    this.context = context;
+    this.keys = keys;
+    this.depth = depth;
+    this.maxRowCount = maxRowCount;
+    memory = context.createReservation();
+  }
+
+  /** Returns the memory that joining or sorting rows of this size takes. */
+  public static long estimateWorkingSet(long rowCount, long byteCount) {
+    return WORKING_SET_FACTOR * byteCount + INDEX_BYTES_PER_ROW * rowCount;
+  }
+
+  public void addBatch(Batch batch) {
+    List<Batch> displaced;
+    PartitionedRows target;
+    synchronized (this) {
+      rowCount += batch.rowCount();
+      batches.add(batch);
+      if (partitions == null) {
+        if (rowCount <= maxRowCount
+            && memory.tryGrow(estimateWorkingSet(batch.rowCount(), batch.getHeapByteCount()))) {
+          return;
+        }
+        partitions = PartitionedRows.createForOperator(context, keys, depth);
+      }
+      target = partitions;
+      displaced = batches;
+      batches = new ArrayList<>();
+    }
+    for (Batch rows : displaced) {
+      context.checkProgress();
+      target.addBatch(rows);
+    }
+    if (displaced.size() > 1) {
+      memory.releaseAll();
+    }
+  }
+
+  /** Returns the finished partitions, or null if the rows are in {@link #listBatches}. */
+  public synchronized @Nullable List<Spool> finishPartitions() {
+    PartitionedRows finished = partitions;
+    if (finished == null) {
+      return null;
+    }
+    finished.finish();
+    return finished.listSpools();
+  }
+
+  public synchronized List<Batch> listBatches() {
+    return batches;
+  }
+
+  public synchronized long getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public synchronized void close() {
+    memory.close();
+    batches = List.of();
+    if (partitions != null) {
+      partitions.close();
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.crosswind.server.engine.runtime;
+
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+
+/** The resources of one run of a stage. Thread-safe. */
+public final class StageContext {
+  /** Up to this many rows, handing a task to another thread costs about as much as running it. */
+  private static final int MAX_INLINE_ROW_COUNT = 8_192;
+
+  /** A stage's tasks are due after the CPU time that it has had, up to this. */
+  private static final long MAX_DEFERRAL_NANOS = 200_000_000;
+
+  private static final long TIME_SLICE_NANOS = 5_000_000;
+
+  /** When the task on this thread started or last gave way. */
+  private static final ThreadLocal<long[]> SLICE_START_NANOS =
+      ThreadLocal.withInitial(() -> new long[1]);
+
+  private final MorselPool pool;
+  private final SpoolFactory spoolFactory;
+  private final String user;
+  private final CancellationToken cancellation;
+  private final WaitListener waitListener;
+  private final AtomicLong submittedRowCount = new AtomicLong();
+  private final AtomicLong attainedNanos = new AtomicLong();
+
+  /** Told by the driver when it starts and stops waiting for input. */
+  public interface WaitListener {
+    void setWaiting(boolean isWaiting);
+  }
+
+  /** The first task that fails cancels {@code cancellation}, which must belong to this run. */
+  public StageContext(
+      MorselPool pool,
+      SpoolFactory spoolFactory,
+      String user,
+      CancellationToken cancellation,
+      WaitListener waitListener) {
+    this.pool = pool;
+    this.spoolFactory = spoolFactory;
+    this.user = user;
+    this.cancellation = cancellation;
+    this.waitListener = waitListener;
+  }
+
+  public CancellationToken getCancellation() {
+    return cancellation;
+  }
+
+  public Spool createSpool() {
+    return spoolFactory.createSpool(user);
+  }
+
+  public MemoryReservation createReservation() {
+    return new MemoryReservation(spoolFactory.getOperatorBudget(user));
+  }
+
+  /**
+   * Runs {@code action} for each index below {@code count}, in parallel, on {@code rowCount} rows
+   * in all.
+   */
+  public void runTasks(int count, long rowCount, IntConsumer action) {
+    boolean isInline = isInline(rowCount);
+    try (var tasks = new TaskGroup(this, getMaxTaskCount())) {
+      for (int index = 0; index < count; index++) {
+        int taskIndex = index;
+        tasks.submitTask(isInline, () -> action.accept(taskIndex));
+      }
+      tasks.awaitTasks();
+    }
+  }
+
+  public void runTask(long rowCount, Runnable action) {
+    runTasks(1, rowCount, _ -> action.run());
+  }
+
+  /** Throws if the stage is cancelled, and gives way to other work after a time slice. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  public void checkProgress() {
+    cancellation.throwIfCancelled();
+    long[] sliceStartNanos = SLICE_START_NANOS.get();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - sliceStartNanos[0] > TIME_SLICE_NANOS) {
+      attainedNanos.addAndGet(TIME_SLICE_NANOS);
+      if (Thread.currentThread().isVirtual()) {
+        // Virtual threads are not preempted.
+        Thread.yield();
+      } else {
+        pool.runEarlierTask(
+            nowNanos + (getDeferralNanos() == MAX_DEFERRAL_NANOS ? MAX_DEFERRAL_NANOS / 2 : 0));
+      }
+      sliceStartNanos[0] = System.nanoTime();
+    }
+  }
+
+  /** Twice the threads, so that a thread need not wait for the driver between tasks. */
+  int getMaxTaskCount() {
+    return 2 * pool.getThreadCount();
+  }
+
+  WaitListener getWaitListener() {
+    return waitListener;
+  }
+
+  boolean isInline(long rowCount) {
+    return submittedRowCount.addAndGet(rowCount) <= MAX_INLINE_ROW_COUNT;
+  }
+
+  /** {@code action} must not throw. */
+  void startTask(boolean isInline, Runnable action) {
+    Runnable timedAction =
+        () -> {
+          long[] sliceStartNanos = SLICE_START_NANOS.get();
+          sliceStartNanos[0] = System.nanoTime();
+          action.run();
+          attainedNanos.addAndGet(System.nanoTime() - sliceStartNanos[0]);
+        };
+    if (isInline) {
+      timedAction.run();
+    } else {
+      pool.submitTask(System.nanoTime() + getDeferralNanos(), timedAction);
+    }
+  }
+
+  private long getDeferralNanos() {
+    return Math.min(attainedNanos.get(), MAX_DEFERRAL_NANOS);
+  }
+}

@@ -1,0 +1,82 @@
+package io.crosswind.server.engine.runtime;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+
+/** The tasks of one pipeline. Only the driver calls its methods. */
+final class TaskGroup implements AutoCloseable {
+  private final StageContext context;
+  private final int maxTaskCount;
+  private final Semaphore permits;
+  private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+
+  TaskGroup(StageContext context, int maxTaskCount) {
+    this.context = context;
+    this.maxTaskCount = maxTaskCount;
+    permits = new Semaphore(maxTaskCount);
+  }
+
+  /** Waits while {@code maxTaskCount} tasks are unfinished. Throws an earlier task's failure. */
+  void submitTask(boolean isInline, Runnable action) {
+    throwIfFailed();
+    permits.acquireUninterruptibly();
+    context.startTask(isInline, () -> runAction(action));
+  }
+
+  /** Waits for one of {@code changes}, unless a task fails first. */
+  void awaitInput(List<CompletableFuture<?>> changes) {
+    context.getWaitListener().setWaiting(true);
+    try {
+      var _ =
+          context
+              .getCancellation()
+              .await(
+                  CompletableFuture.anyOf(
+                      Stream.concat(changes.stream(), Stream.of(failure))
+                          .toArray(CompletableFuture<?>[]::new)));
+    } finally {
+      context.getWaitListener().setWaiting(false);
+      throwIfFailed();
+    }
+  }
+
+  /** Waits for all tasks, and throws the first failure. */
+  void awaitTasks() {
+    close();
+    throwIfFailed();
+  }
+
+  /** Waits for all tasks, so that none uses what its operator releases afterwards. */
+  @Override
+  public void close() {
+    permits.acquireUninterruptibly(maxTaskCount);
+    permits.release(maxTaskCount);
+  }
+
+  private void runAction(Runnable action) {
+    try {
+      if (!failure.isDone()) {
+        context.getCancellation().throwIfCancelled();
+        action.run();
+      }
+    } catch (EndOfDemand signal) {
+      failure.complete(signal);
+    } catch (RuntimeException | Error cause) {
+      QueryError error = QueryError.fromThrowable(cause);
+      failure.complete(new QueryException(error, cause));
+      context.getCancellation().cancel(error);
+    } finally {
+      permits.release();
+    }
+  }
+
+  private void throwIfFailed() {
+    if (failure.isDone()) {
+      throw failure.join();
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package io.crosswind.server.engine.window;
+
+import io.crosswind.server.batch.ColumnVector;
+
+/** A compiled window call. */
+public interface WindowFunction {
+  /** Returns the value for each row of {@code window}. */
+  ColumnVector evaluate(SortedWindow window);
+}
