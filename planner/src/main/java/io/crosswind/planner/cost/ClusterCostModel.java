@@ -19,7 +19,6 @@ public final class ClusterCostModel implements CostModel {
   /** The bytes of a message or statement apart from its rows. */
   static final double MESSAGE_BYTE_COUNT = 400;
 
-  private static final double MIN_CPU_FRACTION = 0.05;
   private static final LoadState UNKNOWN_LOAD = LoadState.of(1, 1, 30);
 
   /** Even the last rows of a statement do not arrive from a server that has left the cluster. */
@@ -77,7 +76,7 @@ public final class ClusterCostModel implements CostModel {
 
   @Override
   public double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount) {
-    double executionSeconds = getLoad(site).predictSeconds(work.idleSeconds());
+    double executionSeconds = getLoad(site).predictSeconds(work);
     if (!(site instanceof Site.Server server)) {
       return executionSeconds;
     }
@@ -139,24 +138,6 @@ public final class ClusterCostModel implements CostModel {
     return server != null
         ? server
         : new ClusterState.ServerState(site, site.server(), UNKNOWN_LOAD, UNREACHABLE_PATH);
-  }
-
-  /**
-   * Returns the factor that converts a stage's idle seconds to those of the site's typical stage,
-   * which differs in its share of I/O. The prior of a new shape covers only its CPU time.
-   */
-  double computeStorageFactor(LoadState load, long shape) {
-    double typicalFraction = load.storage().typicalFraction();
-    if (typicalFraction == 0) {
-      return 1;
-    }
-    double stageCount = 1 + load.backlog().countStages();
-    return workModel
-        .findWait(shape)
-        .map(wait ->
-            load.computeSlowdown(stageCount, wait.estimateDeviceFraction())
-                / load.computeSlowdown(stageCount))
-        .orElse(1 / Math.max(MIN_CPU_FRACTION, 1 - typicalFraction));
   }
 
   @Override

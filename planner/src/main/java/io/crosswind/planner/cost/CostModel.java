@@ -1,6 +1,7 @@
 package io.crosswind.planner.cost;
 
 import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.WorkEstimate;
@@ -30,6 +31,11 @@ public interface CostModel {
 
   /** Returns the time to run a stage at {@code site} now, with its queue and its round trips. */
   double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount);
+
+  /** Returns the time for which {@code reads} occupy the device of {@code server}; 0 if cached. */
+  default double predictReadSeconds(Site.Server server, PageReads reads) {
+    return getLoad(server).storage().disk().predictReadSeconds(reads);
+  }
 
   /** Returns how many times faster long work ends at {@code site} in {@code partCount} stages. */
   double predictSpeedup(Site site, int partCount);

@@ -1,5 +1,8 @@
 package io.crosswind.planner.cost;
 
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.WorkEstimate;
+
 /**
  * The load of a source server or a node, as a processor-sharing queue: {@code n} runnable processes
  * on {@code coreCount} cores each take {@code max(1, n / coreCount)} times their idle time.
@@ -87,7 +90,13 @@ public record LoadState(
   /** Returns the slowdown of one that spends {@code storageFraction} of its idle time on I/O. */
   public double computeSlowdown(double stageCount, double storageFraction) {
     double otherCount = Math.clamp(stageCount, 1, slotCount) - 1;
-    double processCount = backgroundProcessCount + 1 + otherCount * (1 - storage.typicalFraction());
+    // Chunks give way to other statements, except for the last one.
+    double chunkCount =
+        Math.min(
+            storage.disk().scans().runningChunkCount(),
+            Math.max(1, storage.disk().scans().maxChunkCount() - otherCount - 1));
+    double processCount =
+        backgroundProcessCount + chunkCount + 1 + otherCount * (1 - storage.typicalFraction());
     return Math.max(1, stageCount / (otherCount + 1))
         * ((1 - storageFraction) * Math.max(1, processCount / coreCount) * workFactor
             + storageFraction * storage.computeSlowdown(otherCount));
@@ -99,7 +108,55 @@ public record LoadState(
         + Math.max(1, stageCount / slotCount) * (forecast.laterSlowdown() - computeSlowdown(1));
   }
 
-  /** Returns the time of a stage that is ready now and shares the site with the backlog. */
+  LoadState withoutScans() {
+    DiskState disk = storage.disk();
+    return disk.scans().runningChunkCount() == 0
+        ? this
+        : withStorageAndForecast(
+            new StorageState(
+                storage.typicalFraction(),
+                storage.slowdown(),
+                storage.slowdownPerStage(),
+                disk.withScans(DiskState.Scans.NONE)),
+            forecast);
+  }
+
+  /** Returns the time of {@code work} on the idle site, without the reading of a chunked scan. */
+  public double computeIdleSeconds(WorkEstimate.Work work) {
+    return work.idleSeconds() + storage.disk().predictWaitSeconds(work);
+  }
+
+  /**
+   * Returns the time for which {@code work} takes a slot at once: for a chunked scan, a chunk's.
+   */
+  public double computeSlotSeconds(WorkEstimate.Work work) {
+    return work.findChunkedScan().isPresent()
+        ? Math.min(Operation.Chunking.CHUNK_SECONDS, work.idleSeconds())
+        : computeIdleSeconds(work);
+  }
+
+  /**
+   * Returns the idle seconds of a typical stage that takes as long as {@code work}, which is not
+   * chunked.
+   */
+  double computeTypicalSeconds(WorkEstimate.Work work) {
+    double idleSeconds = computeIdleSeconds(work);
+    if (idleSeconds == work.idleSeconds() && storage.typicalFraction() == 0) {
+      return idleSeconds;
+    }
+    double stageCount = 1 + backlog.countStages();
+    double storageFraction = 1 - work.idleSeconds() / Math.max(idleSeconds, Double.MIN_NORMAL);
+    return idleSeconds * computeSlowdown(stageCount, storageFraction) / computeSlowdown(stageCount);
+  }
+
+  /** Returns the time of a stage that is ready now and shares the site with all other work. */
+  public double predictSeconds(WorkEstimate.Work work) {
+    return work.findChunkedScan()
+        .map(scan -> ScanCost.estimate(this, work, scan, false).predictSeconds())
+        .orElseGet(() -> predictSeconds(computeTypicalSeconds(work)));
+  }
+
+  /** Returns the time of a typical stage that is ready now and shares the site with the backlog. */
   public double predictSeconds(double idleSeconds) {
     double sharingStageCount = 1;
     for (Backlog.Group group : backlog.groups()) {

@@ -272,19 +272,21 @@ final class PlanSimulator {
   private void executeStage(SimulatedStage simulated, Stage stage, Runnable onFinish) {
     startOutputs(simulated, stage);
     LoadState load = resources.getSite(stage.site()).load();
-    double idleSeconds =
-        simulated.work.idleSeconds() * model.computeStorageFactor(load, stage.work().shape());
     double executionStartSeconds = events.getNowSeconds();
     resources.runStage(
         stage.site(),
-        idleSeconds,
+        simulated.work,
+        simulated.progress.state() == StageProgress.State.RUNNING,
         () -> {
           double seconds = events.getNowSeconds() - executionStartSeconds;
-          simulated.queueSeconds =
-              Math.max(
-                  0,
-                  Math.min(seconds, load.predictSeconds(idleSeconds))
-                      - idleSeconds * load.computeSlowdown(1));
+          if (simulated.work.findChunkedScan().isEmpty()) {
+            double idleSeconds = load.computeTypicalSeconds(simulated.work);
+            simulated.queueSeconds =
+                Math.max(
+                    0,
+                    Math.min(seconds, load.predictSeconds(idleSeconds))
+                        - idleSeconds * load.computeSlowdown(1));
+          }
           double logDeviation =
               Math.hypot(load.logDeviation(), model.getWorkLogDeviation(stage.work().shape()));
           simulated.upperBoundSeconds =

@@ -1,15 +1,20 @@
 package io.crosswind.planner.cost;
 
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
+import java.util.List;
 
 /** Estimates what is left of a stage that has started. */
 public final class RemainingWork {
   /** The fraction of the attained work that is assumed to be left even when a stage is on time. */
   private static final double MIN_REMAINING_RATIO = 0.15;
+
+  /** The part of a scan whose measured CPU time weighs as much as the estimate. */
+  private static final double MIN_SCAN_SAMPLE_FRACTION = 0.01;
 
   private RemainingWork() {}
 
@@ -27,6 +32,9 @@ public final class RemainingWork {
    * spent between server and gateway. Until a statement ends, that time is known only from samples.
    */
   public static double getAttainedSeconds(CostModel model, Stage stage, StageProgress progress) {
+    if (progress.scan() != null) {
+      return progress.attainedSeconds();
+    }
     Site site = stage.site();
     double pathSeconds =
         progress.state() == StageProgress.State.RUNNING && site instanceof Site.Server
@@ -51,6 +59,42 @@ public final class RemainingWork {
     if (progress.state() != StageProgress.State.RUNNING && progress.executionSeconds() == 0) {
       return expected;
     }
+    StageProgress.ScanProgress scan = progress.scan();
+    if (scan != null) {
+      return extrapolateScan(expected, progress, scan.fraction());
+    }
+    WorkEstimate.Work work = extrapolateStatement(stage, progress, attainedSeconds);
+    return work.withPageReads(
+        scaleReads(expected, work.idleSeconds() / Math.max(expected.idleSeconds(), 1e-6)));
+  }
+
+  /**
+   * Matching rows may lie together, so the finished pages replace the estimate only in proportion.
+   */
+  private static WorkEstimate.Work extrapolateScan(
+      WorkEstimate.Work expected, StageProgress progress, double fraction) {
+    double remainingFraction = 1 - fraction;
+    double cpuSeconds =
+        (progress.attainedSeconds() + MIN_SCAN_SAMPLE_FRACTION * expected.idleSeconds())
+            / (fraction + MIN_SCAN_SAMPLE_FRACTION);
+    return new WorkEstimate.Work(
+        (double) progress.rowCount()
+            + remainingFraction
+                * ((double) progress.rowCount() + remainingFraction * expected.rowCount()),
+        (double) progress.byteCount()
+            + remainingFraction
+                * ((double) progress.byteCount() + remainingFraction * expected.byteCount()),
+        remainingFraction * cpuSeconds,
+        scaleReads(expected, remainingFraction));
+  }
+
+  private static List<PageReads> scaleReads(WorkEstimate.Work work, double factor) {
+    return work.pageReads().stream().map(reads -> reads.scalePages(factor)).toList();
+  }
+
+  private static WorkEstimate.Work extrapolateStatement(
+      Stage stage, StageProgress progress, double attainedSeconds) {
+    WorkEstimate.Work expected = stage.work().expected();
     double remainingSeconds = estimateIdleSeconds(expected.idleSeconds(), attainedSeconds);
     if (progress.rowCount() == 0) {
       return new WorkEstimate.Work(expected.rowCount(), expected.byteCount(), remainingSeconds);

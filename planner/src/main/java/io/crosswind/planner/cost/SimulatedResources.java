@@ -1,9 +1,12 @@
 package io.crosswind.planner.cost;
 
 import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.WorkEstimate;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,8 @@ final class SimulatedResources {
   private final EventQueue events;
   private final Map<Site, SiteResource> sites = new HashMap<>();
   private final Map<RegionPair, SharedResource> pipes = new HashMap<>();
+  private final Map<Site, SharedResource> scanDevices = new HashMap<>();
+  private final Map<Site, SharedResource> scanCores = new HashMap<>();
   private double imposedDelaySeconds;
 
   SimulatedResources(ClusterCostModel model, ExecutionProgress progress, EventQueue events) {
@@ -39,9 +44,18 @@ final class SimulatedResources {
   }
 
   /** Starts a stage on its site and charges the delay that it imposes on other queries. */
-  void runStage(Site site, double idleSeconds, Runnable onFinish) {
+  void runStage(Site site, WorkEstimate.Work work, boolean isRunning, Runnable onFinish) {
     SiteResource resource = getSite(site);
     LoadState load = resource.load();
+    PageReads scan = work.findChunkedScan().orElse(null);
+    if (scan != null) {
+      runScan(site, ScanCost.estimate(load, work, scan, isRunning), onFinish);
+      imposedDelaySeconds +=
+          SOURCE_SECOND_PRICE
+              * Math.max(work.idleSeconds(), load.storage().disk().predictReadSeconds(scan));
+      return;
+    }
+    double idleSeconds = load.computeTypicalSeconds(work);
     double unsharedSeconds = idleSeconds * load.computeSlowdown(1);
     // Under processor sharing, a stage delays the backlog by as much as the backlog delays it.
     imposedDelaySeconds +=
@@ -50,6 +64,28 @@ final class SimulatedResources {
             + unsharedSeconds
                 * (site instanceof Site.Server ? SOURCE_SECOND_PRICE : NODE_SECOND_PRICE);
     resource.processor().addTask(idleSeconds, 1, onFinish);
+  }
+
+  private void runScan(Site site, ScanCost cost, Runnable onFinish) {
+    int[] pendingCount = {2};
+    Runnable onPartFinish =
+        () -> {
+          if (--pendingCount[0] == 0) {
+            onFinish.run();
+          }
+        };
+    scanDevices
+        .computeIfAbsent(site, _ -> createScanResource(cost.competingReadSeconds()))
+        .addTask(cost.readSeconds(), 1, onPartFinish);
+    scanCores
+        .computeIfAbsent(site, _ -> createScanResource(cost.competingCpuSeconds()))
+        .addTask(cost.cpuSeconds(), 1, onPartFinish);
+  }
+
+  private SharedResource createScanResource(List<Double> competingSeconds) {
+    var resource = new SharedResource(events, taskCount -> taskCount);
+    competingSeconds.forEach(seconds -> resource.addTask(seconds, 1, () -> {}));
+    return resource;
   }
 
   SimulatedFlow createNodeFlow(
@@ -118,8 +154,11 @@ final class SimulatedResources {
     boolean hasUnstartedStage = false;
     for (ExecutionProgress.DispatchedStage dispatched : progress.stages().values()) {
       StageProgress stage = dispatched.progress();
-      if (dispatched.stage().site().equals(site) && !stage.state().isFinal()) {
-        backlog = backlog.removeStage(dispatched.stage().work().expected().idleSeconds());
+      WorkEstimate.Work work = dispatched.stage().work().expected();
+      if (dispatched.stage().site().equals(site)
+          && !stage.state().isFinal()
+          && work.findChunkedScan().isEmpty()) {
+        backlog = backlog.removeStage(load.computeIdleSeconds(work));
         waitedSeconds = Math.max(waitedSeconds, stage.queueSeconds());
         hasRunningStage |= stage.state() == StageProgress.State.RUNNING;
         hasUnstartedStage |= stage.state() != StageProgress.State.RUNNING;

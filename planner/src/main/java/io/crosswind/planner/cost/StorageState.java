@@ -8,8 +8,9 @@ package io.crosswind.planner.cost;
  * @param slowdownPerStage what each further stage in I/O wait adds to {@code slowdown}: 1 if one
  *     stage saturates the device, 0 if the device serves all in parallel
  */
-public record StorageState(double typicalFraction, double slowdown, double slowdownPerStage) {
-  public static final StorageState CACHED = new StorageState(0, 1, 0);
+public record StorageState(
+    double typicalFraction, double slowdown, double slowdownPerStage, DiskState disk) {
+  public static final StorageState CACHED = new StorageState(0, 1, 0, DiskState.UNMEASURED);
 
   /** Reads from the operating system's cache are reported as I/O wait, but use the CPU. */
   private static final double MAX_CACHED_WAIT_FRACTION = 0.3;

@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.plan.WorkEstimate;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Learns, for each stage shape, how rows, row width and idle-server seconds differ from what
@@ -22,52 +21,20 @@ public final class WorkModel {
 
   private static final double SECONDS_OFFSET = 1e-4;
 
-  private static final double MAX_WAIT_WEIGHT = 40;
-
   /**
    * What is known about one shape.
    *
    * @param sampleCount the number of samples ever taken; of two copies, the higher count is newer
-   * @param waitFraction the mean fraction of samples that found the stage in I/O wait
-   * @param waitWeight the effective number of those samples
    */
   public record ShapeEstimate(
-      long shape,
-      int sampleCount,
-      LogRegression rows,
-      LogRegression width,
-      LogRegression time,
-      float waitFraction,
-      float waitWeight) {
+      long shape, int sampleCount, LogRegression rows, LogRegression width, LogRegression time) {
     private boolean isValid() {
-      return rows.isValid()
-          && width.isValid()
-          && time.isValid()
-          && Float.isFinite(waitFraction + waitWeight);
+      return rows.isValid() && width.isValid() && time.isValid();
     }
 
     private static ShapeEstimate createEmpty(long shape) {
       return new ShapeEstimate(
-          shape, 0, LogRegression.EMPTY, LogRegression.EMPTY, LogRegression.EMPTY, 0, 0);
-    }
-  }
-
-  /** The fraction of {@code weight} samples that found a stage in I/O wait. */
-  public record WaitSample(double fraction, double weight) {
-    public static final WaitSample NONE = new WaitSample(0, 0);
-
-    /** Returns the pooled sample, in which this one counts for at most {@code maxWeight}. */
-    public WaitSample addSample(WaitSample other, double maxWeight) {
-      double totalWeight = Math.min(weight, maxWeight) + other.weight;
-      return other.weight == 0
-          ? this
-          : new WaitSample(
-              fraction + other.weight / totalWeight * (other.fraction - fraction), totalWeight);
-    }
-
-    /** Returns the fraction of time at the device. A few samples count as evidence of less. */
-    public double estimateDeviceFraction() {
-      return StorageState.toDeviceFraction(fraction * weight / (weight + 1));
+          shape, 0, LogRegression.EMPTY, LogRegression.EMPTY, LogRegression.EMPTY);
     }
   }
 
@@ -89,20 +56,14 @@ public final class WorkModel {
         rowCount,
         rowCount * computeWidth(prior) * Math.exp(estimate.width().predictLogRatio(0)),
         Math.max(
-            0,
-            Math.exp(logSeconds + estimate.time().predictLogRatio(logSeconds)) - SECONDS_OFFSET));
+            0, Math.exp(logSeconds + estimate.time().predictLogRatio(logSeconds)) - SECONDS_OFFSET),
+        prior.pageReads());
   }
 
   /** Returns the standard deviation of the logarithm of the corrected idle seconds. */
   public double getLogDeviation(long shape) {
     ShapeEstimate estimate = estimates.getIfPresent(shape);
     return (estimate == null ? LogRegression.EMPTY : estimate.time()).computeDeviation();
-  }
-
-  /** Returns the I/O wait seen in stages of {@code shape}, unless none has finished. */
-  public Optional<WaitSample> findWait(long shape) {
-    return Optional.ofNullable(estimates.getIfPresent(shape))
-        .map(estimate -> new WaitSample(estimate.waitFraction(), estimate.waitWeight()));
   }
 
   /**
@@ -112,11 +73,7 @@ public final class WorkModel {
    *     if the load was high or uncertain
    */
   public ShapeEstimate recordWork(
-      long shape,
-      WorkEstimate.Work prior,
-      WorkEstimate.Work actual,
-      double timeWeight,
-      WaitSample wait) {
+      long shape, WorkEstimate.Work prior, WorkEstimate.Work actual, double timeWeight) {
     double logRows = Math.log(prior.rowCount() + ROW_OFFSET);
     double logSeconds = Math.log(prior.idleSeconds() + SECONDS_OFFSET);
     return requireNonNull(
@@ -126,9 +83,6 @@ public final class WorkModel {
                 shape,
                 (_, stored) -> {
                   ShapeEstimate old = stored != null ? stored : ShapeEstimate.createEmpty(shape);
-                  WaitSample pooledWait =
-                      new WaitSample(old.waitFraction(), old.waitWeight())
-                          .addSample(wait, MAX_WAIT_WEIGHT);
                   return new ShapeEstimate(
                       shape,
                       old.sampleCount() + 1,
@@ -144,16 +98,8 @@ public final class WorkModel {
                           .addSample(
                               logSeconds,
                               Math.log(actual.idleSeconds() + SECONDS_OFFSET) - logSeconds,
-                              timeWeight),
-                      (float) pooledWait.fraction(),
-                      (float) pooledWait.weight());
+                              timeWeight));
                 }));
-  }
-
-  /** Learns from a finished stage whose I/O wait was not sampled. */
-  public ShapeEstimate recordWork(
-      long shape, WorkEstimate.Work prior, WorkEstimate.Work actual, double timeWeight) {
-    return recordWork(shape, prior, actual, timeWeight, WaitSample.NONE);
   }
 
   /**

@@ -2,8 +2,11 @@ package io.crosswind.planner.estimation;
 
 import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.LoadForecast;
 import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.StorageState;
 import io.crosswind.planner.estimation.Report.LinkReport;
 import io.crosswind.planner.estimation.Report.NodeReport;
 import io.crosswind.planner.estimation.Report.ServerReport;
@@ -140,6 +143,17 @@ public final class ClusterView {
   private LoadState adjustLoad(double nowSeconds, Site site, LoadState load, boolean isIgnored) {
     return isIgnored
         ? LoadState.of(load.coreCount(), load.slotCount(), 1)
+            .withStorageAndForecast(
+                new StorageState(
+                    0,
+                    1,
+                    0,
+                    load.storage()
+                        .disk()
+                        .withScans(
+                            new DiskState.Scans(
+                                List.of(), 1, load.storage().disk().scans().maxChunkCount(), 0))),
+                LoadForecast.CONSTANT)
         : reservations.addReservedWork(nowSeconds, site, load);
   }
 

@@ -1,5 +1,6 @@
 package io.crosswind.planner.estimation;
 
+import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
 
@@ -79,10 +80,35 @@ public sealed interface Report {
   private static boolean isLoadChanged(LoadState first, LoadState second) {
     return isTimeChanged(first.computeSlowdown(1), second.computeSlowdown(1), 0, 0.12)
         || first.coreCount() != second.coreCount()
+        || isTimeChanged(first.storage().slowdown(), second.storage().slowdown(), 0, 0.25)
+        || isDiskChanged(first.storage().disk(), second.storage().disk())
         || isTimeChanged(first.computeSlowdown(1, 0), second.computeSlowdown(1, 0), 0, 0.12)
         || Math.abs(first.storage().typicalFraction() - second.storage().typicalFraction()) > 0.15
         || isTimeChanged(computeExcessSeconds(first), computeExcessSeconds(second), 3, 0.5)
         || isTimeChanged(first.predictDrainSeconds(), second.predictDrainSeconds(), 0.04, 0.05);
+  }
+
+  private static boolean isDiskChanged(DiskState first, DiskState second) {
+    return isTimeChanged(first.sequentialPageSeconds(), second.sequentialPageSeconds(), 0, 0.05)
+        || isTimeChanged(first.randomPageSeconds(), second.randomPageSeconds(), 0, 0.2)
+        || isTimeChanged(first.scans().slowdown(), second.scans().slowdown(), 0, 0.1)
+        || first.scans().running().size() != second.scans().running().size()
+        || isTimeChanged(sumScanSeconds(first), sumScanSeconds(second), 1, 0.1)
+        || !first.tables().keySet().equals(second.tables().keySet())
+        || first.tables().entrySet().stream()
+            .anyMatch(
+                entry -> isCacheChanged(entry.getValue(), second.getCache(entry.getKey(), 0)));
+  }
+
+  private static boolean isCacheChanged(DiskState.TableCache first, DiskState.TableCache second) {
+    return Math.abs(first.cachedShare() - second.cachedShare()) > 0.05
+        || isTimeChanged(first.indexMissFactor(), second.indexMissFactor(), 0.02, 0.15);
+  }
+
+  private static double sumScanSeconds(DiskState disk) {
+    return disk.scans().running().stream()
+        .mapToDouble(scan -> scan.readSeconds() + scan.cpuSeconds())
+        .sum();
   }
 
   /** Returns how much longer a long stage takes than at the site's long-run average load. */

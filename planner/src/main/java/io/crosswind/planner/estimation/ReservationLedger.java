@@ -68,7 +68,7 @@ public final class ReservationLedger {
     }
     List<Backlog.Group> groups = new ArrayList<>(entries.size());
     for (Entry entry : entries) {
-      groups.add(new Backlog.Group(1, entry.stage.work().expected().idleSeconds()));
+      groups.add(new Backlog.Group(1, load.computeSlotSeconds(entry.stage.work().expected())));
     }
     return load.withBacklog(load.backlog().addBacklog(new Backlog(groups)));
   }

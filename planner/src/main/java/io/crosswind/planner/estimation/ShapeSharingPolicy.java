@@ -35,8 +35,7 @@ public final class ShapeSharingPolicy {
             >= Math.min(shared.sampleCount() / 2, MAX_UNSHARED_SAMPLE_COUNT)
         || hasMoved(shared.rows(), current.rows())
         || hasMoved(shared.width(), current.width())
-        || hasMoved(shared.time(), current.time())
-        || Math.abs(shared.waitFraction() - current.waitFraction()) > MIN_CHANGE;
+        || hasMoved(shared.time(), current.time());
   }
 
   private static boolean hasMoved(LogRegression shared, LogRegression current) {

@@ -1,6 +1,7 @@
 package io.crosswind.planner.estimation;
 
 import io.crosswind.planner.cost.Backlog;
+import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.cost.StorageState;
@@ -33,21 +34,34 @@ public final class SiteMonitor {
   private static final double MAX_UNPROVEN_SECONDS = 60;
 
   private static final double MIN_LONG_STAGE_SECONDS = 0.1;
-  private static final double SURPRISE_DEVIATION_COUNT = 2.5;
+  private static final double OUTLIER_DEVIATION_COUNT = 2.5;
   private static final double MAX_DEFERRAL_SECONDS = 2.5;
 
   /** The interval at which a gateway samples the wait event of a statement. */
   private static final double WAIT_SAMPLE_SECONDS = 0.2;
 
+  /** The wait samples that weigh as much as the predicted share of I/O. */
+  private static final double PRIOR_WAIT_SAMPLE_COUNT = 2;
+
+  /** How much the cache misses of one statement differ from the table's average. */
+  private static final double MISS_LOG_DEVIATION = 0.3;
+
   /** A stage from its dispatch to its final state. */
   public static final class TrackedStage {
     private final WorkEstimate work;
     private final LoadState dispatchLoad;
+
+    /** The expected time on the idle site, with I/O wait. */
+    private final double idleSeconds;
+
+    /** A chunked scan is no backlog: the scan schedule reports its work. */
+    private final boolean isChunked;
+
     private final long dispatchCensusChangeCount;
     private boolean isRunning;
     private boolean hasRun;
     private double weight;
-    private double storageFraction;
+    private final double storageFraction;
 
     /** While the stage runs, its exposure minus the site's. */
     private Exposure exposure = Exposure.ZERO;
@@ -59,6 +73,9 @@ public final class SiteMonitor {
       this.dispatchLoad = dispatchLoad;
       this.dispatchCensusChangeCount = dispatchCensusChangeCount;
       this.work = work;
+      isChunked = work.expected().findChunkedScan().isPresent();
+      idleSeconds = dispatchLoad.computeIdleSeconds(work.expected());
+      storageFraction = idleSeconds == 0 ? 0 : 1 - work.expected().idleSeconds() / idleSeconds;
     }
   }
 
@@ -70,6 +87,7 @@ public final class SiteMonitor {
    */
   private record Sample(
       WorkEstimate work,
+      double expectedSeconds,
       StageProgress progress,
       Exposure exposure,
       double storageFraction,
@@ -122,6 +140,12 @@ public final class SiteMonitor {
     roundTripSeconds = seconds;
   }
 
+  /** Sets what the server's gateway has measured of its device, and its running scans. */
+  public void setDisk(double nowSeconds, DiskState disk) {
+    advanceClock(nowSeconds);
+    storage.setDisk(disk);
+  }
+
   public TrackedStage addStage(double nowSeconds, WorkEstimate work) {
     // The site's running sums would never recover from one value that is not finite.
     var stage =
@@ -143,15 +167,16 @@ public final class SiteMonitor {
     }
     advanceClock(nowSeconds);
     if (isRunning && !stage.isRunning) {
-      double idleSeconds = stage.work.expected().idleSeconds() + 1e-6;
-      stage.weight = idleSeconds / (idleSeconds + roundTripSeconds);
+      double idleSeconds = stage.idleSeconds + 1e-6;
+      stage.weight = stage.isChunked ? 0 : idleSeconds / (idleSeconds + roundTripSeconds);
       prober.recordUse(nowSeconds);
       runningCount++;
       runningWeight += stage.weight;
       stage.hasRun = true;
       stage.exposure = stage.exposure.addScaled(exposure, -1);
-      stage.storageFraction =
-          estimateStorageFraction(nowSeconds, stage.work.shape(), WorkModel.WaitSample.NONE);
+      if (!stage.isChunked) {
+        storage.recordStart(idleSeconds, stage.storageFraction);
+      }
       if (load.mayHaveMoreCores(runningWeight)) {
         prober.requestGapProbe();
       }
@@ -167,13 +192,12 @@ public final class SiteMonitor {
       case FINISHED -> {
         stages.remove(stage);
         if (stage.hasRun) {
-          WorkModel.WaitSample wait = toWaitSample(progress);
-          storage.recordWait(wait);
-          double storageFraction = estimateStorageFraction(nowSeconds, stage.work.shape(), wait);
+          double storageFraction = estimateStorageFraction(stage, progress);
           addSample(
               nowSeconds,
               new Sample(
                   stage.work,
+                  stage.idleSeconds,
                   progress,
                   stage.exposure,
                   storageFraction,
@@ -255,16 +279,19 @@ public final class SiteMonitor {
         stages.stream()
             .anyMatch(stage ->
                 stage.isRunning
-                    && Math.max(stage.work.expected().idleSeconds(), getAttainedService(stage))
+                    && Math.max(stage.idleSeconds, getAttainedService(stage))
                         > MIN_LONG_STAGE_SECONDS));
     for (TrackedStage stage : stages) {
       if (stage.isRunning
+          && !stage.isChunked
           && !stage.isReportedOverdue
-          && getAttainedService(stage)
-              > 0.05 + roundTripSeconds + 2 * stage.work.expected().idleSeconds()) {
+          && getAttainedService(stage) > 0.05 + roundTripSeconds + 2 * stage.idleSeconds) {
         stage.isReportedOverdue = true;
         prober.requestGapProbe();
       }
+    }
+    if (load.mayHaveMoreCores(storage.getDisk().scans().runningChunkCount())) {
+      prober.requestGapProbe();
     }
     while (!deferredSamples.isEmpty()
         && nowSeconds - deferredSamples.getFirst().finishSeconds() > MAX_DEFERRAL_SECONDS) {
@@ -276,13 +303,14 @@ public final class SiteMonitor {
     advanceClock(nowSeconds);
     List<Backlog.Group> groups = new ArrayList<>(stages.size());
     for (TrackedStage stage : stages) {
+      if (stage.isChunked) {
+        continue;
+      }
       groups.add(
           new Backlog.Group(
               1,
               RemainingWork.estimateIdleSeconds(
-                  Math.min(
-                      stage.work.expected().idleSeconds(),
-                      MAX_UNPROVEN_SECONDS + 2 * getAttainedService(stage)),
+                  Math.min(stage.idleSeconds, MAX_UNPROVEN_SECONDS + 2 * getAttainedService(stage)),
                   getAttainedService(stage))));
     }
     return getCurrentLoad(nowSeconds, slotCount).withBacklog(Backlog.mergeGroups(groups));
@@ -305,23 +333,28 @@ public final class SiteMonitor {
         : Double.POSITIVE_INFINITY;
   }
 
-  private double estimateStorageFraction(double nowSeconds, long shape, WorkModel.WaitSample wait) {
-    return storage.getState(nowSeconds).typicalFraction() == 0
-        ? 0
-        : workModel
-            .findWait(shape)
-            .orElse(WorkModel.WaitSample.NONE)
-            .addSample(wait, Double.POSITIVE_INFINITY)
-            .estimateDeviceFraction();
+  /** Combines the predicted share of I/O with the sampled one. */
+  private static double estimateStorageFraction(TrackedStage stage, StageProgress progress) {
+    double serverSeconds = computeServerSeconds(progress);
+    double sampleCount = serverSeconds / WAIT_SAMPLE_SECONDS - 0.5;
+    if (stage.storageFraction == 0 || stage.isChunked || sampleCount <= 0) {
+      return stage.storageFraction;
+    }
+    double sampledFraction =
+        StorageState.toDeviceFraction(Math.min(1, progress.storageSeconds() / serverSeconds));
+    return stage.storageFraction
+        + sampleCount
+            / (sampleCount + PRIOR_WAIT_SAMPLE_COUNT)
+            * (sampledFraction - stage.storageFraction);
   }
 
-  private static WorkModel.WaitSample toWaitSample(StageProgress progress) {
-    double serverSeconds = computeServerSeconds(progress);
-    return serverSeconds < WAIT_SAMPLE_SECONDS / 2
-        ? WorkModel.WaitSample.NONE
-        : new WorkModel.WaitSample(
-            Math.min(1, progress.storageSeconds() / serverSeconds),
-            serverSeconds / WAIT_SAMPLE_SECONDS - 0.5);
+  /** Returns the CPU time that the stage has received, in idle seconds. */
+  public double getAttainedCpuSeconds(TrackedStage stage, StageProgress progress) {
+    StageProgress.ScanProgress scan = progress.scan();
+    Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
+    return scan == null
+        ? getAttainedService(stage) * (1 - stage.storageFraction)
+        : scan.busySeconds() / attained.computeSlowdown(0);
   }
 
   /** Returns the idle seconds of work that the stage has received, as of the last update. */
@@ -330,15 +363,28 @@ public final class SiteMonitor {
     return attained.seconds() / attained.computeSlowdown(stage.storageFraction);
   }
 
+  private static double computeChunkSlowdown(LoadState state) {
+    return state.workFactor()
+        * Math.max(
+            1,
+            (state.backgroundProcessCount()
+                    + Math.max(1, state.storage().disk().scans().runningChunkCount()))
+                / state.coreCount());
+  }
+
   private void advanceClock(double nowSeconds) {
     if (runningCount > 0) {
       double seconds = nowSeconds - updateSeconds;
-      runningStageSeconds += runningWeight * seconds;
+      runningStageSeconds +=
+          (runningWeight + storage.getDisk().scans().runningChunkCount()) * seconds;
       LoadState state = getCurrentLoad(nowSeconds, runningCount);
       var rates =
           new Exposure(
               1,
-              1 / state.computeSlowdown(runningWeight, 0),
+              1
+                  / (runningWeight == 0
+                      ? computeChunkSlowdown(state)
+                      : state.computeSlowdown(runningWeight, 0)),
               1 / state.computeSlowdown(runningWeight, 1),
               Math.max(0, runningWeight - 1),
               storage.getSessionCount());
@@ -347,11 +393,11 @@ public final class SiteMonitor {
     updateSeconds = nowSeconds;
   }
 
-  /** A surprising time is either new load or a wrong estimate of work. A probe tells which. */
+  /** An unexpected time is either new load or a wrong estimate of work. A probe tells which. */
   private void addSample(double nowSeconds, Sample sample) {
     double deviation = computeDeviation(sample);
     // Probes have followed the load during a long stage, and its query may be repeated at once.
-    if (Math.abs(computeLogRatio(sample)) > SURPRISE_DEVIATION_COUNT * deviation
+    if (Math.abs(computeLogRatio(sample)) > OUTLIER_DEVIATION_COUNT * deviation
         && sample.exposure().seconds() < MAX_DEFERRAL_SECONDS) {
       prober.requestGapProbe();
       deferredSamples.add(sample);
@@ -365,17 +411,26 @@ public final class SiteMonitor {
       return;
     }
     if (isTimeReliable
-        && sample.work().expected().idleSeconds() > 3 * TIMING_NOISE_SECONDS
+        && sample.expectedSeconds() > 3 * TIMING_NOISE_SECONDS
         && computeDeviation(sample) < MAX_LOAD_SAMPLE_DEVIATION) {
       recordResidual(nowSeconds, sample);
     }
     double slowdown = Math.min(sample.computeSlowdown(), sample.maxExternalSlowdown());
+    double idleSeconds = computeServerSeconds(sample.progress()) / slowdown;
+    if (isTimeReliable && sample.storageFraction() > 0) {
+      // Beside other reads, the error is more likely that of the assumed contention.
+      double contention = Math.max(1 + sample.exposure().computeOtherStageCount(), slowdown);
+      storage.recordWait(
+          sample.work().expected(),
+          idleSeconds * sample.storageFraction(),
+          1 / (contention * contention));
+    }
     var actual =
         new WorkEstimate.Work(
             (double) sample.progress().rowCount(),
             (double) sample.progress().byteCount(),
             isTimeReliable
-                ? computeServerSeconds(sample.progress()) / slowdown
+                ? idleSeconds * (1 - sample.storageFraction())
                 : sample.work().expected().idleSeconds());
     // The share of our other stages is known better than that of the server's own traffic.
     double timeWeight =
@@ -386,12 +441,7 @@ public final class SiteMonitor {
                     / Math.max(1, sample.computeSlowdown()))
             : 0.01;
     onWorkLearned.accept(
-        workModel.recordWork(
-            sample.work().shape(),
-            sample.work().prior(),
-            actual,
-            timeWeight,
-            toWaitSample(sample.progress())));
+        workModel.recordWork(sample.work().shape(), sample.work().prior(), actual, timeWeight));
   }
 
   /** Attributes a stage's unexplained time to the resource at which it spent most of its time. */
@@ -413,13 +463,16 @@ public final class SiteMonitor {
   }
 
   private static double computeServerSeconds(StageProgress progress) {
-    return Math.max(0, progress.executionSeconds() - progress.networkSeconds());
+    StageProgress.ScanProgress scan = progress.scan();
+    return scan != null
+        ? scan.busySeconds()
+        : Math.max(0, progress.executionSeconds() - progress.networkSeconds());
   }
 
   private static double computeLogRatio(Sample sample) {
     return Math.log(
         (computeServerSeconds(sample.progress()) / sample.computeSlowdown() + TIMING_NOISE_SECONDS)
-            / (sample.work().expected().idleSeconds() + TIMING_NOISE_SECONDS));
+            / (sample.expectedSeconds() + TIMING_NOISE_SECONDS));
   }
 
   /** A stage whose row count was unexpected says little about load. */
@@ -427,8 +480,11 @@ public final class SiteMonitor {
     WorkEstimate.Work expected = sample.work().expected();
     double rowLogRatio =
         Math.log(((double) sample.progress().rowCount() + 10) / (expected.rowCount() + 10));
+    double workDeviation =
+        (1 - sample.storageFraction()) * workModel.getLogDeviation(sample.work().shape())
+            + sample.storageFraction() * MISS_LOG_DEVIATION;
     return 0.1
-        + Math.hypot(workModel.getLogDeviation(sample.work().shape()), rowLogRatio)
-        + TIMING_NOISE_SECONDS / (expected.idleSeconds() + TIMING_NOISE_SECONDS);
+        + Math.hypot(workDeviation, rowLogRatio)
+        + TIMING_NOISE_SECONDS / (sample.expectedSeconds() + TIMING_NOISE_SECONDS);
   }
 }

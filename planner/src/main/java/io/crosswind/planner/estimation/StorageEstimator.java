@@ -1,10 +1,19 @@
 package io.crosswind.planner.estimation;
 
+import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.StorageState;
-import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.TableName;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 
 /**
- * Estimates the load of one server's storage, which a read-only role cannot probe.
+ * Estimates the load of one server's storage, and how often index reads of each table miss the
+ * cache.
  *
  * <p>Beside {@code n} of our stages in I/O wait and {@code u} busy sessions that CPU contention
  * does not account for, I/O is {@code 1 + a * n + b * u + r} times slower. Finished stages fit
@@ -23,12 +32,28 @@ final class StorageEstimator {
   private static final double MIN_RESIDUAL = 0.6;
 
   private static final double RESIDUAL_HALF_LIFE_SECONDS = 15;
-  private static final double MAX_WAIT_WEIGHT = 100;
+
+  /** The work over which the typical share of I/O is averaged. */
+  private static final double MAX_TYPICAL_SECONDS = 10;
+
+  /** The statements over which a table's misses are averaged. */
+  private static final double MAX_MISS_SAMPLE_COUNT = 12;
+
+  private static final double MIN_MISS_FACTOR = 0.01;
+  private static final double MAX_MISS_FACTOR = 4;
+  private static final int MAX_TABLE_COUNT = 64;
 
   /** Sessions that stay busy for this long, such as open transactions, stop counting as load. */
   private static final double BASELINE_SECONDS = 1200;
 
-  private WorkModel.WaitSample wait = WorkModel.WaitSample.NONE;
+  /** Sums over recent statements on one table of their I/O time and of that for uniform reads. */
+  private record MissSample(double actualSeconds, double uniformSeconds, double count) {}
+
+  private final SequencedMap<TableName, MissSample> missesByTable = new LinkedHashMap<>();
+  private DiskState measuredDisk = DiskState.UNMEASURED;
+  private DiskState disk = measuredDisk;
+  private double typicalFraction;
+  private double typicalSeconds;
   private double slowdownPerStage = 0.7;
   private double slowdownPerSession = 0.7;
   private double residual;
@@ -51,8 +76,61 @@ final class StorageEstimator {
     detectChange(nowSeconds);
   }
 
-  void recordWait(WorkModel.WaitSample sample) {
-    wait = wait.addSample(sample, MAX_WAIT_WEIGHT);
+  void setDisk(DiskState newDisk) {
+    measuredDisk = newDisk;
+    Map<TableName, DiskState.TableCache> tables = new HashMap<>(newDisk.tables());
+    missesByTable.forEach((table, misses) ->
+        tables.put(
+            table,
+            new DiskState.TableCache(
+                newDisk.getCache(table, Long.MAX_VALUE).cachedShare(),
+                (float)
+                    Math.clamp(
+                        misses.actualSeconds() / misses.uniformSeconds(),
+                        MIN_MISS_FACTOR,
+                        MAX_MISS_FACTOR))));
+    disk = newDisk.withTables(tables);
+  }
+
+  DiskState getDisk() {
+    return disk;
+  }
+
+  /** Records that a stage has started which spends {@code storageFraction} of its time on I/O. */
+  void recordStart(double idleSeconds, double storageFraction) {
+    typicalSeconds = Math.min(MAX_TYPICAL_SECONDS, typicalSeconds) + idleSeconds;
+    typicalFraction += idleSeconds / typicalSeconds * (storageFraction - typicalFraction);
+  }
+
+  /**
+   * Divides the idle seconds for which a stage has waited for the device among the tables that it
+   * read through an index, in proportion to the prediction. The ratio of sums weighs long
+   * statements most, whose times say most about the device.
+   */
+  void recordWait(WorkEstimate.Work work, double waitSeconds, double weight) {
+    double predictedSeconds = disk.predictWaitSeconds(work);
+    for (PageReads reads : work.pageReads()) {
+      double uniformSeconds = measuredDisk.predictReadSeconds(reads);
+      if (reads.access() == PageReads.Access.INDEX && uniformSeconds > 0) {
+        MissSample old =
+            Objects.requireNonNullElse(
+                missesByTable.remove(reads.table()),
+                new MissSample(uniformSeconds / 2, uniformSeconds / 2, 0.5));
+        double decay = Math.min(1, MAX_MISS_SAMPLE_COUNT / (old.count() + weight));
+        missesByTable.put(
+            reads.table(),
+            new MissSample(
+                decay
+                    * (old.actualSeconds()
+                        + weight * waitSeconds * disk.predictReadSeconds(reads) / predictedSeconds),
+                decay * (old.uniformSeconds() + weight * uniformSeconds),
+                decay * (old.count() + weight)));
+      }
+    }
+    while (missesByTable.size() > MAX_TABLE_COUNT) {
+      missesByTable.pollFirstEntry();
+    }
+    setDisk(measuredDisk);
   }
 
   /**
@@ -93,17 +171,14 @@ final class StorageEstimator {
   }
 
   StorageState getState(double nowSeconds) {
-    double fraction = wait.estimateDeviceFraction();
-    if (fraction == 0) {
-      return StorageState.CACHED;
-    }
     double currentResidual = decayResidual(nowSeconds);
     return new StorageState(
-        fraction,
+        typicalFraction,
         1
             + slowdownPerSession * sessionCount
             + (currentResidual < MIN_RESIDUAL ? 0 : currentResidual),
-        slowdownPerStage);
+        slowdownPerStage,
+        disk);
   }
 
   double getSessionCount() {
@@ -115,7 +190,7 @@ final class StorageEstimator {
   }
 
   private void detectChange(double nowSeconds) {
-    double slowdown = getState(nowSeconds).slowdown();
+    double slowdown = typicalFraction == 0 ? 1 : getState(nowSeconds).slowdown();
     if (Math.abs(Math.log(slowdown / settledSlowdown)) > Math.log(1.8)) {
       settledSlowdown = slowdown;
       changeCount++;

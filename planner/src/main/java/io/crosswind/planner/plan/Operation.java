@@ -20,12 +20,17 @@ public sealed interface Operation {
    *     -1. The results for the parts together are the result for the whole, for about the same
    *     work.
    * @param keyPart the part of {@code splittableInput} that the statement gets; null for all of it
+   * @param chunking null if one statement does all the work
    */
   record SourceSql(
-      String sql, List<TableName> tables, int splittableInput, @Nullable KeyPart keyPart)
+      String sql,
+      List<TableName> tables,
+      int splittableInput,
+      @Nullable KeyPart keyPart,
+      @Nullable Chunking chunking)
       implements Operation {
     public SourceSql(String sql, List<TableName> tables, int splittableInput) {
-      this(sql, tables, splittableInput, null);
+      this(sql, tables, splittableInput, null, null);
     }
 
     public SourceSql(String sql, List<TableName> tables) {
@@ -33,7 +38,43 @@ public sealed interface Operation {
     }
 
     public SourceSql withKeyPart(KeyPart part) {
-      return new SourceSql(sql, tables, splittableInput, part);
+      return new SourceSql(sql, tables, splittableInput, part, chunking);
+    }
+
+    public SourceSql withChunking(Chunking newChunking) {
+      return new SourceSql(sql, tables, -1, null, newChunking);
+    }
+  }
+
+  /**
+   * Lets the gateway run a statement once for each range of one table's rows, in one snapshot. The
+   * ranges partition all row addresses, whatever the statistics say. The stage's output is the
+   * UNION ALL of the results, in any order.
+   *
+   * <p>The statement takes a range as the two parameters after those of its inputs; see {@link
+   * #formatCondition}.
+   *
+   * @param table a heap, by its name at the source
+   * @param maxChunkCount bounds the work that each chunk repeats, such as hashing keys or returning
+   *     groups. A chunk never exceeds {@link #MAX_CHUNK_PAGE_COUNT}, though.
+   * @param fixedBoundaries row addresses at which a random plan splits even the smallest table;
+   *     otherwise empty
+   */
+  record Chunking(
+      TableName table, long pageCount, int maxChunkCount, List<String> fixedBoundaries) {
+    /** The CPU time of a chunk that the gateway aims for. */
+    public static final double CHUNK_SECONDS = 0.25;
+
+    /** 256 MiB, which must stay cached until every scan of the table has used it. */
+    public static final long MAX_CHUNK_PAGE_COUNT = 32_768;
+
+    /**
+     * Returns the conjunct on {@code quotedAlias}, if the inputs have {@code parameterCount}
+     * columns.
+     */
+    public static String formatCondition(String quotedAlias, int parameterCount) {
+      return "(%1$s.ctid >= $%2$d::pg_catalog.tid AND %1$s.ctid < $%3$d::pg_catalog.tid)"
+          .formatted(quotedAlias, parameterCount + 1, parameterCount + 2);
     }
   }
 

@@ -4,7 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.List;
 
-/** One unit of execution, retry and reuse. A chunk of a large scan is a stage of its own. */
+/** One unit of execution, retry and reuse. */
 public record Stage(
     long id,
     Site site,

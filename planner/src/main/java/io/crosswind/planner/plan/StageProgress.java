@@ -1,5 +1,7 @@
 package io.crosswind.planner.plan;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a stage has done so far. Each duration is measured on the clock of the stage's node.
  *
@@ -10,6 +12,7 @@ package io.crosswind.planner.plan;
  * @param networkSeconds the part of {@code executionSeconds} spent between gateway and server
  * @param storageSeconds the part of {@code executionSeconds} in which the server waited for I/O
  * @param attainedSeconds the service received so far, in idle seconds under the load model
+ * @param scan null unless the stage is a chunked scan that has started
  */
 public record StageProgress(
     State state,
@@ -20,7 +23,16 @@ public record StageProgress(
     double executionSeconds,
     double networkSeconds,
     double storageSeconds,
-    double attainedSeconds) {
+    double attainedSeconds,
+    @Nullable ScanProgress scan) {
+  /**
+   * The chunks of a scan that have finished.
+   *
+   * @param fraction their share of the table's pages
+   * @param busySeconds the sum of their times at the server
+   */
+  public record ScanProgress(double fraction, double busySeconds) {}
+
   public static final StageProgress DISPATCHED = new StageProgress(State.WAITING, 0, 0, 0, 0, 0, 0);
 
   /** Creates the progress of a stage at an idle site without I/O wait. */
@@ -41,7 +53,8 @@ public record StageProgress(
         executionSeconds,
         networkSeconds,
         0,
-        executionSeconds);
+        executionSeconds,
+        null);
   }
 
   public StageProgress withAttainedSeconds(double seconds) {
@@ -54,7 +67,8 @@ public record StageProgress(
         executionSeconds,
         networkSeconds,
         storageSeconds,
-        seconds);
+        seconds,
+        scan);
   }
 
   /** {@code WAITING} is for inputs and {@code QUEUED} is for a slot. */

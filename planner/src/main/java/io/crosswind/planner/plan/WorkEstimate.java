@@ -1,5 +1,8 @@
 package io.crosswind.planner.plan;
 
+import java.util.List;
+import java.util.Optional;
+
 /**
  * The expected output and work of a stage, independent of load and links.
  *
@@ -21,7 +24,23 @@ public record WorkEstimate(long shape, long logicalKey, Work prior, Work expecte
    * An amount of work.
    *
    * @param byteCount the size of the output as uncompressed text
-   * @param idleSeconds the execution time on an idle server
+   * @param idleSeconds the CPU time: the execution time on one idle core, with all pages cached
+   * @param pageReads one entry for each time that a source stage reads a table
    */
-  public record Work(double rowCount, double byteCount, double idleSeconds) {}
+  public record Work(
+      double rowCount, double byteCount, double idleSeconds, List<PageReads> pageReads) {
+    public Work(double rowCount, double byteCount, double idleSeconds) {
+      this(rowCount, byteCount, idleSeconds, List.of());
+    }
+
+    public Work withPageReads(List<PageReads> newPageReads) {
+      return new Work(rowCount, byteCount, idleSeconds, newPageReads);
+    }
+
+    public Optional<PageReads> findChunkedScan() {
+      return pageReads.stream()
+          .filter(reads -> reads.access() == PageReads.Access.CHUNKED_SCAN)
+          .findFirst();
+    }
+  }
 }

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.within;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlanSimulatorTest {
   private static final Site.Server EU_SERVER = new Site.Server("orders", "orders", "eu", 0);
@@ -54,12 +58,39 @@ class PlanSimulatorTest {
     assertThat(predictSeconds(createScan(0, 100, 10))).isCloseTo(16.1, within(0.1));
   }
 
-  @Test
-  void addsStorageTimeToPriorOfNewShape() {
-    LoadState load =
-        IDLE.withStorageAndForecast(new StorageState(0.8, 1, 1), LoadForecast.CONSTANT);
-    cluster.addServer(EU_SERVER, "eu", load, LAN);
-    assertThat(predictSeconds(createScan(0, 100, 0.2))).isCloseTo(1.1, within(0.01));
+  @ParameterizedTest
+  @CsvSource({
+    "INDEX, 0, other, 12",
+    "INDEX, 1, other, 2",
+    "SCAN, 0, other, 10",
+    "CHUNKED_SCAN, 0, t, 10",
+    "CHUNKED_SCAN, 0, other, 14",
+    "CHUNKED_SCAN, 1, t, 1"
+  })
+  void pricesPagesAndChargesASharedScanOnce(
+      PageReads.Access access, float cachedShare, String scannedTable, double expectedSeconds) {
+    var running = new DiskState.RunningScan(new TableName("public", scannedTable), 4, 0);
+    var disk =
+        new DiskState(
+            1e-4,
+            1e-3,
+            Map.of(),
+            new DiskState.TableCache(cachedShare, 1),
+            new DiskState.Scans(List.of(running, running), 1, 3, 0));
+    cluster.addServer(
+        EU_SERVER,
+        "eu",
+        LoadState.of(2, 6, 1)
+            .withStorageAndForecast(new StorageState(0, 1, 1, disk), LoadForecast.CONSTANT),
+        LAN);
+    var work =
+        new WorkEstimate.Work(
+            10,
+            100,
+            2,
+            List.of(new PageReads(new TableName("public", "t"), 100_000, access, 100_000, 0)));
+    assertThat(predictSeconds(createScan(0, 100, 0).withWork(new WorkEstimate(1, 0, work, work))))
+        .isCloseTo(expectedSeconds + 0.1, within(0.01));
   }
 
   @Test

@@ -61,7 +61,7 @@ class WorkModelTest {
     }
     model.recordWork(SHAPE, createWork(1e4), createWork(1e4), 0);
     var invalid = new LogRegression(1, 0, 0, Float.NaN, 0, 0, 0);
-    model.mergeEstimate(new WorkModel.ShapeEstimate(SHAPE, 1000, invalid, invalid, invalid, 0, 0));
+    model.mergeEstimate(new WorkModel.ShapeEstimate(SHAPE, 1000, invalid, invalid, invalid));
     assertThat(model.correctWork(SHAPE, createWork(1e4)).idleSeconds())
         .isCloseTo(0.1, withinPercentage(1));
   }

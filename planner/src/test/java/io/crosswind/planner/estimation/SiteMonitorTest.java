@@ -3,11 +3,15 @@ package io.crosswind.planner.estimation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.TableName;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,12 +23,25 @@ class SiteMonitorTest {
   private static final long SHAPE = 7;
   private static final WorkEstimate.Work PRIOR = new WorkEstimate.Work(100, 1000, 0.1);
 
+  private static final TableName TABLE = new TableName("public", "t");
+
+  /** 0.2 s of CPU time and 1.8 s of reading. */
+  private static final WorkEstimate.Work IO_BOUND_PRIOR =
+      new WorkEstimate.Work(
+          100,
+          1000,
+          0.2,
+          List.of(new PageReads(TABLE, 1_000_000, PageReads.Access.INDEX, 0, 1800)));
+
   private final WorkModel workModel = new WorkModel();
   private final SiteMonitor site = new SiteMonitor(1, workModel, _ -> {});
   private double nowSeconds;
 
   @BeforeEach
   void probeIdleServer() {
+    site.setDisk(
+        0,
+        new DiskState(1e-5, 1e-3, Map.of(), new DiskState.TableCache(0, 1), DiskState.Scans.NONE));
     recordProbes(1, 0, 3);
   }
 
@@ -57,8 +74,9 @@ class SiteMonitorTest {
     for (int index = 0; index < 10; index++) {
       runStage(new WorkEstimate(SHAPE, 0, PRIOR, PRIOR).withoutLearning(), 0.15, 0);
     }
-    assertThat(workModel.findWait(SHAPE)).isEmpty();
-    assertThat(workModel.findWait(WorkEstimate.UNLEARNED_SHAPE)).isEmpty();
+    assertThat(workModel.listEstimates()).noneMatch(estimate -> estimate.shape() == SHAPE);
+    assertThat(workModel.listEstimates())
+        .noneMatch(estimate -> estimate.shape() == WorkEstimate.UNLEARNED_SHAPE);
   }
 
   @Test
@@ -119,13 +137,22 @@ class SiteMonitorTest {
   }
 
   @Test
+  void appliesTheCacheMissesOfOneShapeToEveryOtherOnTheTable() {
+    runIoBoundStages(1, 0.6, 20);
+    var untried =
+        new WorkEstimate.Work(
+            1, 1, 0, List.of(new PageReads(TABLE, 1_000_000, PageReads.Access.INDEX, 0, 18_000)));
+    assertThat(getLoad().predictSeconds(untried)).isCloseTo(5, withinPercentage(25));
+  }
+
+  @Test
   void doesNotApplyCpuContentionToStorageWait() {
     runIoBoundStages(1, 2, 10);
     recordProbes(4, 0, 3);
     runIoBoundStages(1, 2.6, 10);
     assertThat(getLoad().computeSlowdown(1)).isCloseTo(1.3, withinPercentage(15));
     assertThat(getLoad().computeSlowdown(1, 0)).isCloseTo(4, withinPercentage(10));
-    assertThat(getExpectedSeconds()).isCloseTo(2, withinPercentage(10));
+    assertThat(getIoBoundSeconds()).isCloseTo(2, withinPercentage(10));
   }
 
   @ParameterizedTest
@@ -137,7 +164,7 @@ class SiteMonitorTest {
       runIoBoundStages(1, 2, 1);
     }
     assertThat(getLoad().computeSlowdown(4)).isCloseTo(expectedSlowdown, withinPercentage(25));
-    assertThat(getExpectedSeconds()).isCloseTo(2, withinPercentage(20));
+    assertThat(getIoBoundSeconds()).isCloseTo(2, withinPercentage(20));
   }
 
   @Test
@@ -153,7 +180,7 @@ class SiteMonitorTest {
     assertThat(site.getSlowdown(nowSeconds)).isCloseTo(4, withinPercentage(20));
     assertThat(site.getChangeCount()).isGreaterThan(changeCount);
     assertThat(getLoad().computeSlowdown(1, 0)).isCloseTo(1, withinPercentage(10));
-    assertThat(getExpectedSeconds()).isCloseTo(2, withinPercentage(20));
+    assertThat(getIoBoundSeconds()).isCloseTo(2, withinPercentage(20));
   }
 
   @Test
@@ -291,7 +318,8 @@ class SiteMonitorTest {
   /** Runs rounds of {@code stageCount} concurrent stages that are in I/O wait 90% of the time. */
   private void runIoBoundStages(int stageCount, double seconds, int roundCount) {
     for (int round = 0; round < roundCount; round++) {
-      var work = new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR));
+      var work =
+          new WorkEstimate(SHAPE, 0, IO_BOUND_PRIOR, workModel.correctWork(SHAPE, IO_BOUND_PRIOR));
       List<SiteMonitor.TrackedStage> stages =
           Stream.generate(() -> site.addStage(nowSeconds, work)).limit(stageCount).toList();
       stages.forEach(stage ->
@@ -300,7 +328,7 @@ class SiteMonitorTest {
       nowSeconds += seconds;
       var finished =
           new StageProgress(
-              StageProgress.State.FINISHED, 100, 1000, 0, 0, seconds, 0, 0.9 * seconds, 0);
+              StageProgress.State.FINISHED, 100, 1000, 0, 0, seconds, 0, 0.9 * seconds, 0, null);
       stages.forEach(stage -> site.recordProgress(nowSeconds, stage, finished));
       nowSeconds += 3;
       site.checkStages(nowSeconds);
@@ -327,6 +355,10 @@ class SiteMonitorTest {
   private static StageProgress createProgress(
       StageProgress.State state, double executionSeconds, double networkSeconds) {
     return new StageProgress(state, 100, 1000, 0, 0, executionSeconds, networkSeconds);
+  }
+
+  private double getIoBoundSeconds() {
+    return getLoad().computeIdleSeconds(workModel.correctWork(SHAPE, IO_BOUND_PRIOR));
   }
 
   private double getExpectedSeconds() {

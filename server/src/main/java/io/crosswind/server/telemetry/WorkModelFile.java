@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps the work model across restarts. A lost or damaged file only means learning again. */
 final class WorkModelFile {
   private static final Logger LOG = LoggerFactory.getLogger(WorkModelFile.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   record Contents(int formatVersion, List<WorkModel.ShapeEstimate> estimates) {}
 

@@ -2,7 +2,6 @@ package io.crosswind.server.telemetry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosswind.planner.cost.LogRegression;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.server.exchange.RecordCodec;
@@ -45,17 +44,15 @@ class WorkModelFileTest {
   }
 
   @Test
-  void opensFileWhoseShapesHaveNoWaitSamples() throws IOException {
+  void discardsFileWhoseTimesIncludeStorageWait() throws IOException {
     Path path = directory.resolve("work-model.gz");
     var stored = new FirstRegression(3, 1, 2, 0, 0, 0);
-    var regression = new LogRegression(3, 1, 2, 0, 0, 0, 0);
+
     var contents = new FirstContents(1, List.of(new FirstEstimate(7, 3, stored, stored, stored)));
     try (var output = new GZIPOutputStream(Files.newOutputStream(path))) {
       output.write(RecordCodec.encodeValue(FirstContents.class, contents));
     }
-    assertThat(loadModel(path).listEstimates())
-        .containsExactly(
-            new WorkModel.ShapeEstimate(7, 3, regression, regression, regression, 0, 0));
+    assertThat(loadModel(path).listEstimates()).isEmpty();
   }
 
   private static WorkModel loadModel(Path path) {

@@ -117,7 +117,8 @@ final class StageEntry {
         progress.executionSeconds() + (state == State.RUNNING ? ageSeconds : 0),
         progress.networkSeconds(),
         progress.storageSeconds(),
-        progress.attainedSeconds() + (state == State.RUNNING ? ageSeconds * serviceRate : 0));
+        progress.attainedSeconds() + (state == State.RUNNING ? ageSeconds * serviceRate : 0),
+        progress.scan());
   }
 
   /** Makes a statement wait at its worker if its keys are far more than expected. */

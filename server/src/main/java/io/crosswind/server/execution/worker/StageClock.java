@@ -107,7 +107,8 @@ final class StageClock implements StatementListener {
             ? getNanos(State.RUNNING) / 1e9 * pathSampleCount / sampleCount
             : networkSeconds,
         storageSeconds,
-        attainedSeconds);
+        attainedSeconds,
+        null);
   }
 
   private long getNanos(State measuredState) {

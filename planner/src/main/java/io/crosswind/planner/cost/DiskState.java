@@ -1,0 +1,113 @@
+package io.crosswind.planner.cost;
+
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.TableName;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What reading pages costs at one server, as its gateway has measured it.
+ *
+ * @param sequentialPageSeconds for a page that is not cached, on an otherwise idle device
+ * @param randomPageSeconds likewise
+ * @param tables the measured tables; any other large table counts as {@code typicalTable}
+ */
+public record DiskState(
+    double sequentialPageSeconds,
+    double randomPageSeconds,
+    Map<TableName, TableCache> tables,
+    TableCache typicalTable,
+    Scans scans) {
+  /** 16 MiB. A smaller table is assumed to be cached. */
+  public static final long MIN_UNCACHED_PAGE_COUNT = 2_048;
+
+  /**
+   * Everything is cached. The rates are those of a volume of 250 MiB/s and 6,000 reads a second.
+   */
+  public static final DiskState UNMEASURED =
+      new DiskState(31e-6, 167e-6, Map.of(), TableCache.CACHED, Scans.NONE);
+
+  /**
+   * How much of a table comes from the device.
+   *
+   * @param cachedShare of all its pages
+   * @param indexMissFactor the misses of index reads over those of uniformly drawn pages: below 1
+   *     if queries prefer some rows
+   */
+  public record TableCache(float cachedShare, float indexMissFactor) {
+    public static final TableCache CACHED = new TableCache(1, 1);
+  }
+
+  /**
+   * The server's scan schedule.
+   *
+   * @param slowdown the elapsed seconds per idle second of reading, with pauses for other work
+   * @param maxChunkCount how many chunks may run at once
+   * @param runningChunkCount how many have recently, on average
+   */
+  public record Scans(
+      List<RunningScan> running, float slowdown, int maxChunkCount, float runningChunkCount) {
+    public static final Scans NONE = new Scans(List.of(), 1, 2, 0);
+  }
+
+  /** What is left of a chunked scan, in idle seconds. */
+  public record RunningScan(TableName table, float readSeconds, float cpuSeconds) {}
+
+  public TableCache getCache(TableName table, long tablePageCount) {
+    return tables.getOrDefault(
+        table, tablePageCount < MIN_UNCACHED_PAGE_COUNT ? TableCache.CACHED : typicalTable);
+  }
+
+  /** Returns the time for which {@code reads} occupy an idle device. */
+  public double predictReadSeconds(PageReads reads) {
+    TableCache cache = getCache(reads.table(), reads.tablePageCount());
+    double cachedShare = cache.cachedShare();
+    // The less of a table is cached, the more of that its scan evicts before it gets there.
+    double missRatio =
+        reads.access() == PageReads.Access.INDEX
+            ? (1 - cachedShare) * cache.indexMissFactor()
+            : 1 - cachedShare * cachedShare;
+    return missRatio
+        * (reads.sequentialPageCount() * sequentialPageSeconds
+            + reads.randomPageCount() * randomPageSeconds);
+  }
+
+  /**
+   * Returns what the device adds to the CPU time of {@code work}, apart from a chunked scan.
+   * Readahead overlaps a scan with the computation.
+   */
+  public double predictWaitSeconds(WorkEstimate.Work work) {
+    double indexSeconds = 0;
+    double scanSeconds = 0;
+    for (PageReads reads : work.pageReads()) {
+      switch (reads.access()) {
+        case INDEX -> indexSeconds += predictReadSeconds(reads);
+        case SCAN -> scanSeconds += predictReadSeconds(reads);
+        case CHUNKED_SCAN -> {}
+      }
+    }
+    return indexSeconds + Math.max(0, scanSeconds - work.idleSeconds());
+  }
+
+  /** Returns the reading that is left for each table other than {@code table} that is scanned. */
+  Collection<Double> listCompetingReadSeconds(TableName table) {
+    Map<TableName, Double> secondsByTable = new LinkedHashMap<>();
+    for (RunningScan scan : scans.running()) {
+      if (!scan.table().equals(table)) {
+        secondsByTable.merge(scan.table(), (double) scan.readSeconds(), Math::max);
+      }
+    }
+    return secondsByTable.values();
+  }
+
+  public DiskState withTables(Map<TableName, TableCache> newTables) {
+    return new DiskState(sequentialPageSeconds, randomPageSeconds, newTables, typicalTable, scans);
+  }
+
+  public DiskState withScans(Scans newScans) {
+    return new DiskState(sequentialPageSeconds, randomPageSeconds, tables, typicalTable, newScans);
+  }
+}

@@ -1,0 +1,66 @@
+package io.crosswind.planner.cost;
+
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.WorkEstimate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The time of a chunked scan. Reading and computing overlap, so it takes as long as the slower of
+ * the two. It shares the device with the scans of other tables, and the cores with all scans.
+ *
+ * @param readSeconds the elapsed time of its reading if no other table were scanned
+ * @param cpuSeconds the elapsed time of its chunks if no other scan ran
+ * @param competingReadSeconds what is left of the other tables' scans, in the same unit
+ * @param competingCpuSeconds what is left of the other scans, in the same unit
+ */
+record ScanCost(
+    double readSeconds,
+    double cpuSeconds,
+    List<Double> competingReadSeconds,
+    List<Double> competingCpuSeconds) {
+  /** {@code isRunning} tells whether the server's state already lists this scan. */
+  static ScanCost estimate(
+      LoadState load, WorkEstimate.Work work, PageReads scan, boolean isRunning) {
+    DiskState disk = load.storage().disk();
+    DiskState.Scans scans = disk.scans();
+    double readSlowdown =
+        scans.running().isEmpty()
+            ? Math.max(scans.slowdown(), load.storage().slowdown())
+            : scans.slowdown();
+    double idleSeconds = load.computeIdleSeconds(work);
+    double chunkCount =
+        Math.clamp(idleSeconds / Operation.Chunking.CHUNK_SECONDS, 1, scans.maxChunkCount());
+    double cpuSlowdown =
+        load.withoutScans().computeSlowdown(Math.min(chunkCount, load.slotCount()), 0) / chunkCount;
+    List<Double> competingCpuSeconds = new ArrayList<>();
+    scans.running().forEach(other -> competingCpuSeconds.add(other.cpuSeconds() * cpuSlowdown));
+    double cpuSeconds = idleSeconds * cpuSlowdown;
+    if (isRunning && !competingCpuSeconds.isEmpty()) {
+      competingCpuSeconds.remove(
+          Collections.min(
+              competingCpuSeconds,
+              Comparator.comparingDouble(seconds -> Math.abs(seconds - cpuSeconds))));
+    }
+    return new ScanCost(
+        disk.predictReadSeconds(scan) * readSlowdown,
+        cpuSeconds,
+        disk.listCompetingReadSeconds(scan.table()).stream()
+            .map(seconds -> seconds * readSlowdown)
+            .toList(),
+        competingCpuSeconds);
+  }
+
+  double predictSeconds() {
+    return Math.max(
+        shareResource(readSeconds, competingReadSeconds),
+        shareResource(cpuSeconds, competingCpuSeconds));
+  }
+
+  private static double shareResource(double seconds, List<Double> competingSeconds) {
+    return seconds + competingSeconds.stream().mapToDouble(other -> Math.min(seconds, other)).sum();
+  }
+}
