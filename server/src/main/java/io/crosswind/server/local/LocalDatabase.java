@@ -220,18 +220,51 @@ public final class LocalDatabase implements AutoCloseable {
    * tables.
    *
    * @param settings parameters that apply to this statement only
+   * @param tableDefinitions statements that create temporary tables, for this statement only
    */
   public CommandResult executeDirect(
-      Command command, Map<String, String> settings, String user, CancellationToken cancellation) {
+      Command command,
+      Map<String, String> settings,
+      List<String> tableDefinitions,
+      String user,
+      CancellationToken cancellation) {
     Map<String, String> parameters = new HashMap<>(settings);
     parameters.put(
         "role",
         readSchema(current -> current.readerRoles.getRole(current.schema, grants.apply(user))));
-    List<Command> commands = List.of(LocalSettings.createReadOnlyCommand(parameters), command);
-    return useConnection(
-        getInstance().server.readerPool,
-        cancellation,
-        connection -> connection.executePipeline(commands, cancellation).getLast());
+    List<Command> commands = new ArrayList<>();
+    if (!tableDefinitions.isEmpty()) {
+      commands.add(
+          LocalSettings.createCommand(
+              Map.of("search_path", "pg_temp, " + settings.getOrDefault("search_path", "public"))));
+      tableDefinitions.forEach(definition -> commands.add(Command.of(definition)));
+    }
+    commands.add(LocalSettings.createReadOnlyCommand(parameters));
+    commands.add(command);
+    try {
+      return executeAndRollBack(commands, cancellation).getLast();
+    } catch (QueryException failure) {
+      throw new QueryException(failure.getError().withoutPosition(), failure);
+    }
+  }
+
+  public CommandResult executeDirect(
+      Command command, Map<String, String> settings, String user, CancellationToken cancellation) {
+    return executeDirect(command, settings, List.of(), user, cancellation);
+  }
+
+  /** Runs commands under a login that can read no table, and undoes all their effects. */
+  public List<CommandResult> executeAndRollBack(
+      List<Command> commands, CancellationToken cancellation) {
+    List<Command> transaction = new ArrayList<>(commands);
+    transaction.addFirst(Command.of("BEGIN").withCaching());
+    transaction.add(Command.of("ROLLBACK").withCaching());
+    return getInstance()
+        .server
+        .readerPool
+        .useConnection(
+            cancellation, connection -> connection.executePipeline(transaction, cancellation))
+        .subList(1, commands.size() + 1);
   }
 
   @Override

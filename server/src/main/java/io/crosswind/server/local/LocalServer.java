@@ -19,7 +19,7 @@ final class LocalServer implements AutoCloseable {
   /** Holds objects that are never committed, so that no other session can see them. */
   static final String WORK_SCHEMA = "pg_crosswind";
 
-  /** Runs source-free statements. It reads the catalog and can create nothing. */
+  /** Runs source-free statements. It reads the catalog, and creates only temporary tables. */
   static final String READER_LOGIN = "crosswind_reader";
 
   /** Analyzes queries and runs stages. It has no privilege on the empty logical tables. */
@@ -167,6 +167,7 @@ final class LocalServer implements AutoCloseable {
         CREATE ROLE %1$s LOGIN;
         CREATE ROLE %2$s LOGIN NOINHERIT;
         REVOKE TEMPORARY ON DATABASE %3$s FROM PUBLIC;
+        GRANT TEMPORARY ON DATABASE %3$s TO %2$s;
         SET LOCAL allow_system_table_mods = on;
         CREATE SCHEMA %4$s AUTHORIZATION %1$s\
         """

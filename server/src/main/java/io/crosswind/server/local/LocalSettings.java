@@ -8,16 +8,16 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Applies settings to one transaction, so that pooled connections keep no session state. */
-final class LocalSettings {
+public final class LocalSettings {
   private LocalSettings() {}
 
-  static Map<String, String> toParameters(SessionSettings settings) {
+  public static Map<String, String> toParameters(SessionSettings settings) {
     Map<String, String> parameters = new HashMap<>(settings.toStageParameters());
     parameters.put("search_path", settings.searchPath());
     return parameters;
   }
 
-  static Command createCommand(Map<String, String> parameters) {
+  public static Command createCommand(Map<String, String> parameters) {
     return Command.of(
             """
             SELECT pg_catalog.count(pg_catalog.set_config(name, value, true))

@@ -16,6 +16,7 @@ import io.crosswind.server.session.Statement;
 import io.crosswind.server.session.StatementParser;
 import io.crosswind.server.session.TransactionStatus;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +60,8 @@ final class QueryProtocol {
       throw new QueryException(
           SqlState.PROTOCOL_VIOLATION, "invalid frontend message type %d".formatted((int) type));
     }
-    if (isSkippingToSync && type != 'S') {
+    // A client may send the rest of a COPY that has failed.
+    if ((isSkippingToSync && type != 'S') || "dcf".indexOf(type) >= 0) {
       return true;
     }
     if (!isRequestOpen) {
@@ -105,7 +107,7 @@ final class QueryProtocol {
           throw new QueryException(
               SqlState.FEATURE_NOT_SUPPORTED, "the function call protocol is not supported");
       default -> {
-        // Sync needs no work, and PostgreSQL ignores COPY messages outside of COPY FROM.
+        // Sync needs no work.
       }
     }
   }
@@ -136,7 +138,9 @@ final class QueryProtocol {
                             columns -> writer.writeRowDescription(columns, portal::isBinary))));
     try {
       writer.writeCommandComplete(
-          session.executePortal(portal, Long.MAX_VALUE, false, sink).orElseThrow());
+          session
+              .executePortal(portal, Long.MAX_VALUE, false, sink, this::openCopyData)
+              .orElseThrow());
     } catch (QueryException failure) {
       if (!mayRepeat
           || sink.hasStarted()
@@ -222,7 +226,8 @@ final class QueryProtocol {
             portal,
             rowLimit > 0 ? rowLimit : Long.MAX_VALUE,
             isFinalRead,
-            createSink(portal, () -> {}));
+            createSink(portal, () -> {}),
+            this::openCopyData);
     if (portal.getStatement() instanceof Statement.Empty) {
       writer.writeEmptyMessage('I');
     } else {
@@ -253,16 +258,26 @@ final class QueryProtocol {
     if (!(portal.getStatement() instanceof Statement.Copy copy)) {
       return new DataRowWriter(writer, portal, binaryFormat, descriptionWriter);
     }
-    int formatCode = copy.options().format() == CopyOptions.Format.BINARY ? 1 : 0;
-    Runnable responseWriter =
-        () -> {
-          MessageWriter response =
-              writer.startMessage('H').writeByte(formatCode).writeShort(portal.getColumns().size());
-          portal.getColumns().forEach(_ -> response.writeShort(formatCode));
-          writer.finishMessage();
-        };
-    return formatCode == 1
+    boolean isBinary = copy.options().format() == CopyOptions.Format.BINARY;
+    Runnable responseWriter = () -> writeCopyResponse('H', portal.getColumns().size(), isBinary);
+    return isBinary
         ? new DataRowWriter(writer, portal, binaryFormat, responseWriter)
         : new CopyTextWriter(writer, portal.getColumns(), copy.options(), responseWriter);
+  }
+
+  private InputStream openCopyData(int columnCount, boolean isBinary) {
+    writeCopyResponse('G', columnCount, isBinary);
+    writer.flush();
+    return new CopyDataReader(messages);
+  }
+
+  private void writeCopyResponse(char type, int columnCount, boolean isBinary) {
+    int formatCode = isBinary ? 1 : 0;
+    MessageWriter response =
+        writer.startMessage(type).writeByte(formatCode).writeShort(columnCount);
+    for (int index = 0; index < columnCount; index++) {
+      response.writeShort(formatCode);
+    }
+    writer.finishMessage();
   }
 }

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Parses {@code COPY ... TO STDOUT}, with an option list or the older keyword options. */
+/** Parses {@code COPY}. {@code TO STDOUT} takes an option list or the older keyword options. */
 final class CopyParser {
   private static final Set<String> OPTIONS_WITH_VALUE =
       Set.of("format", "delimiter", "null", "quote", "escape", "encoding");
@@ -33,28 +33,31 @@ final class CopyParser {
                   "escape",
                   "force_quote"));
 
+  private final SqlFragment text;
   private final TokenCursor tokens;
   private final Map<String, String> options = new HashMap<>();
   private Set<String> forceQuoteColumns = Set.of();
 
-  CopyParser(TokenCursor tokens) {
+  CopyParser(SqlFragment text, TokenCursor tokens) {
+    this.text = text;
     this.tokens = tokens;
   }
 
   /** Parses the tokens after COPY. */
   Statement parseCopy() {
     SqlFragment query;
-    SqlFragment parentQuery = null;
+SqlFragment parentQuery = null;
     if (tokens.isAt("(")) {
       query = tokens.readParenthesized();
     } else {
-      String table = joinQuoted(tokens.readIdentifiers("."), ".");
-      String columns = tokens.isAt("(") ? joinQuoted(readColumnList(), ", ") : "*";
-      query = new SqlFragment("SELECT %s FROM %s".formatted(columns, table), 0);
-      parentQuery = new SqlFragment("SELECT %s FROM ONLY %s".formatted(columns, table), 0);
-    }
-    if (tokens.isAt("from")) {
-      throw StatementParser.createReadOnlyError("COPY FROM");
+      List<String> table = tokens.readIdentifiers(".");
+      List<String> columns = tokens.isAt("(") ? readColumnList() : List.of();
+      if (tokens.acceptTokens("from")) {
+        return new WriteParser(text, tokens, "copy").parseCopyFrom(table, columns.size());
+      }
+      String select = "SELECT %s FROM ".formatted(columns.isEmpty() ? "*" : joinQuoted(columns, ", "));
+      query = new SqlFragment(select + joinQuoted(table, "."), 0);
+      parentQuery = new SqlFragment(select + "ONLY " + joinQuoted(table, "."), 0);
     }
     tokens.expectTokens("to");
     if (!tokens.acceptTokens("stdout")) {
@@ -73,7 +76,7 @@ final class CopyParser {
     while (!tokens.isAtEnd()) {
       parseKeywordOption();
     }
-    return new Statement.Copy(query, parentQuery, createOptions());
+return new Statement.Copy(query, parentQuery, createOptions());
   }
 
   private List<String> readColumnList() {
@@ -83,7 +86,7 @@ final class CopyParser {
     return columns;
   }
 
-  private static String joinQuoted(List<String> identifiers, String separator) {
+  static String joinQuoted(List<String> identifiers, String separator) {
     return identifiers.stream()
         .map(SqlText::quoteIdentifier)
         .collect(Collectors.joining(separator));

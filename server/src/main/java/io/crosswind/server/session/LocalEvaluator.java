@@ -13,13 +13,13 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +29,7 @@ public final class LocalEvaluator {
   private static final long MAX_RESULT_BYTE_COUNT = 1L << 30;
   private static final long MAX_CATALOG_BYTE_COUNT = 8L << 20;
   private static final long CATALOG_TIMEOUT_MILLIS = 30_000;
+  private static final long WRITE_TIMEOUT_MILLIS = 15_000;
   private static final int MAX_CACHED_SETTING_COUNT = 1000;
   private static final int MAX_SETTING_LENGTH = 1024;
 
@@ -54,7 +55,11 @@ public final class LocalEvaluator {
   }
 
   /** Starts a query that reads no source. A slow client holds a spool, never a connection. */
-  RowStream startQuery(QueryRequest request, long timeoutMillis, CancellationToken cancellation) {
+  RowStream startQuery(
+      QueryRequest request,
+      List<String> tableDefinitions,
+      long timeoutMillis,
+      CancellationToken cancellation) {
     Spool spool = spoolFactory.createSpool(request.user());
     Command command =
         Command.of(request.query().canonicalSql(), request.parameterValues().toArray(String[]::new))
@@ -63,11 +68,11 @@ public final class LocalEvaluator {
               checkResultSize(spool.getByteCount(), MAX_RESULT_BYTE_COUNT);
               spool.append(batch);
             });
-    Map<String, String> parameters = listParameters(request.settings());
+    Map<String, String> parameters = LocalSettings.toParameters(request.settings());
     parameters.put("statement_timeout", Long.toString(Math.min(timeoutMillis, Integer.MAX_VALUE)));
     Thread.startVirtualThread(() -> {
       try {
-        executeInUserSlot(command, parameters, request.user(), cancellation);
+        executeInUserSlot(command, parameters, tableDefinitions, request.user(), cancellation);
         spool.finish();
       } catch (RuntimeException failure) {
         spool.fail(QueryError.fromThrowable(failure));
@@ -87,7 +92,8 @@ public final class LocalEvaluator {
   /** Runs a small query that reads no source, and returns each column as an array literal. */
   List<String> readColumnArrays(QueryRequest request) {
     List<Batch> batches = new ArrayList<>();
-    try (RowStream rows = startQuery(request, CATALOG_TIMEOUT_MILLIS, new CancellationToken())) {
+    try (RowStream rows =
+        startQuery(request, List.of(), CATALOG_TIMEOUT_MILLIS, new CancellationToken())) {
       rows.transferRows(
           Long.MAX_VALUE,
           (batch, _, _) -> {
@@ -115,7 +121,11 @@ public final class LocalEvaluator {
         WHERE relkind IN ('r', 'v') AND nspname !~ '^(pg_|information_schema$)' AND has_table_privilege(c.oid, 'SELECT')\
         """;
     return executeInUserSlot(
-            Command.of(sql), listParameters(settings), user, new CancellationToken())
+            Command.of(sql),
+            LocalSettings.toParameters(settings),
+            List.of(),
+            user,
+            new CancellationToken())
         .getFirstRow()
         .getString(0);
   }
@@ -173,13 +183,32 @@ public final class LocalEvaluator {
         .toList();
   }
 
+  /**
+   * Runs a client's write of a temporary table. The timeout also bounds the disk space that it
+   * takes.
+   */
+  List<CommandResult> executeAndRollBack(
+      List<Command> commands, String user, CancellationToken cancellation) {
+    try (var _ = slots.acquirePermit(user, cancellation)) {
+      return cancellation.runWithTimeout(
+          WRITE_TIMEOUT_MILLIS,
+          () ->
+              QueryError.of(
+                  SqlState.QUERY_CANCELED,
+                  "a write of a temporary table is limited to %d ms"
+                      .formatted(WRITE_TIMEOUT_MILLIS)),
+          token -> database.executeAndRollBack(commands, token));
+    }
+  }
+
   private CommandResult executeInUserSlot(
       Command command,
       Map<String, String> parameters,
+      List<String> tableDefinitions,
       String user,
       CancellationToken cancellation) {
     try (var _ = slots.acquirePermit(user, cancellation)) {
-      return database.executeDirect(command, parameters, user, cancellation);
+      return database.executeDirect(command, parameters, tableDefinitions, user, cancellation);
     }
   }
 
@@ -188,13 +217,8 @@ public final class LocalEvaluator {
   }
 
   private CommandResult executeCommand(Command command, SessionSettings settings) {
-    return database.executeDirect(command, listParameters(settings), "", new CancellationToken());
-  }
-
-  private static Map<String, String> listParameters(SessionSettings settings) {
-    Map<String, String> parameters = new HashMap<>(settings.toStageParameters());
-    parameters.put("search_path", settings.searchPath());
-    return parameters;
+    return database.executeDirect(
+        command, LocalSettings.toParameters(settings), "", new CancellationToken());
   }
 
   private static void checkResultSize(long byteCount, long maxByteCount) {

@@ -162,6 +162,7 @@ public final class QueryDispatcher {
   RowStream startQuery(
       Client client,
       QueryRequest request,
+      TemporaryTables temporaryTables,
       CancellationToken cancellation,
       Consumer<String> reporter) {
     QueryRequest authorized = requests.authorizeRequest(client, request);
@@ -169,7 +170,12 @@ public final class QueryDispatcher {
       long maxMillis = config.get().limits().queryTimeoutMs();
       long timeoutMillis =
           request.timeoutMillis() > 0 ? Math.min(request.timeoutMillis(), maxMillis) : maxMillis;
-      return evaluator.startQuery(authorized, timeoutMillis, cancellation);
+      boolean listsTables = CatalogRewriter.mayReadCatalog(authorized.query());
+      return evaluator.startQuery(
+          authorized,
+          listsTables ? temporaryTables.listDefinitions() : List.of(),
+          timeoutMillis,
+          cancellation);
     }
     RunningQuery running = queryService.startQuery(authorized, cancellation);
     String estimate =

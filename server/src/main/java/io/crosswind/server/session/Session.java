@@ -35,6 +35,8 @@ public final class Session implements AutoCloseable {
   private final SessionParameters initialParameters;
   private final SessionObjects objects;
   private final Transaction transaction;
+  private final MemoryAccount tableMemory;
+  private final TableWriter tableWriter;
   private volatile CancellationToken request = new CancellationToken();
   private volatile @Nullable QueryError endReason;
   private long receivedNanos;
@@ -50,7 +52,20 @@ public final class Session implements AutoCloseable {
     this.notices = notices;
     objects = new SessionObjects(dispatcher.createMemoryAccount(client));
     initialParameters = dispatcher.createParameters(client, startupParameters);
-    transaction = new Transaction(initialParameters, notices, objects::closeTransactionPortals);
+    tableMemory = dispatcher.createMemoryAccount(client);
+    transaction =
+        new Transaction(initialParameters, tableMemory, notices, objects::closeTransactionPortals);
+    tableWriter =
+        new TableWriter(
+            transaction,
+            () ->
+                new TableEditor(
+                    dispatcher.getEvaluator(),
+                    client.userName(),
+                    getParameters().toSettings(),
+                    request),
+            () -> dispatcher.createMemoryAccount(client),
+            notices);
   }
 
   public SessionObjects getObjects() {
@@ -101,13 +116,22 @@ public final class Session implements AutoCloseable {
           null,
           receivedNanos);
     }
+    if (statement instanceof Statement.ChangeTable change) {
+      return new PreparedStatement(
+          statement,
+          tableWriter.inferParameterTypes(change, parameterTypeOids),
+          null,
+          receivedNanos);
+    }
     if (!(statement instanceof Statement.WithQuery withQuery)) {
       return new PreparedStatement(statement, parameterTypeOids, null, receivedNanos);
     }
+    TemporaryTables.BoundQuery bound =
+        transaction.getTables().bindQuery(withQuery.query(), parameterTypeOids.size());
     AnalyzedQuery query =
         dispatcher
             .getRequests()
-            .analyzeQuery(client, withQuery.query(), parameterTypeOids, getParameters(), request);
+.analyzeQuery(client, bound.text(), parameterTypeOids, getParameters(), request);
     if (statement instanceof Statement.Copy copy
         && copy.parentQuery() != null
         && query.readsInheritanceParent()) {
@@ -117,7 +141,14 @@ public final class Session implements AutoCloseable {
               .analyzeQuery(
                   client, copy.parentQuery(), parameterTypeOids, getParameters(), request);
     }
-    return new PreparedStatement(statement, query.parameterTypeOids(), query, receivedNanos);
+    
+    List<Integer> clientTypeOids =
+        bound.tableNames().isEmpty()
+            ? query.parameterTypeOids()
+            : query.parameterTypeOids().subList(0, bound.clientParameterCount());
+    return new PreparedStatement(
+        statement, clientTypeOids, query, bound.tableNames(), receivedNanos);
+
   }
 
   /** Returns the columns that Describe reports; empty if the statement returns no rows. */
@@ -169,8 +200,10 @@ public final class Session implements AutoCloseable {
       parameters = cursor.parameters;
       formats = binaryFormats == null ? List.of(cursor.isBinary(0)) : binaryFormats;
     }
+    List<@Nullable String> allValues = new ArrayList<>(parameterValues);
+    allValues.addAll(transaction.getTables().formatArrays(prepared.temporaryTables()));
     var portal =
-        new Portal(prepared, parameterValues, parameters, columns, expandFormats(formats, columns));
+        new Portal(prepared, allValues, parameters, columns, expandFormats(formats, columns));
     objects.addPortal(name, portal);
     return portal;
   }
@@ -182,7 +215,7 @@ public final class Session implements AutoCloseable {
    * @param isFinalRead whether the portal is certain to be closed before another execution
    */
   public Optional<String> executePortal(
-      Portal portal, long maxRowCount, boolean isFinalRead, RowSink sink) {
+      Portal portal, long maxRowCount, boolean isFinalRead, RowSink sink, CopySource copySource) {
     request.throwIfCancelled();
     Statement statement = portal.getStatement();
     transaction.requireNotFailed(statement);
@@ -203,6 +236,10 @@ public final class Session implements AutoCloseable {
           case Statement.TransactionControl control ->
               Optional.of(transaction.executeControl(control));
           case Statement.StateChange change -> Optional.of(changeState(change));
+          case Statement.TableWrite write ->
+              Optional.of(
+                  tableWriter.executeWrite(
+                      write, portal, rows -> sendRows(portal, Long.MAX_VALUE, rows), copySource));
           case Statement.Empty _ -> Optional.of("");
         };
     startStatement();
@@ -211,6 +248,7 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
+    tableMemory.close();
     objects.closeAllPortals();
     objects.removeAllStatements();
   }
@@ -296,7 +334,8 @@ public final class Session implements AutoCloseable {
         };
     var cancellation = new CancellationToken();
     try (var _ = RowStream.forwardCancellation(request, cancellation)) {
-      return dispatcher.startQuery(client, createRequest(portal, query), cancellation, reporter);
+      return dispatcher.startQuery(
+          client, createRequest(portal, query), transaction.getTables(), cancellation, reporter);
     }
   }
 
@@ -368,6 +407,7 @@ public final class Session implements AutoCloseable {
         objects.closeAllPortals();
         objects.removeAllStatements();
         transaction.changeParameters(_ -> initialParameters, false);
+        transaction.changeTables(TemporaryTables.EMPTY);
         yield "DISCARD ALL";
       }
       case Statement.Close(String cursor) when cursor != null -> {

@@ -17,6 +17,81 @@ public sealed interface Statement {
   /** A statement that changes parameters, cursors or prepared statements. */
   sealed interface StateChange extends Statement {}
 
+  /** A statement that writes. Only temporary tables and saved views can be written. */
+  sealed interface Write extends Statement {
+    /** Returns the command's name, as in its tag. */
+    String command();
+  }
+
+  /** A write of a temporary table. */
+  sealed interface TableWrite extends Write {}
+
+  /** {@code schema} is empty if the name is not qualified. */
+  record RelationName(String schema, String name) {}
+
+  /** What happens to a temporary table when a transaction commits. */
+  enum CommitAction {
+    PRESERVE_ROWS,
+    DELETE_ROWS,
+    DROP
+  }
+
+  /** {@code isTemporary} is whether the statement says TEMPORARY. */
+  record NewTable(
+      RelationName name, boolean isTemporary, boolean mayExist, CommitAction onCommit) {}
+
+  record CreateTable(NewTable table, SqlFragment text) implements TableWrite {
+    @Override
+    public String command() {
+      return "CREATE TABLE";
+    }
+  }
+
+  record CreateTableAs(NewTable table, List<String> columns, SqlFragment query)
+      implements TableWrite, WithQuery {
+    @Override
+    public String command() {
+      return "CREATE TABLE AS";
+    }
+  }
+
+  record InsertQuery(RelationName table, List<String> columns, SqlFragment query)
+      implements TableWrite, WithQuery {
+    @Override
+    public String command() {
+      return "INSERT";
+    }
+  }
+
+  /**
+   * INSERT of values, UPDATE, DELETE, TRUNCATE, ALTER TABLE, CREATE INDEX or ANALYZE, with no
+   * subquery.
+   */
+  record ChangeTable(String command, RelationName table, SqlFragment text) implements TableWrite {}
+
+  /** {@code columnCount} is 0 for all columns. */
+  record CopyFrom(RelationName table, int columnCount, boolean isBinary, SqlFragment text)
+      implements TableWrite {
+    @Override
+    public String command() {
+      return "COPY FROM";
+    }
+  }
+
+  record DropTables(List<RelationName> tables, boolean mayBeMissing) implements TableWrite {
+    @Override
+    public String command() {
+      return "DROP TABLE";
+    }
+  }
+
+  record DiscardTables() implements TableWrite {
+    @Override
+    public String command() {
+      return "DISCARD TEMP";
+    }
+  }
+
   record Empty() implements Statement {}
 
   /** A statement that concerns state which Crosswind does not have. */

@@ -103,6 +103,10 @@ public final class StatementParser {
     return switch (parseSingleStatement(sql)) {
       case Statement.Select select -> select.query();
       case Statement.CallFunctions _ -> splitStatements(sql).getFirst();
+      case Statement.Write write ->
+          throw new QueryException(
+              SqlState.READ_ONLY_SQL_TRANSACTION,
+              "cannot execute %s: the HTTP API is read-only".formatted(write.command()));
       default ->
           throw new QueryException(
               SqlState.FEATURE_NOT_SUPPORTED, "sql must be one SELECT statement");
@@ -118,7 +122,7 @@ public final class StatementParser {
     SqlToken first = tokens.readToken(_ -> true);
     String keyword = first.kind() == SqlToken.Kind.WORD ? first.value() : "";
     if (WRITE_KEYWORDS.contains(keyword)) {
-      throw createReadOnlyError(Ascii.toUpperCase(keyword));
+      return new WriteParser(text, tokens, keyword).parseWrite();
     }
     if (UNSUPPORTED_KEYWORDS.contains(keyword)) {
       throw createUnsupportedError("the %s statement".formatted(Ascii.toUpperCase(keyword)));
@@ -126,7 +130,7 @@ public final class StatementParser {
     Statement statement =
         switch (keyword) {
           case "explain" -> parseExplain();
-          case "copy" -> new CopyParser(tokens).parseCopy();
+          case "copy" -> new CopyParser(text, tokens).parseCopy();
           case "declare" -> parseDeclare();
           case "fetch", "move" -> parseFetch(keyword.equals("move"));
           case "close" -> new Statement.Close(readNameOrAll());
@@ -165,16 +169,11 @@ public final class StatementParser {
           default -> SessionFunctionParser.parseSelect(text).orElse(new Statement.Select(text));
         };
     if (!(statement instanceof Statement.WithQuery
-        || statement instanceof Statement.CallFunctions)) {
+        || statement instanceof Statement.CallFunctions
+        || statement instanceof Statement.CopyFrom)) {
       tokens.expectEnd();
     }
     return statement;
-  }
-
-  static QueryException createReadOnlyError(String command) {
-    return new QueryException(
-        SqlState.READ_ONLY_SQL_TRANSACTION,
-        "cannot execute %s: Crosswind is read-only".formatted(command));
   }
 
   private static QueryException createUnsupportedError(String feature) {
@@ -183,10 +182,7 @@ public final class StatementParser {
 
   private Statement parseExplain() {
     boolean isAnalyze = false;
-    boolean hasOptionList =
-        tokens.isAt("(")
-            && Stream.of("(", "select", "with", "values", "table")
-                .noneMatch(queryStart -> tokens.isAt("(", queryStart));
+    boolean hasOptionList = tokens.isAt("(") && !tokens.isAtParenthesizedQuery();
     if (!hasOptionList) {
       isAnalyze = tokens.acceptAnyToken("analyze", "analyse");
       tokens.acceptTokens("verbose");
@@ -319,10 +315,12 @@ public final class StatementParser {
     if (tokens.acceptTokens("all")) {
       return new Statement.DiscardAll();
     }
-    Set<String> targets = Set.of("plans", "sequences", "temp", "temporary");
-    String target = tokens.readToken(token -> targets.contains(token.value())).value();
-    return new Statement.NoOperation(
-        "DISCARD " + Ascii.toUpperCase(target.replace("temporary", "temp")));
+    if (tokens.acceptAnyToken("temp", "temporary")) {
+      return new Statement.DiscardTables();
+    }
+    String target =
+        tokens.readToken(token -> token.matches("plans") || token.matches("sequences")).value();
+    return new Statement.NoOperation("DISCARD " + Ascii.toUpperCase(target));
   }
 
   private void validateTransactionModes() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the tokens of one statement, and reports syntax errors as PostgreSQL does. */
@@ -31,6 +32,10 @@ final class TokenCursor {
       }
     }
     return true;
+  }
+
+  boolean isAtParenthesizedQuery() {
+    return Stream.of("(", "select", "with", "values", "table").anyMatch(start -> isAt("(", start));
   }
 
   boolean isAtEnd() {

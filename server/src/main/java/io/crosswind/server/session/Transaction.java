@@ -1,15 +1,18 @@
 package io.crosswind.server.session;
 
+import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
- * A session's transaction block and savepoints, and the parameter values that they scope. Outside a
- * block, the statements up to the next synchronization point form an implicit transaction.
+ * A session's transaction block and savepoints, and the parameter values and temporary tables that
+ * they scope. Outside a block, the statements up to the next synchronization point form an implicit
+ * transaction.
  */
 final class Transaction {
   private static final int MAX_SAVEPOINT_COUNT = 10_000;
@@ -18,24 +21,31 @@ final class Transaction {
    * @param effective the values in force, SET LOCAL included
    * @param pending the values that remain after COMMIT
    */
-  private record Values(SessionParameters effective, SessionParameters pending) {}
+  private record Values(
+      SessionParameters effective, SessionParameters pending, TemporaryTables tables) {}
 
   private record Savepoint(String name, Values values) {}
 
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final Consumer<Notice> notices;
   private final Consumer<Boolean> endListener;
-  private SessionParameters committed;
+  private final MemoryAccount tableMemory;
+  private long chargedByteCount;
+  private Values committed;
   private Values values;
   private TransactionStatus status = TransactionStatus.IDLE;
 
   /** {@code endListener} learns of the end of each transaction, and whether it committed. */
   Transaction(
-      SessionParameters parameters, Consumer<Notice> notices, Consumer<Boolean> endListener) {
+      SessionParameters parameters,
+      MemoryAccount tableMemory,
+      Consumer<Notice> notices,
+      Consumer<Boolean> endListener) {
+    this.tableMemory = tableMemory;
     this.notices = notices;
     this.endListener = endListener;
-    committed = parameters;
-    values = new Values(parameters, parameters);
+    committed = new Values(parameters, parameters, TemporaryTables.EMPTY);
+    values = committed;
   }
 
   TransactionStatus getStatus() {
@@ -50,7 +60,30 @@ final class Transaction {
     values =
         new Values(
             change.apply(values.effective()),
-            isLocal ? values.pending() : change.apply(values.pending()));
+            isLocal ? values.pending() : change.apply(values.pending()),
+            values.tables());
+  }
+
+  TemporaryTables getTables() {
+    return values.tables();
+  }
+
+  /** Throws SQLSTATE 53200 if the user has no memory for them. */
+  void changeTables(TemporaryTables tables) {
+    chargeTables(tables);
+    values = new Values(values.effective(), values.pending(), tables);
+  }
+
+  /** Charges every version that a rollback can restore, too. */
+  private void chargeTables(TemporaryTables current) {
+    Set<TemporaryTable> versions = Sets.newIdentityHashSet();
+    versions.addAll(current.tablesByName().values());
+    versions.addAll(committed.tables().tablesByName().values());
+    savepoints.forEach(
+        savepoint -> versions.addAll(savepoint.values().tables().tablesByName().values()));
+    long byteCount = TemporaryTable.countSharedBytes(versions);
+    tableMemory.addBytes(byteCount - chargedByteCount);
+    chargedByteCount = byteCount;
   }
 
   void requireNotFailed(Statement statement) {
@@ -117,8 +150,7 @@ final class Transaction {
       endTransaction(false);
     } else {
       status = TransactionStatus.FAILED;
-      values =
-          savepoints.isEmpty() ? new Values(committed, committed) : savepoints.getLast().values();
+      values = savepoints.isEmpty() ? committed : savepoints.getLast().values();
     }
   }
 
@@ -136,10 +168,14 @@ final class Transaction {
 
   private void endTransaction(boolean isCommitted) {
     if (isCommitted) {
-      committed = values.pending();
+      committed =
+          new Values(values.pending(), values.pending(), values.tables().applyCommitActions());
     }
-    values = new Values(committed, committed);
+    values = committed;
     savepoints.clear();
+    if (chargedByteCount > 0) {
+      chargeTables(committed.tables());
+    }
     endListener.accept(isCommitted);
   }
 

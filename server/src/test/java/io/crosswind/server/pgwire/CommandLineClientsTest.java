@@ -125,6 +125,26 @@ class CommandLineClientsTest {
         .isEqualTo("('gold', ['gold'])\n".repeat(2) + "2024-03-01 10:00:00+09\nUTC\n");
   }
 
+  @Test
+  void joinsDataFrameWithSourceTable() {
+    String script =
+        """
+        import pandas, sqlalchemy
+        frame = pandas.DataFrame({"id": [2, 3], "day": pandas.to_datetime(["2024-02-29", None])})
+        with sqlalchemy.create_engine("postgresql+psycopg2://").begin() as connection:
+            frame.to_sql("first", connection, schema="pg_temp")
+            connection.execute(sqlalchemy.text("SET search_path = pg_temp, public"))
+            for mode in ("fail", "append"):
+                frame.to_sql("second", connection, if_exists=mode, index=False)
+            sql = "SELECT name, count(s.day) FROM first JOIN second s USING (id) JOIN customers USING (id) GROUP BY 1 ORDER BY 1"
+            print(pandas.read_sql(sqlalchemy.text(sql), connection).values.tolist())
+        """;
+    assertThat(
+            TestCluster.runProcess(
+                createClient("analyst", findPython(), "-W", "ignore", "-"), script))
+        .isEqualTo("[['customer 2', 2], ['customer 3', 0]]\n");
+  }
+
   private static String findPython() {
     Path python = Path.of(System.getProperty("crosswind.home"), ".tools/python/bin/python3");
     assumeTrue(Files.exists(python), "run scripts/setup --tests to install the Python drivers");
