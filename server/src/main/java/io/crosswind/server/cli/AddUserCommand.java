@@ -1,9 +1,7 @@
 package io.crosswind.server.cli;
 
-import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.security.Account;
-import io.crosswind.server.security.Grant;
 import io.crosswind.server.security.ScramVerifier;
 import io.crosswind.server.security.User;
 import io.crosswind.server.security.UsersFile;
@@ -29,12 +27,14 @@ import picocli.CommandLine.Option;
 final class AddUserCommand implements Callable<Integer> {
   @Mixin private UserOptions options = new UserOptions();
 
+  @Mixin private GrantOptions grants = new GrantOptions();
+
   @Option(
-      names = "--grant",
+      names = "--group",
       split = ",",
-      paramLabel = "TABLE",
-      description = "A table that the user may read: TABLE, SOURCE.TABLE, SOURCE.*, public.* or *.")
-  private List<String> grants = List.of();
+      paramLabel = "GROUP",
+      description = "A group whose grants the user has too.")
+  private List<String> groups = List.of();
 
   @Option(
       names = "--admin",
@@ -53,29 +53,34 @@ final class AddUserCommand implements Callable<Integer> {
     UsersFile.updateAccounts(
         usersFile,
         accounts -> {
+          for (String group : user.groups()) {
+            if (!accounts.groups().containsKey(group)) {
+              throw new ConfigException(
+                  "%s: group \"%s\" does not exist; create it with add-group"
+                      .formatted(usersFile, group));
+            }
+          }
           ScramVerifier verifier =
               newVerifier
-                  .or(() -> Optional.ofNullable(accounts.get(user.name())).map(Account::verifier))
+                  .or(() ->
+                      Optional.ofNullable(accounts.users().get(user.name())).map(Account::verifier))
                   .orElseThrow(options::createUnknownUserError);
-          accounts.put(user.name(), new Account(user, verifier));
+          accounts.users().put(user.name(), new Account(user, verifier));
         });
     System.out.printf(
         "%s: user \"%s\" %s. Copy the file to every node; no restart is needed.%n",
         usersFile, user.name(), describeRights(user));
-    ClusterConfig config = options.loadConfig();
-    user.grants().stream()
-        .filter(grant -> !grant.matchesConfig(config))
-        .forEach(grant ->
-            System.err.printf(
-                "warning: grant %s names no configured table or source. Names are case-sensitive, and a view needs grants on its tables.%n",
-                grant));
+    grants.warnOfUnknownNames(options.loadConfig());
     return 0;
   }
 
   private User createUser() {
     try {
       return new User(
-          options.name, isAdmin, grants.stream().map(String::strip).map(Grant::parse).toList());
+          options.name,
+          isAdmin,
+          grants.parseGrants(),
+          groups.stream().map(String::strip).distinct().toList());
     } catch (IllegalArgumentException failure) {
       throw new ConfigException(String.valueOf(failure.getMessage()), failure);
     }
@@ -84,6 +89,9 @@ final class AddUserCommand implements Callable<Integer> {
   private static String describeRights(User user) {
     if (user.isAdmin()) {
       return "is an administrator";
+    }
+    if (!user.groups().isEmpty()) {
+      return "may read %s and what the groups %s may".formatted(user.grants(), user.groups());
     }
     return user.grants().isEmpty()
         ? "may read no table (see --grant)"

@@ -23,6 +23,8 @@ import picocli.CommandLine.Command;
       CreateCertificatesCommand.class,
       AddUserCommand.class,
       RemoveUserCommand.class,
+      AddGroupCommand.class,
+      RemoveGroupCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -17,7 +17,7 @@ final class RemoveUserCommand implements Callable<Integer> {
     UsersFile.updateAccounts(
         usersFile,
         accounts -> {
-          if (accounts.remove(options.name) == null) {
+          if (accounts.users().remove(options.name) == null) {
             throw options.createUnknownUserError();
           }
         });

@@ -6,9 +6,9 @@ import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** The arguments that name a user of a cluster. */
+/** The arguments that name a user or group of a cluster. */
 final class UserOptions {
-  @Parameters(paramLabel = "NAME", description = "The user's name.")
+  @Parameters(paramLabel = "NAME", description = "The name.")
   String name = "";
 
   @Mixin private ConfigOption configOption = new ConfigOption();

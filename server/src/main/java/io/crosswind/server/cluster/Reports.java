@@ -38,7 +38,9 @@ final class Reports {
         report.error(),
         report.snapshots(),
         stages,
-        report.switches());
+        report.switches(),
+        report.sourceMs(),
+        report.skippedSources());
   }
 
   static QueryReport replaceOutcome(
@@ -58,7 +60,9 @@ final class Reports {
         error,
         report.snapshots(),
         report.stages(),
-        report.switches());
+        report.switches(),
+        report.sourceMs(),
+        report.skippedSources());
   }
 
   /** Returns {@code report} with {@code sql}, without stages, and small enough for a log entry. */
@@ -79,7 +83,9 @@ final class Reports {
         error == null ? null : shrinkError(error),
         report.snapshots(),
         List.of(),
-        report.switches().stream().limit(MAX_SWITCH_COUNT).map(Reports::shrinkSwitch).toList());
+        report.switches().stream().limit(MAX_SWITCH_COUNT).map(Reports::shrinkSwitch).toList(),
+        report.sourceMs(),
+        report.skippedSources());
   }
 
   static QueryReport shrinkForListing(QueryReport report) {

@@ -194,7 +194,8 @@ public final class ConfigLoader {
             "query_timeout_ms",
             "result_retention_s",
             "max_replica_lag_ms",
-            "max_result_mb");
+            "max_result_mb",
+            "max_estimate_ms");
     return new LimitsConfig(
         parseDuration(limits, "max_queue_ms", 0, 10_000),
         parseDuration(limits, "query_timeout_ms", 1, 3_600_000),
@@ -203,7 +204,8 @@ public final class ConfigLoader {
         limits
             .findValue("max_result_mb")
             .map(value -> value.asLong(1, Integer.MAX_VALUE))
-            .orElse(16_384L));
+            .orElse(16_384L),
+        parseDuration(limits, "max_estimate_ms", 1, 0));
   }
 
   private static long parseDuration(

@@ -6,10 +6,12 @@ package io.crosswind.server.config;
  * @param resultRetentionSeconds how long a finished query's report and stored result are kept
  * @param maxReplicaLagMs a replica that lags further is not read
  * @param maxResultMb a query fails once its result has more MiB of values
+ * @param maxEstimateMs a query with a longer estimate is refused; 0 for no limit
  */
 public record LimitsConfig(
     long maxQueueMs,
     long queryTimeoutMs,
     long resultRetentionSeconds,
     long maxReplicaLagMs,
-    long maxResultMb) {}
+    long maxResultMb,
+    long maxEstimateMs) {}

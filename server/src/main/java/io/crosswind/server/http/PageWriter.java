@@ -18,6 +18,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -35,7 +36,8 @@ final class PageWriter {
 
   private PageWriter() {}
 
-  static void writePage(ResultPage page, OutputStream output) throws IOException {
+  static void writePage(ResultPage page, List<String> skippedSources, OutputStream output)
+      throws IOException {
     ArrayNode columns = JsonNodeFactory.instance.arrayNode();
     for (ResultColumn column : page.columns()) {
       columns.addObject().put("name", column.name()).put("type", column.type().name());
@@ -52,7 +54,11 @@ final class PageWriter {
       throw failure.getCause();
     }
     JsonNode cursor = JsonNodeFactory.instance.textNode(page.nextCursor());
-    output.write("],\"next_cursor\":%s}".formatted(cursor).getBytes(US_ASCII));
+    ArrayNode sources = JsonNodeFactory.instance.arrayNode();
+    skippedSources.forEach(sources::add);
+    String skipped = sources.isEmpty() ? "" : ",\"skipped_sources\":" + sources;
+    output.write(
+        "],\"next_cursor\":%s%s}".formatted(cursor, skipped).getBytes(StandardCharsets.UTF_8));
   }
 
   private static void writeRows(ByteBuffer rows, OutputStream output) {

@@ -18,9 +18,12 @@ import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -127,9 +130,16 @@ final class QueryEndpoints {
           "format must be one of %s, got \"%s\"".formatted(FORMATS, format));
     }
     ResultPage page = readPage(context, report, context.queryParam("cursor"));
+    if (!report.skippedSources().isEmpty()) {
+      context.header(
+          "Crosswind-Skipped-Sources",
+          report.skippedSources().stream()
+              .map(source -> URLEncoder.encode(source, StandardCharsets.UTF_8))
+              .collect(Collectors.joining(",")));
+    }
     if (format.equals("json")) {
       context.contentType(ContentType.APPLICATION_JSON);
-      PageWriter.writePage(page, context.outputStream());
+      PageWriter.writePage(page, report.skippedSources(), context.outputStream());
     } else {
       sendCsv(context, report, page, format.equals("csv"));
     }

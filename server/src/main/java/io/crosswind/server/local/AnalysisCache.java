@@ -170,6 +170,7 @@ final class AnalysisCache {
               query.parameterTypeOids().subList(0, clientCount),
               query.parameterTypes().subList(0, clientCount),
               query.tables(),
+              query.relations(),
               schema.catalog());
         });
   }

@@ -11,7 +11,6 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SemanticResolver;
 import io.crosswind.planner.schema.SemanticResolver.FunctionProperties;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ByteBudget;
@@ -21,6 +20,7 @@ import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.NamedRelation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,7 +54,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   private final List<String> setupStatements = new ArrayList<>();
   private Map<String, String> viewDefinitions = Map.of();
-  private volatile Function<String, Predicate<TableName>> grants = _ -> _ -> true;
+  private volatile Function<String, Predicate<NamedRelation>> grants = _ -> _ -> true;
   private volatile @Nullable Instance instance;
   private boolean isClosed;
 
@@ -159,7 +159,7 @@ public final class LocalDatabase implements AutoCloseable {
   }
 
   /** Sets which tables {@code information_schema} shows to each user. The default is all. */
-  public void setGrants(Function<String, Predicate<TableName>> grantsByUser) {
+  public void setGrants(Function<String, Predicate<NamedRelation>> grantsByUser) {
     grants = grantsByUser;
   }
 
@@ -180,6 +180,7 @@ public final class LocalDatabase implements AutoCloseable {
         query.parameterTypeOids(),
         query.parameterTypes(),
         query.tables(),
+        query.relations(),
         query.catalog());
   }
 

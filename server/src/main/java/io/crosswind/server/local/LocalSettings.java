@@ -34,6 +34,23 @@ public final class LocalSettings {
         Map.of("search_path", "pg_catalog", "DateStyle", "ISO", "extra_float_digits", "1"));
   }
 
+  /**
+   * Returns the command after which names and values print in a form that reads the same under any
+   * settings.
+   */
+  public static Command createPortableOutputCommand() {
+    return createCommand(
+        Map.of(
+            "search_path",
+            "pg_catalog",
+            "DateStyle",
+            "ISO",
+            "IntervalStyle",
+            "iso_8601",
+            "extra_float_digits",
+            "1"));
+  }
+
   /** Returns the command that prepares a transaction for running canonical SQL. */
   static Command createReadOnlyCommand(Map<String, String> parameters) {
     Map<String, String> readOnlyParameters = new HashMap<>(parameters);

@@ -5,7 +5,9 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.NamedRelation;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +37,13 @@ record LogicalSchema(
         .map(relationNames::get)
         .filter(Objects::nonNull)
         .collect(ImmutableSet.toImmutableSet());
+  }
+
+  NamedRelation describeRelation(TableName name) {
+    AnalyzedQuery view = views.get(name);
+    return view == null
+        ? new NamedRelation(name, null, List.of())
+        : new NamedRelation(name, view.sql(), view.relations());
   }
 
   /** Returns the canonical SELECT of each view among {@code relationOids}, by name. */

@@ -11,6 +11,7 @@ import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ResultColumn;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,8 @@ final class QueryAnalyzer {
             .map(oid -> typeNames.getType(connection, oid, -1))
             .toList();
     QueryTree tree = analyzeSelect(connection, sql, parameterTypes, settings);
+    List<NamedRelation> relations =
+        schema.findTables(tree.listValues("relid")).stream().map(schema::describeRelation).toList();
     Map<String, String> viewSelects = schema.findViewSelects(tree.listValues("relid"));
     if (!viewSelects.isEmpty()) {
       String expandedSql = CanonicalText.expandViews(tree.canonicalSql(), viewSelects);
@@ -99,6 +102,7 @@ final class QueryAnalyzer {
         description.parameterTypeOids(),
         parameterTypes,
         tables,
+        relations,
         schema.catalog());
   }
 

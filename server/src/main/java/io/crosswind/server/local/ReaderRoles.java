@@ -2,7 +2,7 @@ package io.crosswind.server.local;
 
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.SqlText;
-import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.NamedRelation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,12 +21,11 @@ final class ReaderRoles {
     this.server = server;
   }
 
-  /** Returns a role that may read the accepted tables, and the views over only such tables. */
-  synchronized String getRole(LogicalSchema schema, Predicate<TableName> isReadable) {
+  /** Returns a role that may read the accepted tables and views. */
+  synchronized String getRole(LogicalSchema schema, Predicate<NamedRelation> isReadable) {
     Set<TableName> relations = new HashSet<>();
     for (TableName name : schema.relationNames().values()) {
-      AnalyzedQuery view = schema.views().get(name);
-      if (view == null ? isReadable.test(name) : view.tables().stream().allMatch(isReadable)) {
+      if (isReadable.test(schema.describeRelation(name))) {
         relations.add(name);
       }
     }

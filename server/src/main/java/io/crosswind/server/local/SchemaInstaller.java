@@ -15,12 +15,13 @@ import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.AnalyzedQuery;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
@@ -45,7 +46,9 @@ final class SchemaInstaller {
   private final Map<String, String> installedTypes = new HashMap<>();
 
   private final Map<TableName, String> installedTables = new HashMap<>();
-  private final Set<TableName> installedViews = new HashSet<>();
+
+  /** In the order of creation. */
+  private final SequencedMap<TableName, AnalyzedQuery> installedViews = new LinkedHashMap<>();
 
   SchemaInstaller(LocalServer server, QueryAnalyzer analyzer, SessionSettings viewSettings) {
     this.server = server;
@@ -58,6 +61,9 @@ final class SchemaInstaller {
     catalog.userTypes().forEach(type -> typeDefinitions.add(type.definition()));
     Map<TableName, String> tableDefinitions = new LinkedHashMap<>();
     catalog.tables().forEach((name, table) -> tableDefinitions.put(name, defineTable(table)));
+    boolean hasSameTables =
+        installedTables.equals(tableDefinitions) && installedTypes.keySet().equals(typeDefinitions);
+    dropViewsAfter(hasSameTables ? countUnchangedViews(viewDefinitions) : 0);
     dropChangedObjects(typeDefinitions, tableDefinitions);
 
     Map<TableName, QueryError> missingRelations = new HashMap<>();
@@ -78,12 +84,29 @@ final class SchemaInstaller {
     return schema;
   }
 
+  /** Counts only leading views, because a view may depend on every earlier one. */
+  private int countUnchangedViews(Map<String, String> viewDefinitions) {
+    Iterator<Map.Entry<String, String>> definitions = viewDefinitions.entrySet().iterator();
+    int count = 0;
+    for (Map.Entry<TableName, AnalyzedQuery> view : installedViews.entrySet()) {
+      if (!definitions.hasNext()
+          || !definitions.next().equals(Map.entry(view.getKey().name(), view.getValue().sql()))) {
+        break;
+      }
+      count++;
+    }
+    return count;
+  }
+
+  private void dropViewsAfter(int keptCount) {
+    while (installedViews.size() > keptCount) {
+      TableName view = installedViews.pollLastEntry().getKey();
+      server.executeAsOwner("DROP VIEW IF EXISTS " + SqlText.quoteTableName(view) + " CASCADE");
+    }
+  }
+
   private void dropChangedObjects(
       Set<String> typeDefinitions, Map<TableName, String> tableDefinitions) {
-    for (TableName view : List.copyOf(installedViews)) {
-      server.executeAsOwner("DROP VIEW IF EXISTS " + SqlText.quoteTableName(view) + " CASCADE");
-      installedViews.remove(view);
-    }
     // Anything may depend on a type that changed, so everything is created again.
     boolean hasChangedType = !typeDefinitions.containsAll(installedTypes.keySet());
     for (TableName table : List.copyOf(installedTables.keySet())) {
@@ -117,10 +140,13 @@ final class SchemaInstaller {
   }
 
   private void createView(TableName name, String sql, LogicalSchema schema) {
-    AnalyzedQuery query = analyzer.analyzeQuery(sql, List.of(), viewSettings, schema);
-    server.executeAsOwner(
-        "CREATE VIEW " + SqlText.quoteTableName(name) + " AS " + query.canonicalSql());
-    installedViews.add(name);
+    AnalyzedQuery query = installedViews.get(name);
+    if (query == null) {
+      query = analyzer.analyzeQuery(sql, List.of(), viewSettings, schema);
+      server.executeAsOwner(
+          "CREATE VIEW " + SqlText.quoteTableName(name) + " AS " + query.canonicalSql());
+      installedViews.put(name, query);
+    }
     long oid =
         server
             .executeAsOwner("SELECT $1::regclass::oid", SqlText.quoteTableName(name))

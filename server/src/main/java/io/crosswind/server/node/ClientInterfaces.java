@@ -1,7 +1,9 @@
 package io.crosswind.server.node;
 
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.ViewStore;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.NodeConfig;
@@ -12,10 +14,12 @@ import io.crosswind.server.pgwire.PgWireServer;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.session.QueryDispatcher;
+import io.crosswind.server.session.ViewCatalog;
 import io.crosswind.server.telemetry.ClusterStatus;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
@@ -27,11 +31,14 @@ import javax.net.ssl.SSLContext;
 
 /** A node's SQL and HTTP ports, with the users and the audit log that they share. */
 final class ClientInterfaces implements AutoCloseable {
+  private static final int MAX_METERED_USER_COUNT = 5000;
+
   private final PrometheusMeterRegistry metrics;
   private final Supplier<ClusterConfig> config;
   private final Supplier<ClusterStatus> clusterStatus;
   private final AccessControl accessControl;
   private final QueryDispatcher dispatcher;
+  private final ViewCatalog views;
   private final List<Runnable> closeActions = new ArrayList<>();
 
   /** Reads the users file. No port is open before {@link #start}. */
@@ -40,6 +47,7 @@ final class ClientInterfaces implements AutoCloseable {
       Path dataDirectory,
       QueryService queryService,
       LocalDatabase localDatabase,
+      ViewStore viewStore,
       SpoolFactory spoolFactory,
       Supplier<ClusterStatus> clusterStatus,
       PrometheusMeterRegistry metrics) {
@@ -48,9 +56,10 @@ final class ClientInterfaces implements AutoCloseable {
     this.clusterStatus = clusterStatus;
     accessControl =
         new AccessControl(config.get().security().usersFile(), dataDirectory.resolve("audit.log"));
+    views = new ViewCatalog(config, localDatabase, viewStore, accessControl);
     dispatcher =
         new QueryDispatcher(
-            config, queryService, localDatabase, spoolFactory, accessControl, clusterStatus);
+            config, queryService, localDatabase, views, spoolFactory, accessControl, clusterStatus);
   }
 
   /** Returns a registry that gets what is recorded on the global one from now on. */
@@ -58,8 +67,19 @@ final class ClientInterfaces implements AutoCloseable {
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
+    // Without passwords, clients choose any number of user names.
+    Metrics.globalRegistry
+        .config()
+        .meterFilter(
+            MeterFilter.maximumAllowableTags(
+                "crosswind.user", "user", MAX_METERED_USER_COUNT, MeterFilter.deny()));
     Metrics.addRegistry(metrics);
     return metrics;
+  }
+
+  /** Makes {@code catalog} the logical schema, with the configured and the saved views. */
+  void installCatalog(Catalog catalog) {
+    views.installCatalog(catalog);
   }
 
   void start(Exchange exchange, Membership membership) {

@@ -2,7 +2,6 @@ package io.crosswind.server.node;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crosswind.planner.schema.Catalog;
 import io.crosswind.server.admission.AdmissionController;
 import io.crosswind.server.balancing.ReplicaBalancer;
 import io.crosswind.server.batch.SpoolFactory;
@@ -32,8 +31,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +58,7 @@ public final class Node implements AutoCloseable {
   private final LocalDatabase localDatabase;
   private final Worker worker;
   private final Coordinator coordinator;
+  private final ClientInterfaces clients;
 
   private Node(ClusterConfig initialConfig, String nodeId, Path dataDirectory) throws IOException {
     config = initialConfig;
@@ -156,17 +154,18 @@ public final class Node implements AutoCloseable {
 
     closer.register(coordinator::close);
 
-    var clients =
+    clients =
         new ClientInterfaces(
             () -> config,
             dataDirectory,
             coordinator,
             localDatabase,
+            cluster.getViewStore(),
             spoolFactory,
             telemetry::getClusterStatus,
             metrics);
     closer.register(clients::close);
-    catalogService.addListener(this::installCatalog);
+    catalogService.addListener(clients::installCatalog);
 
     exchange.start();
     cluster.start();
@@ -199,7 +198,7 @@ public final class Node implements AutoCloseable {
     resultStore.updateConfig(newConfig);
     gateway.updateConfig(newConfig);
     catalogService.updateConfig(newConfig);
-    installCatalog(catalogService.getCatalog());
+    clients.installCatalog(catalogService.getCatalog());
   }
 
   /** Refuses new queries, lets running work finish for a bounded time, and stops every part. */
@@ -216,11 +215,5 @@ public final class Node implements AutoCloseable {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-  }
-
-  private void installCatalog(Catalog catalog) {
-    Map<String, String> views = new LinkedHashMap<>();
-    config.views().forEach(view -> views.put(view.name(), view.sql()));
-    localDatabase.installCatalog(catalog, views);
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param sql the client's text
  * @param canonicalSql see {@link io.crosswind.planner.optimizer.context.PlanningRequest}
  * @param tables the logical tables that it reads; if empty, the query needs no source
+ * @param relations the tables and views that its text names
  * @param catalog the catalog version that it was analyzed against
  */
 public record AnalyzedQuery(
@@ -22,7 +23,20 @@ public record AnalyzedQuery(
     List<Integer> parameterTypeOids,
     List<ValueType> parameterTypes,
     Set<TableName> tables,
+    List<NamedRelation> relations,
     Catalog catalog) {
+  public AnalyzedQuery withCatalog(Catalog newCatalog) {
+    return new AnalyzedQuery(
+        sql,
+        canonicalSql,
+        columns,
+        parameterTypeOids,
+        parameterTypes,
+        tables,
+        relations,
+        newCatalog);
+  }
+
   /** Returns whether ONLY would omit the rows of inheritance children from one of its tables. */
   public boolean readsInheritanceParent() {
     return tables.stream()

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameterTypeOids the declared types of the first parameters; 0 is inferred
  * @param parameterValues PostgreSQL's text, with null for NULL
  * @param timeoutMillis the session's {@code statement_timeout}, or 0 for none
+ * @param skippedSources the sources whose partitions it does not read
  * @param receivedNanos {@code System.nanoTime()} when the request arrived; estimated and actual
  *     time count from it
  */
@@ -22,6 +23,7 @@ public record ClientQuery(
     SessionSettings settings,
     PlannerOptions options,
     long timeoutMillis,
+    List<String> skippedSources,
     long receivedNanos) {
   public ClientQuery withOptions(PlannerOptions newOptions) {
     return new ClientQuery(
@@ -32,6 +34,20 @@ public record ClientQuery(
         settings,
         newOptions,
         timeoutMillis,
+        skippedSources,
+        receivedNanos);
+  }
+
+  public ClientQuery withSkippedSources(List<String> sources) {
+    return new ClientQuery(
+        user,
+        sql,
+        parameterTypeOids,
+        parameterValues,
+        settings,
+        options,
+        timeoutMillis,
+        sources,
         receivedNanos);
   }
 }

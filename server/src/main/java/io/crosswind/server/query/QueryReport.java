@@ -2,12 +2,15 @@ package io.crosswind.server.query;
 
 import io.crosswind.planner.error.QueryError;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that is reported about a query.
  *
  * @param actualMs from submission to the last row; null until the state is final
+ * @param sourceMs the time that its statements ran at sources, in sum
+ * @param skippedSources the unreachable sources whose partitions are missing from the result
  */
 public record QueryReport(
     String id,
@@ -24,4 +27,11 @@ public record QueryReport(
     @Nullable QueryError error,
     List<SnapshotReport> snapshots,
     List<StageReport> stages,
-    List<SwitchReport> switches) {}
+    List<SwitchReport> switches,
+    long sourceMs,
+    List<String> skippedSources) {
+  /** A report that an earlier release stored has no {@code skippedSources}. */
+  public QueryReport {
+    skippedSources = Objects.requireNonNullElse(skippedSources, List.of());
+  }
+}

@@ -25,4 +25,9 @@ public record StageReport(
     double sourceMs,
     double networkMs,
     long bytes,
-    boolean isInFinalPlan) {}
+    boolean isInFinalPlan) {
+  /** Returns {@code sourceMs} unless the stage ran on a node. */
+  public double computeSourceServerMillis() {
+    return site.equals(node) ? 0 : sourceMs;
+  }
+}

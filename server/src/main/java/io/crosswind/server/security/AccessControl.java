@@ -3,11 +3,11 @@ package io.crosswind.server.security;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.server.query.AnalyzedQuery;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a client may do, and writes each decision to the audit log. */
@@ -53,24 +53,26 @@ public final class AccessControl implements AutoCloseable {
     return users.getUser(client.userName());
   }
 
-  /** Returns which tables the user may read now; none for an unknown user. */
-  public Predicate<TableName> getGrants(String userName) {
-    Optional<User> user = users.findAccount(userName).map(Account::user);
-    return table ->
-        !users.requiresPassword() || (user.isPresent() && user.get().canReadTable(table));
+  /** Returns the user's current rights; empty for an unknown user. */
+  public Optional<User> findUser(String name) {
+    return users.requiresPassword()
+        ? users.findAccount(name).map(Account::user)
+        : Optional.of(new User("anonymous", true, List.of()));
   }
 
-  /** Throws SQLSTATE 42501 unless the client may read every table of {@code query}. */
-  public void checkGrants(Client client, AnalyzedQuery query) {
-    User user = getUser(client);
-    for (TableName table : query.tables()) {
-      if (!user.canReadTable(table)) {
-        String tableName = table.schema() + "." + table.name();
-        recordEvent("permission_denied", client, Map.of("table", tableName, "sql", query.sql()));
-        throw new QueryException(
-            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + tableName);
-      }
-    }
+  public Set<Grant> listAllGrants() {
+    return users.listAllGrants();
+  }
+
+  /**
+   * Records that {@code sql} was refused for lack of a grant on {@code table}, and returns the
+   * error.
+   */
+  public QueryException denyTable(Client client, TableName table, String sql) {
+    String tableName = table.schema() + "." + table.name();
+    recordEvent("permission_denied", client, Map.of("table", tableName, "sql", sql));
+    return new QueryException(
+        SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + tableName);
   }
 
   public void recordEvent(String event, Client client, Map<String, String> details) {

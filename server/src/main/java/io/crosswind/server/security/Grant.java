@@ -31,10 +31,11 @@ public record Grant(String schema, String table) {
     return grant;
   }
 
-  /** Returns whether the configuration has a table or source that this grant refers to. */
+  /** Returns whether the configuration has a table, view or source that this grant refers to. */
   public boolean matchesConfig(ClusterConfig config) {
     return config.findSource(schema).isPresent()
         || equals(ALL_TABLES)
+        || config.views().stream().anyMatch(view -> equals(new Grant("public", view.name())))
         || config.tables().stream()
             .anyMatch(table -> coversTable(new TableName("public", table.name())));
   }

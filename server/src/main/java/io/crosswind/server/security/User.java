@@ -8,8 +8,9 @@ import java.util.List;
  * What a user may do.
  *
  * @param isAdmin whether the user reads every table, and sees and cancels every user's queries
+ * @param groups the groups whose grants the user has too
  */
-public record User(String name, boolean isAdmin, List<Grant> grants) {
+public record User(String name, boolean isAdmin, List<Grant> grants, List<String> groups) {
   /** PostgreSQL's limit on an identifier, in bytes. */
   private static final int MAX_NAME_LENGTH = 63;
 
@@ -20,6 +21,18 @@ public record User(String name, boolean isAdmin, List<Grant> grants) {
           "a user name must have 1 to %d bytes, and no colon or control character"
               .formatted(MAX_NAME_LENGTH));
     }
+  }
+
+  public User(String name, boolean isAdmin, List<Grant> grants) {
+    this(name, isAdmin, grants, List.of());
+  }
+
+  /**
+   * Returns whether a grant names {@code view} itself. A wildcard does not: it never reveals rows
+   * of other tables.
+   */
+  public boolean hasGrantOnView(TableName view) {
+    return grants.contains(new Grant(view.schema(), view.name()));
   }
 
   public boolean canReadAllTables() {

@@ -11,6 +11,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,7 @@ final class UserDirectory {
 
   private final @Nullable Path file;
   private Map<String, Account> accounts = Map.of();
+  private Set<Grant> allGrants = Set.of();
   private String fileVersion = "";
 
   /** Throws ConfigException if {@code file} is not a valid users file. */
@@ -35,7 +38,7 @@ final class UserDirectory {
             file + ": no such file; create the first user with crosswind add-user");
       }
       fileVersion = readFileVersion(file);
-      accounts = UsersFile.readAccounts(file);
+      loadAccounts(file);
     }
   }
 
@@ -72,6 +75,22 @@ final class UserDirectory {
     return Optional.ofNullable(accounts.get(name));
   }
 
+  /** Returns the grants that any user has. The same object is returned until the file changes. */
+  synchronized Set<Grant> listAllGrants() {
+    if (file != null) {
+      reloadIfChanged(file);
+    }
+    return allGrants;
+  }
+
+  private void loadAccounts(Path usersFile) {
+    accounts = UsersFile.readAccounts(usersFile).resolveGroups();
+    allGrants =
+        accounts.values().stream()
+            .flatMap(account -> account.user().grants().stream())
+            .collect(Collectors.toUnmodifiableSet());
+  }
+
   private void reloadIfChanged(Path usersFile) {
     String currentVersion = readFileVersion(usersFile);
     if (currentVersion.equals(fileVersion)) {
@@ -79,7 +98,7 @@ final class UserDirectory {
     }
     fileVersion = currentVersion;
     try {
-      accounts = UsersFile.readAccounts(usersFile);
+      loadAccounts(usersFile);
       LOGGER.info("Loaded {} users from {}", accounts.size(), usersFile);
     } catch (ConfigException failure) {
       LOGGER.error("Keeping the previous users: {}", failure.getMessage());

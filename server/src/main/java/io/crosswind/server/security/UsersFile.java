@@ -11,15 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Reads and writes the YAML file that lists the users. */
 public final class UsersFile {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 2 adds groups. A file without any is written as version 1, which older nodes read. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final YAMLMapper YAML =
       YAMLMapper.builder()
           .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER, YAMLGenerator.Feature.SPLIT_LINES)
@@ -27,55 +27,80 @@ public final class UsersFile {
 
   private UsersFile() {}
 
-  /** Returns the accounts by name, in the file's order. Throws ConfigException. */
-  static Map<String, Account> readAccounts(Path file) {
+  /** Throws ConfigException. */
+  static Accounts readAccounts(Path file) {
     YamlValue root = YamlValue.readFile(file);
-    root.checkKeys("version", "users");
+    root.checkKeys("version", "groups", "users");
     root.findValue("version").ifPresent(version -> version.asInt(1, FORMAT_VERSION));
-    Map<String, Account> accounts = new LinkedHashMap<>();
+    Accounts accounts = Accounts.createEmpty();
+    for (YamlValue entry : root.listItems("groups")) {
+      entry.checkKeys("name", "grants");
+      YamlValue name = entry.getValue("name");
+      if (accounts.groups().put(name.asString(), readGrants(entry)) != null) {
+        throw name.createError("duplicate group \"%s\"".formatted(name.asString()));
+      }
+    }
     for (YamlValue entry : root.listItems("users")) {
-      entry.checkKeys("name", "password", "admin", "grants");
+      entry.checkKeys("name", "password", "admin", "grants", "groups");
       boolean isAdmin = entry.findValue("admin").map(YamlValue::asBoolean).orElse(false);
-      List<Grant> grants =
-          entry.listItems("grants").stream().map(grant -> grant.parseWith(Grant::parse)).toList();
-      User user = entry.getValue("name").parseWith(name -> new User(name, isAdmin, grants));
+      List<String> groups = new ArrayList<>();
+      for (YamlValue group : entry.listItems("groups")) {
+        if (!accounts.groups().containsKey(group.asString())) {
+          throw group.createError("unknown group \"%s\"".formatted(group.asString()));
+        }
+        groups.add(group.asString());
+      }
+      List<Grant> grants = readGrants(entry);
+      User user = entry.getValue("name").parseWith(name -> new User(name, isAdmin, grants, groups));
       var account = new Account(user, entry.getValue("password").parseWith(ScramVerifier::parse));
-      if (accounts.put(user.name(), account) != null) {
+      if (accounts.users().put(user.name(), account) != null) {
         throw entry.getValue("name").createError("duplicate user \"%s\"".formatted(user.name()));
       }
     }
     return accounts;
   }
 
+  private static List<Grant> readGrants(YamlValue entry) {
+    return entry.listItems("grants").stream().map(grant -> grant.parseWith(Grant::parse)).toList();
+  }
+
   /**
    * Applies {@code change} to the accounts, which it may modify. Concurrent processes take turns.
    */
-  public static void updateAccounts(Path file, Consumer<Map<String, Account>> change)
-      throws IOException {
+  public static void updateAccounts(Path file, Consumer<Accounts> change) throws IOException {
     Path lockFile = file.resolveSibling("." + file.getFileName() + ".lock");
     try (var channel =
             FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         var _ = channel.lock()) {
-      Map<String, Account> accounts =
-          Files.exists(file) && Files.size(file) > 0 ? readAccounts(file) : new LinkedHashMap<>();
+      Accounts accounts =
+          Files.exists(file) && Files.size(file) > 0 ? readAccounts(file) : Accounts.createEmpty();
       change.accept(accounts);
-      writeAccounts(file, accounts.values());
+      writeAccounts(file, accounts);
     }
   }
 
   /** Replaces the file atomically. A new file is readable by its owner only. */
-  private static void writeAccounts(Path file, Collection<Account> accounts) throws IOException {
-    ObjectNode root = YAML.createObjectNode().put("version", FORMAT_VERSION);
+  private static void writeAccounts(Path file, Accounts accounts) throws IOException {
+    ObjectNode root =
+        YAML.createObjectNode().put("version", accounts.groups().isEmpty() ? 1 : FORMAT_VERSION);
+    accounts
+        .groups()
+        .forEach((name, grants) ->
+            putStrings(
+                root.withArrayProperty("groups").addObject().put("name", name), "grants", grants));
     ArrayNode entries = root.putArray("users");
-    for (Account account : accounts) {
-      ArrayNode grants =
+    for (Account account : accounts.users().values()) {
+      User user = account.user();
+      ObjectNode entry =
           entries
               .addObject()
-              .put("name", account.user().name())
+              .put("name", user.name())
               .put("password", account.verifier().formatText())
-              .put("admin", account.user().isAdmin())
-              .putArray("grants");
-      account.user().grants().forEach(grant -> grants.add(grant.toString()));
+              .put("admin", user.isAdmin());
+      putStrings(entry, "grants", user.grants());
+      if (!user.groups().isEmpty()) {
+        putStrings(entry, "groups", user.groups());
+      }
     }
     Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".users", ".tmp");
     if (Files.exists(file)) {
@@ -92,5 +117,10 @@ public final class UsersFile {
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static void putStrings(ObjectNode entry, String key, List<?> values) {
+    ArrayNode array = entry.putArray(key);
+    values.forEach(value -> array.add(value.toString()));
   }
 }

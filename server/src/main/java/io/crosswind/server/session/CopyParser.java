@@ -46,7 +46,7 @@ final class CopyParser {
   /** Parses the tokens after COPY. */
   Statement parseCopy() {
     SqlFragment query;
-SqlFragment parentQuery = null;
+    SqlFragment parentQuery = null;
     if (tokens.isAt("(")) {
       query = tokens.readParenthesized();
     } else {
@@ -55,7 +55,8 @@ SqlFragment parentQuery = null;
       if (tokens.acceptTokens("from")) {
         return new WriteParser(text, tokens, "copy").parseCopyFrom(table, columns.size());
       }
-      String select = "SELECT %s FROM ".formatted(columns.isEmpty() ? "*" : joinQuoted(columns, ", "));
+      String select =
+          "SELECT %s FROM ".formatted(columns.isEmpty() ? "*" : joinQuoted(columns, ", "));
       query = new SqlFragment(select + joinQuoted(table, "."), 0);
       parentQuery = new SqlFragment(select + "ONLY " + joinQuoted(table, "."), 0);
     }
@@ -76,7 +77,7 @@ SqlFragment parentQuery = null;
     while (!tokens.isAtEnd()) {
       parseKeywordOption();
     }
-return new Statement.Copy(query, parentQuery, createOptions());
+    return new Statement.Copy(query, parentQuery, createOptions());
   }
 
   private List<String> readColumnList() {

@@ -34,7 +34,9 @@ final class ParameterRules {
   static String normalizeValue(
       String name, String value, SessionParameters current, LocalEvaluator evaluator) {
     return switch (name) {
-      case SessionParameters.NOTICES, SessionParameters.FORCE_SWITCHES ->
+      case SessionParameters.NOTICES,
+          SessionParameters.SKIP_UNREACHABLE,
+          SessionParameters.FORCE_SWITCHES ->
           parseBoolean(name, value) ? "on" : "off";
       case SessionParameters.DISABLED_REWRITES -> value;
       case SessionParameters.RANDOM_PLAN_SEED -> {

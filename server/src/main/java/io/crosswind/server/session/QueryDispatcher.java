@@ -42,12 +42,15 @@ public final class QueryDispatcher {
   private final AccessControl accessControl;
   private final LocalEvaluator evaluator;
   private final RequestFactory requests;
+  private final ViewCatalog views;
+  private final Supplier<ClusterStatus> clusterStatus;
   private final Supplier<String> serverVersion;
 
   public QueryDispatcher(
       Supplier<ClusterConfig> config,
       QueryService queryService,
       LocalDatabase database,
+      ViewCatalog views,
       SpoolFactory spoolFactory,
       AccessControl accessControl,
       Supplier<ClusterStatus> clusterStatus) {
@@ -55,16 +58,19 @@ public final class QueryDispatcher {
     this.queryService = queryService;
 
     this.accessControl = accessControl;
+    this.views = views;
+    this.clusterStatus = clusterStatus;
     evaluator = new LocalEvaluator(database, spoolFactory);
     var systemTables =
         new SystemTables(user -> listReports(user, MAX_LISTED_QUERY_COUNT), clusterStatus);
     requests =
-        new RequestFactory(config, queryService, database, accessControl, evaluator, systemTables);
+        new RequestFactory(
+            config, queryService, database, views, accessControl, evaluator, systemTables);
     serverVersion =
         Suppliers.memoize(
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));
     database.addSetupStatement(SystemTables.formatDefinitions());
-    database.setGrants(accessControl::getGrants);
+
     queryService.setRequestBuilder(requests::rebuildRequest);
   }
 
@@ -98,7 +104,7 @@ public final class QueryDispatcher {
         requests.analyzeQuery(client, text, List.of(), session, new CancellationToken());
     QueryRequest request =
         requests.completeRequest(
-            client, session.createRequest(client, query, parameterValues, receivedNanos));
+            client, createRequest(client, session, query, parameterValues, receivedNanos));
     QueryReport report = queryService.submitQuery(request, idempotencyKey);
     recordQuery("query", client, query, report.id());
     return report;
@@ -141,6 +147,27 @@ public final class QueryDispatcher {
   public void cancelQuery(Client client, QueryReport report) {
     accessControl.recordEvent("cancel", client, Map.of("query_id", report.id()));
     queryService.cancelQuery(report.id());
+  }
+
+  ViewWriter createViewWriter(Client client, Transaction transaction, Consumer<Notice> notices) {
+    return new ViewWriter(views, accessControl, evaluator, client, transaction, notices);
+  }
+
+  QueryRequest createRequest(
+      Client client,
+      SessionParameters session,
+      AnalyzedQuery query,
+      List<@Nullable String> parameterValues,
+      long receivedNanos) {
+    QueryRequest request = session.createRequest(client, query, parameterValues, receivedNanos);
+    return session.skipsUnreachablePartitions()
+        ? new QueryRequest(
+            request
+                .origin()
+                .withSkippedSources(UnreachablePartitions.findSources(query, clusterStatus.get())),
+            query,
+            parameterValues)
+        : request;
   }
 
   /** Returns the default parameters with {@code assignments} applied like SET. */

@@ -40,6 +40,7 @@ final class RequestFactory {
   private final Supplier<ClusterConfig> config;
   private final QueryService queryService;
   private final LocalDatabase database;
+  private final ViewCatalog views;
   private final AccessControl accessControl;
   private final LocalEvaluator evaluator;
   private final SystemTables systemTables;
@@ -48,12 +49,14 @@ final class RequestFactory {
       Supplier<ClusterConfig> config,
       QueryService queryService,
       LocalDatabase database,
+      ViewCatalog views,
       AccessControl accessControl,
       LocalEvaluator evaluator,
       SystemTables systemTables) {
     this.config = config;
     this.queryService = queryService;
     this.database = database;
+    this.views = views;
     this.accessControl = accessControl;
     this.evaluator = evaluator;
     this.systemTables = systemTables;
@@ -87,11 +90,12 @@ final class RequestFactory {
     } catch (QueryException failure) {
       throw text.relocateError(failure);
     }
-    accessControl.checkGrants(client, query);
+    views.checkGrants(client, query);
     return query;
   }
 
   private AnalyzedQuery analyzeWithRefresh(String sql, Supplier<AnalyzedQuery> analysis) {
+    views.refreshBarriers();
     try {
       return analysis.get();
     } catch (QueryException failure) {
@@ -156,8 +160,17 @@ final class RequestFactory {
 
   /** Checks the grants as they are now, and rewrites references to the catalog. */
   QueryRequest authorizeRequest(Client client, QueryRequest request) {
+    QueryRequest rewritten = rewriteCatalog(client, request);
+    return new QueryRequest(
+        request.origin(),
+        UnreachablePartitions.removePartitions(
+            rewritten.query(), request.origin().skippedSources()),
+        rewritten.parameterValues());
+  }
+
+  private QueryRequest rewriteCatalog(Client client, QueryRequest request) {
     AnalyzedQuery query = request.query();
-    accessControl.checkGrants(client, query);
+    views.checkGrants(client, query);
     User user = accessControl.getUser(client);
     var rewriter = new CatalogRewriter(query, user);
     Optional<String> rewrittenSql = rewriter.rewriteSql();
@@ -208,6 +221,7 @@ final class RequestFactory {
             replacement.parameterTypeOids(),
             replacement.parameterTypes(),
             replacement.tables(),
+            query.relations(),
             replacement.catalog()),
         parameterValues);
   }

@@ -28,6 +28,7 @@ public final class Session implements AutoCloseable {
       QueryError.ofCancellation("canceling statement due to user request");
 
   static final int TEXT_OID = 25;
+  private static final String SQL_STATE_WARNING = "01000";
 
   private final QueryDispatcher dispatcher;
   private final Client client;
@@ -35,7 +36,7 @@ public final class Session implements AutoCloseable {
   private final SessionParameters initialParameters;
   private final SessionObjects objects;
   private final Transaction transaction;
-  private final MemoryAccount tableMemory;
+  private final ViewWriter viewWriter;
   private final TableWriter tableWriter;
   private volatile CancellationToken request = new CancellationToken();
   private volatile @Nullable QueryError endReason;
@@ -52,9 +53,14 @@ public final class Session implements AutoCloseable {
     this.notices = notices;
     objects = new SessionObjects(dispatcher.createMemoryAccount(client));
     initialParameters = dispatcher.createParameters(client, startupParameters);
-    tableMemory = dispatcher.createMemoryAccount(client);
+
     transaction =
-        new Transaction(initialParameters, tableMemory, notices, objects::closeTransactionPortals);
+        new Transaction(
+            initialParameters,
+            dispatcher.createMemoryAccount(client),
+            notices,
+            objects::closeTransactionPortals);
+    viewWriter = dispatcher.createViewWriter(client, transaction, notices);
     tableWriter =
         new TableWriter(
             transaction,
@@ -131,7 +137,7 @@ public final class Session implements AutoCloseable {
     AnalyzedQuery query =
         dispatcher
             .getRequests()
-.analyzeQuery(client, bound.text(), parameterTypeOids, getParameters(), request);
+            .analyzeQuery(client, bound.text(), parameterTypeOids, getParameters(), request);
     if (statement instanceof Statement.Copy copy
         && copy.parentQuery() != null
         && query.readsInheritanceParent()) {
@@ -141,14 +147,13 @@ public final class Session implements AutoCloseable {
               .analyzeQuery(
                   client, copy.parentQuery(), parameterTypeOids, getParameters(), request);
     }
-    
+
     List<Integer> clientTypeOids =
         bound.tableNames().isEmpty()
             ? query.parameterTypeOids()
             : query.parameterTypeOids().subList(0, bound.clientParameterCount());
     return new PreparedStatement(
         statement, clientTypeOids, query, bound.tableNames(), receivedNanos);
-
   }
 
   /** Returns the columns that Describe reports; empty if the statement returns no rows. */
@@ -240,6 +245,8 @@ public final class Session implements AutoCloseable {
               Optional.of(
                   tableWriter.executeWrite(
                       write, portal, rows -> sendRows(portal, Long.MAX_VALUE, rows), copySource));
+          case Statement.ViewWrite write ->
+              Optional.of(viewWriter.executeWrite(write, portal, request));
           case Statement.Empty _ -> Optional.of("");
         };
     startStatement();
@@ -248,9 +255,10 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
-    tableMemory.close();
+
     objects.closeAllPortals();
     objects.removeAllStatements();
+    transaction.close();
   }
 
   private void startStatement() {
@@ -340,7 +348,19 @@ public final class Session implements AutoCloseable {
   }
 
   private QueryRequest createRequest(Portal portal, AnalyzedQuery query) {
-    return portal.parameters.createRequest(client, query, portal.parameterValues, receivedNanos);
+    QueryRequest created =
+        dispatcher.createRequest(
+            client, portal.parameters, query, portal.parameterValues, receivedNanos);
+    List<String> skippedSources = created.origin().skippedSources();
+    if (!skippedSources.isEmpty()) {
+      notices.accept(
+          new Notice(
+              "WARNING",
+              SQL_STATE_WARNING,
+              "the result lacks the partitions of unreachable sources: skipped_sources="
+                  + String.join(",", skippedSources)));
+    }
+    return created;
   }
 
   private String declareCursor(Portal portal, Statement.Declare declare) {

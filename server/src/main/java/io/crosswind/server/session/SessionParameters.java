@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SessionParameters(Map<String, String> values) {
   static final String NOTICES = "crosswind.notices";
+  static final String SKIP_UNREACHABLE = "crosswind.skip_unreachable_partitions";
   static final String DISABLED_REWRITES = "crosswind.disabled_rewrites";
   static final String RANDOM_PLAN_SEED = "crosswind.random_plan_seed";
   static final String FORCE_SWITCHES = "crosswind.force_switches";
@@ -73,6 +74,7 @@ public record SessionParameters(Map<String, String> values) {
             .put("transaction_read_only", "on")
             .put("default_transaction_read_only", "on")
             .put(NOTICES, "on")
+            .put(SKIP_UNREACHABLE, "off")
             .put(DISABLED_REWRITES, "")
             .put(RANDOM_PLAN_SEED, "0")
             .put(FORCE_SWITCHES, "off")
@@ -121,6 +123,7 @@ public record SessionParameters(Map<String, String> values) {
             toSettings(),
             toPlannerOptions(),
             getTimeoutMillis(),
+            List.of(),
             receivedNanos),
         query,
         parameterValues);
@@ -139,6 +142,10 @@ public record SessionParameters(Map<String, String> values) {
     String unit = timeout.replaceFirst("\\d+", "");
     long count = Long.parseLong(timeout, 0, timeout.length() - unit.length(), 10);
     return count * Objects.requireNonNull(MILLIS_BY_UNIT.get(unit));
+  }
+
+  boolean skipsUnreachablePartitions() {
+    return getValue(SKIP_UNREACHABLE).equals("on");
   }
 
   boolean areNoticesEnabled() {

@@ -85,6 +85,25 @@ public sealed interface Statement {
     }
   }
 
+  /** A write of the cluster's saved views. */
+  sealed interface ViewWrite extends Write {}
+
+  record CreateView(RelationName name, boolean mayReplace, List<String> columns, SqlFragment query)
+      implements ViewWrite, WithQuery {
+    @Override
+    public String command() {
+      return "CREATE VIEW";
+    }
+  }
+
+  record DropViews(List<RelationName> views, boolean mayBeMissing, boolean isCascade)
+      implements ViewWrite {
+    @Override
+    public String command() {
+      return "DROP VIEW";
+    }
+  }
+
   record DiscardTables() implements TableWrite {
     @Override
     public String command() {

@@ -20,7 +20,7 @@ final class SystemTables {
           "id text, user_name text, state text, node text, attempt integer,"
               + " submitted_at timestamptz, estimated_ms bigint, actual_ms bigint,"
               + " row_count bigint, plan_switches integer, sqlstate text, error_message text,"
-              + " sql text",
+              + " sql text, source_ms bigint",
           "sources",
           "name text, source text, region text, gateway text, is_reachable boolean,"
               + " slowdown float8, running integer, queued integer, age_ms bigint",

@@ -96,18 +96,7 @@ record TableEditor(
     }
     int commandIndex = commands.size();
     commands.add(command);
-    // Values in these formats read back the same under any settings.
-    commands.add(
-        LocalSettings.createCommand(
-            Map.of(
-                "search_path",
-                "pg_catalog",
-                "DateStyle",
-                "ISO",
-                "IntervalStyle",
-                "iso_8601",
-                "extra_float_digits",
-                "1")));
+    commands.add(LocalSettings.createPortableOutputCommand());
     var collector = new RowCollector();
     commands.add(Command.of("TABLE " + table.getSqlName()).withOutput(collector));
     if (effect == Effect.CHANGES_DEFINITION) {

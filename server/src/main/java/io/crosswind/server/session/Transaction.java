@@ -24,9 +24,10 @@ final class Transaction {
   private record Values(
       SessionParameters effective, SessionParameters pending, TemporaryTables tables) {}
 
-  private record Savepoint(String name, Values values) {}
+  private record Savepoint(String name, Values values, int undoActionCount) {}
 
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final List<Runnable> undoActions = new ArrayList<>();
   private final Consumer<Notice> notices;
   private final Consumer<Boolean> endListener;
   private final MemoryAccount tableMemory;
@@ -86,6 +87,23 @@ final class Transaction {
     chargedByteCount = byteCount;
   }
 
+  /** Runs {@code action} if the work so far is rolled back. */
+  void addUndoAction(Runnable action) {
+    undoActions.add(action);
+  }
+
+  /** Ends the session, which rolls back an open transaction. */
+  void close() {
+    tableMemory.close();
+    endTransaction(false);
+  }
+
+  private void undoActionsAfter(int keptCount) {
+    while (undoActions.size() > keptCount) {
+      undoActions.removeLast().run();
+    }
+  }
+
   void requireNotFailed(Statement statement) {
     if (status == TransactionStatus.FAILED
         && !(statement instanceof Statement.End
@@ -121,7 +139,7 @@ final class Transaction {
         if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
           savepoints.removeFirst();
         }
-        savepoints.add(new Savepoint(name, values));
+        savepoints.add(new Savepoint(name, values, undoActions.size()));
         yield "SAVEPOINT";
       }
       case Statement.Release(String name) -> {
@@ -132,6 +150,7 @@ final class Transaction {
       case Statement.RollbackTo(String name) -> {
         requireBlock("ROLLBACK TO SAVEPOINT");
         savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+        undoActionsAfter(savepoints.getLast().undoActionCount());
         values = savepoints.getLast().values();
         status = TransactionStatus.IN_BLOCK;
         yield "ROLLBACK";
@@ -171,6 +190,8 @@ final class Transaction {
       committed =
           new Values(values.pending(), values.pending(), values.tables().applyCommitActions());
     }
+    undoActionsAfter(isCommitted ? undoActions.size() : 0);
+    undoActions.clear();
     values = committed;
     savepoints.clear();
     if (chargedByteCount > 0) {

@@ -15,8 +15,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the target of a statement that may write a temporary table. PostgreSQL parses the rest.
- * Every other write is refused.
+ * Finds the target of a statement that may write a temporary table or a view. PostgreSQL parses the
+ * rest. Every other write is refused.
  */
 final class WriteParser {
   /**
@@ -86,6 +86,13 @@ final class WriteParser {
       }
       return parseChange("CREATE INDEX");
     }
+    boolean mayReplace = tokens.acceptTokens("or", "replace", "view");
+    if (mayReplace || tokens.acceptTokens("view")) {
+      RelationName view = readName();
+      List<String> columns = parseColumns(tokens.isAt("(") ? tokens.readParenthesized() : null);
+      tokens.expectTokens("as");
+      return new Statement.CreateView(view, mayReplace, columns, tokens.readRemainder());
+    }
     tokens.acceptAnyToken("local", "global");
     boolean isTemporary = tokens.acceptAnyToken("temporary", "temp");
     requireTokens("table");
@@ -132,15 +139,20 @@ final class WriteParser {
   }
 
   private Statement parseDrop() {
-    requireTokens("table");
+    boolean isView = tokens.acceptTokens("view");
+    if (!isView) {
+      requireTokens("table");
+    }
     boolean mayBeMissing = tokens.acceptTokens("if", "exists");
-    List<RelationName> tables = new ArrayList<>();
+    List<RelationName> names = new ArrayList<>();
     do {
-      tables.add(readName());
+      names.add(readName());
     } while (tokens.acceptTokens(","));
-    tokens.acceptAnyToken("cascade", "restrict");
+    boolean isCascade = !tokens.acceptTokens("restrict") && tokens.acceptTokens("cascade");
     tokens.expectEnd();
-    return new Statement.DropTables(tables, mayBeMissing);
+    return isView
+        ? new Statement.DropViews(names, mayBeMissing, isCascade)
+        : new Statement.DropTables(names, mayBeMissing);
   }
 
   private static List<String> parseColumns(@Nullable SqlFragment list) {

@@ -37,7 +37,7 @@ class AdmissionControllerTest {
   private final AdmissionController admission =
       new AdmissionController(
           telemetry,
-          () -> new LimitsConfig(10_000, 1, 1, 1, 1),
+          () -> new LimitsConfig(10_000, 1, 1, 1, 1, 0),
           Set.of("eu", "us")::contains,
           nowNanos::get);
   private final List<Reservation> reservations = new ArrayList<>();

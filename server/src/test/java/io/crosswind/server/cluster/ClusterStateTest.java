@@ -214,6 +214,8 @@ class ClusterStateTest {
             null,
             List.of(),
             List.of(),
+            List.of(),
+            0,
             List.of());
     state.executeCommand(
         new Command.Save(createQuery(id, "n0", null).withReport(report, List.of()), 7));

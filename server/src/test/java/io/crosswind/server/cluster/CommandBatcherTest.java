@@ -104,6 +104,8 @@ class CommandBatcherTest {
             null,
             List.of(),
             stages,
+            List.of(),
+            0,
             List.of());
     assertThat(ClusterState.encodeCommand(Command.Finish.create(report, List.of())))
         .hasSizeLessThan(CommandBatcher.MAX_BATCH_BYTE_COUNT);

@@ -67,6 +67,8 @@ public final class TestCluster implements AutoCloseable {
         null,
         List.of(),
         List.of(stage),
+        List.of(),
+        0,
         List.of());
   }
 

@@ -33,7 +33,7 @@ class QueryAnalysisTest {
   @BeforeAll
   static void startDatabase(@TempDir Path directory) {
     database = LocalFixtures.startDatabase(directory);
-    database.setGrants(user -> table -> user.equals("ann") || table.schema().equals("crm"));
+    database.setGrants(user -> table -> user.equals("ann") || table.name().schema().equals("crm"));
     database.installCatalog(
         LocalFixtures.createCatalog(
             List.of(new UserType("crm.tier", "CREATE TYPE crm.tier AS ENUM ('b', 'a')", Map.of())),

@@ -9,6 +9,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.cluster.ViewStore;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
@@ -60,6 +61,7 @@ class RefusalTest {
                 directory,
                 service,
                 database,
+                Reflection.newProxy(ViewStore.class, (_, _, _) -> null),
                 new SpoolFactory(directory, 1 << 20, 0),
                 () -> new ClusterStatus(List.of(), List.of(), List.of()),
                 ClientInterfaces.createMetrics());

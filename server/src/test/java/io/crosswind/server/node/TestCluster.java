@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Nodes in this JVM, in front of one PostgreSQL server with the sources {@code crm} and {@code
@@ -59,7 +60,8 @@ public final class TestCluster implements AutoCloseable {
   private final Map<Integer, Node> runningNodes = new ConcurrentHashMap<>();
   private final Thread shutdownHook = new Thread(this::stopCluster);
 
-  private TestCluster(int nodeCount, boolean isSecured) throws IOException {
+  private TestCluster(int nodeCount, boolean isSecured, UnaryOperator<String> configChange)
+      throws IOException {
     directory = Files.createTempDirectory("crosswind-clients");
     directory.toFile().setExecutable(true, false);
     source = new TestPostgres(directory.resolve("source"));
@@ -71,7 +73,8 @@ public final class TestCluster implements AutoCloseable {
     String security =
         isSecured ? "security: {certificate_dir: certificates, users_file: users.yaml}\n" : "";
     config =
-        TestConfigs.createConfig(directory, nodeCount, formatSections(source.getPort()) + security);
+        TestConfigs.createConfig(
+            directory, nodeCount, configChange.apply(formatSections(source.getPort())) + security);
     if (isSecured) {
       runCommand("", "create-certificates");
       runCommand(PASSWORD, "add-user", "root", "--admin");
@@ -101,6 +104,11 @@ public final class TestCluster implements AutoCloseable {
   /** Starts nodes for one test, which may stop them. Node 1 is the gateway of {@code sales}. */
   static TestCluster startUnshared(int nodeCount) {
     return startCluster(nodeCount, false);
+  }
+
+  /** Starts one node for one test, with the sections of its configuration changed. */
+  public static TestCluster startWithConfig(UnaryOperator<String> configChange) throws IOException {
+    return new TestCluster(1, false, configChange);
   }
 
   void startNode(int nodeIndex) throws IOException {
@@ -223,7 +231,7 @@ public final class TestCluster implements AutoCloseable {
 
   private static TestCluster startCluster(int nodeCount, boolean isSecured) {
     try {
-      return new TestCluster(nodeCount, isSecured);
+      return new TestCluster(nodeCount, isSecured, UnaryOperator.identity());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -240,6 +248,10 @@ public final class TestCluster implements AutoCloseable {
       - {name: orders, source: sales}
     views:
       - {name: payroll, sql: 'SELECT sum(amount) AS total FROM salaries'}
+      - name: gold_orders
+        sql: |
+          SELECT o.id, c.name FROM orders o JOIN crm.customers c ON c.id = o.customer_id
+          WHERE c.tier::text || random() LIKE 'gold%%'; -- Costlier than a user's conditions.
     limits: {max_result_mb: 64}
     """
         .formatted(sourcePort);

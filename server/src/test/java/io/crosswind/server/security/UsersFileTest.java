@@ -54,7 +54,7 @@ class UsersFileTest {
   private Path writeUser(User user) throws IOException {
     Path file = directory.resolve("users.yaml");
     UsersFile.updateAccounts(
-        file, accounts -> accounts.put(user.name(), new Account(user, VERIFIER)));
+        file, accounts -> accounts.users().put(user.name(), new Account(user, VERIFIER)));
     return file;
   }
 }

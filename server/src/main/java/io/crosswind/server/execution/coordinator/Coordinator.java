@@ -90,7 +90,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   @Override
   public RunningQuery startQuery(QueryRequest request, CancellationToken cancellation) {
-    Submission submission = submit(request, false, null);
+    Submission submission = submit(request, false, null, cancellation);
     StreamedQuery query = new StreamedQuery(submission.attempt(), cancellation);
     awaitSave(submission);
     return query;
@@ -99,7 +99,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   @Override
   public QueryReport submitQuery(QueryRequest request, @Nullable String idempotencyKey) {
     services.resultStore().checkFreeSpace();
-    Submission submission = submit(request, true, idempotencyKey);
+    Submission submission = submit(request, true, idempotencyKey, new CancellationToken());
     Thread.startVirtualThread(
         () -> StoredQuery.storeResult(submission.attempt(), submission.save(), services));
     return awaitSave(submission).report();
@@ -109,7 +109,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   public List<String> explainQuery(
       QueryRequest request, boolean analyze, CancellationToken cancellation) {
     if (analyze) {
-      Submission submission = submit(request, false, null);
+      Submission submission = submit(request, false, null, cancellation);
       try (StreamedQuery query = new StreamedQuery(submission.attempt(), cancellation)) {
         awaitSave(submission);
         query.forEachBatch(_ -> {});
@@ -117,7 +117,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
         return ExplainFormatter.formatReport(query.getReport());
       }
     }
-    PlannedQuery query = PlannedQuery.planQuery(request, Instant.now(), services);
+    PlannedQuery query = PlannedQuery.planQuery(request, Instant.now(), services, cancellation);
     QueryEstimate estimate = estimateQuery(query, false);
     String localNode = services.membership().getLocalNode();
     StageGraph graph = new StageGraph(localNode);
@@ -212,7 +212,10 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   private Submission submit(
-      QueryRequest request, boolean isStored, @Nullable String idempotencyKey) {
+      QueryRequest request,
+      boolean isStored,
+      @Nullable String idempotencyKey,
+      CancellationToken cancellation) {
     Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
     PlannedQuery query;
     Reservation reservation;
@@ -229,7 +232,10 @@ public final class Coordinator implements QueryService, AutoCloseable {
               services
                   .admission()
                   .runPlanning(
-                      request.user(), sql, () -> PlannedQuery.planQuery(request, now, services)));
+                      request.user(),
+                      sql,
+                      () -> PlannedQuery.planQuery(request, now, services, cancellation)));
+      checkEstimate(query, isStored);
       reservation = services.admission().admitQuery(request.user(), sql, query.plan());
     } catch (QueryException failure) {
       throw countRefusal(failure);
@@ -252,7 +258,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
             null,
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            0,
+            request.origin().skippedSources());
     long saveStartNanos = System.nanoTime();
     CompletableFuture<SavedQuery> save =
         services
@@ -314,6 +322,20 @@ public final class Coordinator implements QueryService, AutoCloseable {
       attempt.discard(QueryAttempt.CANCELLED);
       QueryMetrics.recordRefusal(refusal.getError());
       throw refusal;
+    }
+  }
+
+  private void checkEstimate(PlannedQuery query, boolean isStored) {
+    long maxMillis = services.config().get().limits().maxEstimateMs();
+    long estimatedMillis = maxMillis == 0 ? 0 : toMillis(estimateQuery(query, isStored).seconds());
+    if (estimatedMillis > maxMillis) {
+      var refusal =
+          QueryError.of(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the query is estimated at %d ms, above limits.max_estimate_ms of %d; EXPLAIN shows its plan"
+                  .formatted(estimatedMillis, maxMillis));
+      QueryMetrics.recordRefusal(refusal);
+      throw new QueryException(refusal);
     }
   }
 

@@ -95,6 +95,7 @@ final class FailureRecovery {
     try {
       newPlan =
           PlanningGate.runSearch(
+              query.request(),
               services.config().get().limits(),
               () -> query.planSpace().choosePlan(costModel, progress, query.random()));
     } catch (QueryException noPlan) {

@@ -13,6 +13,7 @@ import io.crosswind.planner.optimizer.context.PlannerOptions;
 import io.crosswind.planner.optimizer.context.PlanningRequest;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.HerdRemedy;
 import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -37,6 +38,23 @@ record PlannedQuery(
 
   /** Plans a query against the conditions now. {@code now} is the value of {@code now()}. */
   static PlannedQuery planQuery(QueryRequest request, Instant now, CoordinatorServices services) {
+    return planQuery(request, now, services, new CancellationToken());
+  }
+
+  static PlannedQuery planQuery(
+      QueryRequest request,
+      Instant now,
+      CoordinatorServices services,
+      CancellationToken cancellation) {
+    return PlanningGate.runSearch(
+        request,
+        services.config().get().limits(),
+        cancellation,
+        () -> createPlan(request, now, services));
+  }
+
+  private static PlannedQuery createPlan(
+      QueryRequest request, Instant now, CoordinatorServices services) {
     long startNanos = System.nanoTime();
     AnalyzedQuery query = request.query();
     List<PlanningRequest.Parameter> parameters = new ArrayList<>();
@@ -63,21 +81,18 @@ record PlannedQuery(
                 services.timeZones()));
     PlannerConfig config = services.config().get().planner();
     RandomGenerator random = createRandom(options, config);
-    return PlanningGate.runSearch(
-        services.config().get().limits(),
-        () -> {
-          CostModel costModel = services.admission().getPlanningModel(config);
-          Plan plan;
-          try {
-            plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
-          } catch (QueryException failure) {
-            throw new QueryException(
-                services.catalogService().addSourceCause(failure.getError()), failure);
-          }
-          Prediction prediction = costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED);
-          QueryMetrics.recordPlanning(System.nanoTime() - startNanos);
-          return new PlannedQuery(request, planSpace, random, plan, prediction);
-        });
+
+    CostModel costModel = services.admission().getPlanningModel(config);
+    Plan plan;
+    try {
+      plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
+    } catch (QueryException failure) {
+      throw new QueryException(
+          services.catalogService().addSourceCause(failure.getError()), failure);
+    }
+    Prediction prediction = costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED);
+    QueryMetrics.recordPlanning(System.nanoTime() - startNanos);
+    return new PlannedQuery(request, planSpace, random, plan, prediction);
   }
 
   /**

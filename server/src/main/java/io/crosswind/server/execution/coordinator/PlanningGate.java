@@ -1,26 +1,26 @@
 package io.crosswind.server.execution.coordinator;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.estimation.TokenBucket;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.FairExecutor;
+import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.config.LimitsConfig;
-import java.time.Duration;
+import io.crosswind.server.query.QueryRequest;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Bounds the plan searches that run at once in this process. Virtual threads are not preempted, so
- * a burst of searches would otherwise hold every carrier thread, and saves and rows would wait
- * behind them for seconds. See journal/scale-bursts.md.
+ * Bounds the plan searches that run at once in this process, and shares them among users. See
+ * journal/scale-bursts.md and journal/clients-isolation.md.
  */
 final class PlanningGate {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final Semaphore SEARCHES = new Semaphore(Math.max(1, CORE_COUNT * 3 / 4), true);
+  private static final FairSemaphore SEARCHES =
+      new FairSemaphore(Math.max(1, CORE_COUNT * 3 / 4), /* reservedPermitCount= */ 8);
+  private static final FairExecutor EXECUTOR = new FairExecutor("planning", SEARCHES);
   private static final Semaphore REVIEWS = new Semaphore(Math.max(1, CORE_COUNT / 4));
-  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
 
   /** The share of the cores that reviews may use. In a burst, every query is late. */
   private static final double REVIEW_CPU_FRACTION = 0.02;
@@ -34,21 +34,24 @@ final class PlanningGate {
 
   private PlanningGate() {}
 
-  /** Runs a search that a query cannot do without. Refuses it after {@code max_queue_ms}. */
-  static <T> T runSearch(LimitsConfig limits, Supplier<T> search) {
-    long timeoutMillis = Math.max(MIN_TIMEOUT.toMillis(), limits.maxQueueMs());
-    if (!Uninterruptibles.tryAcquireUninterruptibly(SEARCHES, Duration.ofMillis(timeoutMillis))) {
-      throw new QueryException(
-          QueryError.ofRefusal(
-              SqlState.INSUFFICIENT_RESOURCES,
-              "the node is overloaded with queries to plan",
-              timeoutMillis));
-    }
-    try {
-      return search.get();
-    } finally {
-      SEARCHES.release();
-    }
+  /**
+   * Runs a search that a query cannot do without. Refuses it after {@code max_queue_ms}. A
+   * cancellation or timeout interrupts it.
+   */
+  static <T> T runSearch(
+      QueryRequest request,
+      LimitsConfig limits,
+      CancellationToken cancellation,
+      Supplier<T> search) {
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.receivedNanos());
+    long timeoutMillis =
+        request.timeoutMillis() > 0 ? Math.max(1, request.timeoutMillis() - elapsedMillis) : 0;
+    return EXECUTOR.runTask(
+        request.user(), limits.maxQueueMs(), timeoutMillis, cancellation, search);
+  }
+
+  static <T> T runSearch(QueryRequest request, LimitsConfig limits, Supplier<T> search) {
+    return runSearch(request, limits, new CancellationToken(), search);
   }
 
   /**
@@ -56,21 +59,14 @@ final class PlanningGate {
    * point tries again.
    */
   static <T> Optional<T> tryRunReview(Supplier<Optional<T>> review) {
-    if (SEARCHES.hasQueuedThreads() || !hasReviewBudget() || !REVIEWS.tryAcquire()) {
+    if (!SEARCHES.hasSharedPermit() || !hasReviewBudget() || !REVIEWS.tryAcquire()) {
       return Optional.empty();
     }
+    long startNanos = System.nanoTime();
     try {
-      if (!SEARCHES.tryAcquire()) {
-        return Optional.empty();
-      }
-      long startNanos = System.nanoTime();
-      try {
-        return review.get();
-      } finally {
-        chargeReview(System.nanoTime() - startNanos);
-        SEARCHES.release();
-      }
+      return review.get();
     } finally {
+      chargeReview(System.nanoTime() - startNanos);
       REVIEWS.release();
     }
   }

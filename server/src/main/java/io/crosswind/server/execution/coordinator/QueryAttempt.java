@@ -13,6 +13,7 @@ import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.RequestBuilder;
 import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.query.StageReport;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -219,7 +220,10 @@ final class QueryAttempt {
         end == null ? null : end.error(),
         summary.snapshots(),
         summary.stages(),
-        summary.switches());
+        summary.switches(),
+        Math.round(
+            summary.stages().stream().mapToDouble(StageReport::computeSourceServerMillis).sum()),
+        savedReport.skippedSources());
   }
 
   private Optional<PlannedQuery> planRestart(QueryError cause) {

@@ -137,7 +137,9 @@ final class QueryDirectory {
         error,
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        0,
+        saved.skippedSources());
   }
 
   private <R> Optional<R> callOwner(

@@ -50,6 +50,8 @@ final class QueryMetrics {
     String state = report.state().name().toLowerCase(Locale.ROOT);
     long actualMillis = Math.max(1, Objects.requireNonNullElse(report.actualMs(), 0L));
     Metrics.counter("crosswind.queries", "state", state).increment();
+    Metrics.counter("crosswind.user.source.seconds", "user", report.user())
+        .increment((double) report.sourceMs() / 1e3);
     Metrics.counter("crosswind.plan.switches").increment(report.switches().size());
     for (SwitchReport planSwitch : report.switches()) {
       String kind = String.valueOf(planSwitch.kind()).toLowerCase(Locale.ROOT);
@@ -80,7 +82,7 @@ final class QueryMetrics {
     for (StageReport stage : report.stages()) {
       if (stage.isInFinalPlan() == isInFinalPlan) {
         byteCount += (double) stage.bytes();
-        sourceMillis += stage.site().equals(stage.node()) ? 0 : stage.sourceMs();
+        sourceMillis += stage.computeSourceServerMillis();
       }
     }
     String use = isInFinalPlan ? "used" : "abandoned";

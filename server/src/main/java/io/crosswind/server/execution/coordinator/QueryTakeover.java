@@ -116,6 +116,7 @@ final class QueryTakeover {
                 saved.settings(),
                 PlannerOptions.DEFAULT,
                 saved.timeoutMillis(),
+                report.skippedSources(),
                 receivedNanos));
     return PlannedQuery.planQuery(
         request, Instant.ofEpochMilli(report.submittedEpochMs()), services);
@@ -130,6 +131,7 @@ final class QueryTakeover {
     return new RetryBudget(System::nanoTime)
         .retryPlanning(() ->
             PlanningGate.runSearch(
+                query.request(),
                 services.config().get().limits(),
                 () -> {
                   CostModel costModel = services.telemetry().getCostModel();

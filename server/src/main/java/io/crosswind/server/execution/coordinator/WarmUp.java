@@ -114,6 +114,7 @@ final class WarmUp {
                 settings,
                 PlannerOptions.DEFAULT,
                 0,
+                List.of(),
                 System.nanoTime()),
             analyzed,
             List.of()),

@@ -1,0 +1,34 @@
+package io.crosswind.server.security;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The contents of the users file: accounts and the grants of groups, by name and in the file's
+ * order.
+ */
+public record Accounts(Map<String, Account> users, Map<String, List<Grant>> groups) {
+  static Accounts createEmpty() {
+    return new Accounts(new LinkedHashMap<>(), new LinkedHashMap<>());
+  }
+
+  /** Returns the accounts, each with its groups' grants added to its own. */
+  Map<String, Account> resolveGroups() {
+    return ImmutableMap.copyOf(
+        Maps.transformValues(
+            users,
+            account -> {
+              User user = account.user();
+              Set<Grant> grants = new LinkedHashSet<>(user.grants());
+              user.groups().forEach(group -> grants.addAll(groups.getOrDefault(group, List.of())));
+              return new Account(
+                  new User(user.name(), user.isAdmin(), List.copyOf(grants), user.groups()),
+                  account.verifier());
+            }));
+  }
+}

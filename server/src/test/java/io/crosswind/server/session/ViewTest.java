@@ -1,0 +1,138 @@
+package io.crosswind.server.session;
+
+import static io.crosswind.server.node.TestCluster.PASSWORD;
+import static io.crosswind.server.node.TestCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ViewTest {
+  private static final TestCluster CLUSTER = TestCluster.getSecured();
+
+  @BeforeAll
+  static void grantViewToGroup() {
+    assertThat(CLUSTER.runCommand("", "add-group", "gold", "--grant", "gold_orders,team_secrets"))
+        .contains("grant public.team_secrets")
+        .doesNotContain("grant public.gold");
+    CLUSTER.runCommand(PASSWORD, "add-user", "member", "--group", "gold");
+  }
+
+  @Test
+  void readsGrantedViewWithoutItsTables() throws SQLException {
+    try (Connection member = CLUSTER.connect(1, "member");
+        Connection analyst = CLUSTER.connect(1, "analyst")) {
+      assertThat(
+              queryRows(
+                  member,
+                  "SELECT table_name FROM information_schema.tables WHERE table_name LIKE '%orders'"))
+          .containsExactly("gold_orders");
+      assertThat(queryRows(member, "SELECT name FROM gold_orders WHERE id IN (1, 2)"))
+          .containsExactly("customer 3");
+      assertThatThrownBy(() -> queryRows(member, "SELECT FROM gold_orders JOIN orders USING (id)"))
+          .hasMessageContaining("permission denied for table public.orders");
+      assertThatThrownBy(() -> queryRows(analyst, "TABLE gold_orders"))
+          .hasMessageContaining("permission denied for table crm.customers");
+    }
+  }
+
+  /** Customer 1 is hidden, and so is order 1. Each query fails if it evaluates one of them. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT FROM gold_orders WHERE 1 / (id - 1) > 5",
+        "SELECT FROM gold_orders WHERE CASE WHEN name = 'customer 1' THEN name::int END = 0",
+        "SELECT FROM gold_orders a JOIN gold_orders b ON b.id = 1 / (a.id - 1) - 9 WHERE a.id < 30",
+        "SELECT FROM (SELECT max(CASE WHEN name = 'customer 1' THEN name::int END) m FROM gold_orders) t WHERE m > 0",
+        "SELECT FROM gold_orders g WHERE EXISTS (SELECT FROM generate_series(5, 6) n WHERE n = 1 / (g.id - 1))"
+      })
+  void evaluatesNoConditionOnHiddenRows(String sql) throws SQLException {
+    try (Connection member = CLUSTER.connect(0, "member")) {
+      assertThat(queryRows(member, sql)).isEmpty();
+    }
+  }
+
+  @Test
+  void savesViewForEveryoneWhoMayReadItsTables() throws SQLException {
+    try (Connection analyst = CLUSTER.connect(0, "analyst");
+        Connection root = CLUSTER.connect(1, "root");
+        Connection member = CLUSTER.connect(0, "member")) {
+      executeSql(analyst, "SET search_path = sales, public; SET TIME ZONE 'Asia/Tokyo'");
+      executeSql(
+          analyst,
+          "CREATE VIEW team_early (n) AS SELECT id, current_user FROM orders WHERE ordered_at < '2024-03-01 11:30'");
+      executeSql(analyst, "CREATE VIEW team_total AS SELECT sum(n) FROM team_early");
+      TestPostgres.waitUntil(() -> describeFailure(root, "TABLE team_total").isEmpty());
+      assertThat(queryRows(root, "SELECT * FROM team_early ORDER BY n"))
+          .containsExactly("1|root", "2|root");
+      assertThat(describeFailure(member, "TABLE team_total")).contains("permission denied");
+      assertThat(describeFailure(member, "DROP VIEW team_total")).contains("must be owner");
+      assertThat(describeFailure(analyst, "DROP VIEW team_early"))
+          .contains("\"team_total\" depends on it");
+      assertThat(describeFailure(analyst, "CREATE OR REPLACE VIEW team_early AS TABLE team_total"))
+          .contains("cannot read itself");
+      assertThat(describeFailure(analyst, "CREATE OR REPLACE VIEW payroll AS SELECT 1"))
+          .contains("already exists");
+      assertThat(describeFailure(analyst, "CREATE VIEW team_pay AS TABLE salaries"))
+          .contains("permission denied");
+
+      executeSql(analyst, "CREATE VIEW team_later AS SELECT id FROM customers");
+      executeSql(analyst, "CREATE OR REPLACE VIEW team_early AS SELECT id AS n FROM team_later");
+      executeSql(analyst, "BEGIN; DROP VIEW team_later CASCADE");
+      executeSql(analyst, "ROLLBACK");
+      assertThat(queryRows(analyst, "TABLE team_total")).containsExactly("210");
+      executeSql(analyst, "DROP VIEW team_later, team_early, team_total");
+      TestPostgres.waitUntil(
+          () -> describeFailure(root, "TABLE team_total").contains("does not exist"));
+    }
+  }
+
+  @Test
+  void neverGrantsSavedViewByNameAndKeepsBarrierInsideIt() throws SQLException {
+    try (Connection root = CLUSTER.connect(0, "root");
+        Connection member = CLUSTER.connect(0, "member")) {
+      executeSql(root, "CREATE VIEW team_secrets AS SELECT * FROM salaries OFFSET 0");
+      assertThat(describeFailure(member, "TABLE team_secrets")).contains("permission denied");
+      executeSql(
+          member, "CREATE VIEW team_probe AS SELECT id FROM gold_orders WHERE 1 / (id - 1) > 5");
+      assertThat(queryRows(member, "TABLE team_probe")).isEmpty();
+      executeSql(root, "DROP VIEW team_secrets, team_probe");
+    }
+  }
+
+  @Test
+  void appliesChangeOfGroupToItsMembers() throws SQLException {
+    assertThat(CLUSTER.runCommand(PASSWORD, "add-user", "clerk", "--group", "clerks"))
+        .contains("does not exist");
+    CLUSTER.runCommand("", "add-group", "clerks", "--grant", "salaries");
+    CLUSTER.runCommand(PASSWORD, "add-user", "clerk", "--group", "clerks", "--grant", "customers");
+    try (Connection clerk = CLUSTER.connect(0, "clerk")) {
+      assertThat(queryRows(clerk, "SELECT FROM salaries, customers")).hasSize(20);
+      CLUSTER.runCommand("", "remove-group", "clerks");
+      assertThat(describeFailure(clerk, "TABLE salaries")).contains("permission denied");
+      assertThat(queryRows(clerk, "TABLE customers")).hasSize(20);
+    }
+  }
+
+  private static void executeSql(Connection connection, String sql) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private static String describeFailure(Connection connection, String sql) {
+    try {
+      executeSql(connection, sql);
+      return "";
+    } catch (SQLException failure) {
+      return failure.toString();
+    }
+  }
+}
