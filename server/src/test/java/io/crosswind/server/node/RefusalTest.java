@@ -48,7 +48,10 @@ class RefusalTest {
     QueryService service =
         Reflection.newProxy(
             QueryService.class,
-            (_, _, _) -> {
+            (_, method, _) -> {
+              if (method.getName().equals("setRequestBuilder")) {
+                return null;
+              }
               throw new QueryException(QueryError.ofRefusal(sqlState, "refused", 2100));
             });
     try (var database =
