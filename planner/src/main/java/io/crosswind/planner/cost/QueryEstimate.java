@@ -3,17 +3,13 @@ package io.crosswind.planner.cost;
 /**
  * The estimate that is frozen when a query is acknowledged, from its arrival to its last row.
  *
- * @param planShape identifies plans that differ only in constants
  * @param elapsedSeconds the part that had already passed: analysis and planning
  * @param modelSeconds the remainder that the models predicted, before calibration
- * @param logSpread the logarithm of the models' p90 divided by their median
  * @param concurrencyLevel 0 if few other queries had just started, and higher within a burst
  */
 public record QueryEstimate(
     double seconds,
     double p90Seconds,
-    long planShape,
     double elapsedSeconds,
     double modelSeconds,
-    double logSpread,
     int concurrencyLevel) {}

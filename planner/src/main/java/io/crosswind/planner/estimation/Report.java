@@ -13,7 +13,8 @@ public sealed interface Report {
   boolean differsFrom(Report sent);
 
   /** The link from the sender to {@code toNode}. */
-  record LinkReport(String toNode, LinkState link, float ageSeconds) implements Report {
+  record LinkReport(String toNode, LinkState link, float ageSeconds, float bandwidthAgeSeconds)
+      implements Report {
     @Override
     public String getSubject() {
       return toNode;

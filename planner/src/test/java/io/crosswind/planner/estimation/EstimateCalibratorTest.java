@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
-import io.crosswind.planner.plan.Input;
-import io.crosswind.planner.plan.Plan;
-import io.crosswind.planner.plan.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class EstimateCalibratorTest {
-  private static final Plan PLAN =
-      new Plan(
-          List.of(), new Input(List.of(), Projection.ofAllColumns(0), List.of(), false, List.of()));
   private static final Prediction PREDICTION = new Prediction(0.2, 0.22, 0, 0.2, Map.of());
 
   private final EstimateCalibrator calibrator = new EstimateCalibrator();
@@ -43,11 +37,17 @@ class EstimateCalibratorTest {
   }
 
   @Test
+  void keepsOverheadOfShortQueriesOutOfLongOnes() {
+    var longPrediction = new Prediction(20, 22, 0, 20, Map.of());
+    assertThat(calibrator.estimateQuery(nowSeconds, longPrediction, 0, false).seconds())
+        .isCloseTo(20, withinPercentage(1));
+  }
+
+  @Test
   void ignoresTimeOfFirstCommit() {
     var newCalibrator = new EstimateCalibrator();
     newCalibrator.recordCommit(1.1);
-    assertThat(newCalibrator.estimateQuery(0, PLAN, PREDICTION, 0, false).seconds())
-        .isLessThan(0.25);
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0, false).seconds()).isLessThan(0.25);
   }
 
   @Test
@@ -74,7 +74,7 @@ class EstimateCalibratorTest {
   private QueryEstimate startQuery() {
     nowSeconds += 0.005;
     QueryEstimate estimate =
-        calibrator.estimateQuery(nowSeconds, PLAN, PREDICTION, nowSeconds * 1e-6, false);
+        calibrator.estimateQuery(nowSeconds, PREDICTION, nowSeconds * 1e-6, false);
     calibrator.recordStart(nowSeconds, estimate);
     return estimate;
   }

@@ -5,11 +5,12 @@ import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.EventQueue;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.WorkModel;
-import io.crosswind.planner.estimation.BandwidthProber;
 import io.crosswind.planner.estimation.ClusterView;
+import io.crosswind.planner.estimation.DeliverySampler;
 import io.crosswind.planner.estimation.EstimateCalibrator;
 import io.crosswind.planner.estimation.LinkEstimator;
 import io.crosswind.planner.estimation.LoadProber;
+import io.crosswind.planner.estimation.ProbeScheduler;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.ReportScheduler;
 import io.crosswind.planner.estimation.SiteMonitor;
@@ -34,8 +35,9 @@ final class SimulatedNode {
   record OwnedSite(SimulatedSite truth, SiteMonitor monitor) {}
 
   private static final class Peer {
-    final LinkEstimator estimator = new LinkEstimator();
-    final BandwidthProber prober = new BandwidthProber(estimator, 3);
+    final DeliverySampler sampler = new DeliverySampler();
+    final LinkEstimator estimator = sampler.getLink();
+    final ProbeScheduler prober = ProbeScheduler.createForLink();
     final ReportScheduler scheduler = new ReportScheduler();
     double unackedByteCount;
     double progressSeconds;
@@ -145,8 +147,11 @@ final class SimulatedNode {
   private void recordAck(Peer peer, double byteCount, double sendSeconds) {
     peer.unackedByteCount -= byteCount;
     peer.progressSeconds = events.getNowSeconds();
-    peer.estimator.recordDelivery(
-        events.getNowSeconds(), byteCount, events.getNowSeconds() - sendSeconds);
+    peer.sampler.recordDelivery(
+        events.getNowSeconds(),
+        byteCount,
+        events.getNowSeconds() - sendSeconds,
+        peer.unackedByteCount);
   }
 
   private void probeSite(double nowSeconds, OwnedSite site) {
@@ -168,17 +173,19 @@ final class SimulatedNode {
   private void probeLink(double nowSeconds, String toNode, Peer peer) {
     SimulatedLink link = cluster.getLink(name, toNode);
     if (tickCount % TICKS_PER_HEARTBEAT == 0) {
-      peer.estimator.recordRoundTrip(
+      peer.sampler.recordRoundTrip(
           nowSeconds, link.drawDelaySeconds() + cluster.getLink(toNode, name).drawDelaySeconds());
-      peer.estimator.recordSenderState(
+      peer.sampler.recordSenderState(
           nowSeconds,
           peer.unackedByteCount,
           nowSeconds - peer.progressSeconds,
           Double.POSITIVE_INFINITY);
     }
-    peer.prober
-        .chooseProbe(nowSeconds)
-        .ifPresent(probe -> sendMessages(toNode, probe.byteCount(), () -> {}));
+    int byteCount = peer.prober.chooseProbe(nowSeconds, peer.estimator);
+    if (byteCount > 0) {
+      peer.sampler.recordProbe(nowSeconds, byteCount, /* allowsRestart= */ false);
+      sendMessages(toNode, byteCount, () -> {});
+    }
   }
 
   private void sendReports(double nowSeconds, String toNode, Peer peer, List<Report> reports) {
@@ -215,7 +222,7 @@ final class SimulatedNode {
     List<Report> reports = new ArrayList<>();
     if (cluster.getPolicy().hasLiveCosts() || nowSeconds < SimulatedCluster.STARTUP_SECONDS) {
       peers.forEach((toNode, peer) ->
-          reports.add(new Report.LinkReport(toNode, peer.estimator.getState(nowSeconds), 0)));
+          reports.add(new Report.LinkReport(toNode, peer.estimator.getState(nowSeconds), 0, 0)));
     }
     sites.forEach((site, owned) -> {
       LoadState load = owned.monitor().getState(nowSeconds, owned.truth().getSlotCount());

@@ -68,7 +68,7 @@ final class SimulatedQuery {
     ClusterCostModel model = node.getCostModel();
     plan = planSpace.choosePlan(model, ExecutionProgress.NOT_STARTED, cluster.getRandom());
     Prediction prediction = model.predictPlan(plan, ExecutionProgress.NOT_STARTED);
-    estimate = node.getCalibrator().estimateQuery(startSeconds, plan, prediction, 0, false);
+    estimate = node.getCalibrator().estimateQuery(startSeconds, prediction, 0, false);
     node.getCalibrator().recordStart(startSeconds, estimate);
     replanner = new Replanner(planSpace, cluster.getRandom(), false);
     replanner.expectRemainder(prediction, 0);

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class LinkMeter {
   private static final long LOSS_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(120);
 
-  private record PendingAck(
-      long byteCount, long aheadByteCount, long sendNanos, Transmission transmission) {}
+  private record PendingAck(long byteCount, long sendNanos, Transmission transmission) {}
 
   private final String node;
   private final Map<Long, PendingAck> pendingAcks = new HashMap<>();
@@ -35,8 +34,7 @@ final class LinkMeter {
     if (pendingAcks.isEmpty()) {
       progressNanos = nowNanos;
     }
-    pendingAcks.put(
-        ++lastAckId, new PendingAck(byteCount, unackedByteCount, nowNanos, transmission));
+    pendingAcks.put(++lastAckId, new PendingAck(byteCount, nowNanos, transmission));
     unackedByteCount += byteCount;
     return lastAckId;
   }
@@ -48,7 +46,7 @@ final class LinkMeter {
       progressNanos = System.nanoTime();
       unackedByteCount -= pending.byteCount();
       observer.recordDelivery(
-          node, pending.byteCount(), pending.aheadByteCount(), progressNanos - pending.sendNanos());
+          node, pending.byteCount(), unackedByteCount, progressNanos - pending.sendNanos());
     }
   }
 

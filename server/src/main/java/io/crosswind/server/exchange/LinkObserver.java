@@ -11,9 +11,9 @@ public interface LinkObserver {
   /**
    * Reports the delivery of a probe, or of a bulk message of at least 4 KiB.
    *
-   * @param aheadByteCount the bytes to {@code node} that were unacknowledged when it was sent
+   * @param unackedByteCount the bytes to {@code node} that still await an acknowledgement
    * @param elapsedNanos from sending it until the acknowledgement arrived
    */
   default void recordDelivery(
-      String node, long wireByteCount, long aheadByteCount, long elapsedNanos) {}
+      String node, long wireByteCount, long unackedByteCount, long elapsedNanos) {}
 }

@@ -14,6 +14,7 @@ public record ClusterStatus(
    *
    * @param mbitS the available bandwidth; 0 if the link is down
    * @param lossRate the fraction of segments that are retransmitted
+   * @param bandwidthAgeMs the age of the last sample that would have shown a change of bandwidth
    */
   public record LinkStatus(
       String fromRegion,
@@ -21,7 +22,8 @@ public record ClusterStatus(
       double rttMs,
       double mbitS,
       double lossRate,
-      long ageMs) {}
+      long ageMs,
+      long bandwidthAgeMs) {}
 
   /**
    * A primary or replica.

@@ -44,15 +44,9 @@ import org.slf4j.LoggerFactory;
 public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
   private static final Duration MAX_COST_MODEL_AGE = Duration.ofMillis(10);
-  private static final long TICK_MILLIS = 50;
-
-  /** Without a stage for this long, values are reported less often, except at a change point. */
-  private static final double IDLE_SECONDS = 10;
-
-  private static final double IDLE_REPORT_INTERVAL_SECONDS = 0.25;
   private static final int MAX_QUEUED_UPDATE_COUNT = 4_096;
   private static final double ENCODER_BYTES_PER_SECOND = 250e6;
-  private static final long SAVE_INTERVAL_MILLIS = 30_000;
+  private static final Duration SAVE_INTERVAL = Duration.ofSeconds(30);
 
   /** The bytes of text over which the compression ratio is averaged. */
   private static final double COMPRESSION_WINDOW_BYTE_COUNT = 20e6;
@@ -64,9 +58,10 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private final Gossip gossip;
   private final LinkMonitor links;
   private final LocalSites sites;
-  private final ScheduledExecutorService timer =
-      Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().name("telemetry-", 0).daemon().factory());
+  private final TickTimer tickTimer = new TickTimer(() -> runLogged(this::runTick));
+  private final ScheduledExecutorService saveTimer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("telemetry-save").daemon().factory());
   private final Executor updateExecutor =
       new ThreadPoolExecutor(
           0,
@@ -82,10 +77,6 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private final Map<String, Long> changeCountsByNode = new HashMap<>();
   private final AtomicLong changeCount = new AtomicLong();
   private volatile double compressionRatio = ClusterState.DEFAULT_COMPRESSION_RATIO;
-
-  private volatile double lastUseSeconds = Double.NEGATIVE_INFINITY;
-  private double lastReportSeconds = Double.NEGATIVE_INFINITY;
-  private long reportedChangeCount;
 
   /** As old as the last report, and read without a lock by the router. */
   private volatile ClusterState recentState = ClusterState.builder().build();
@@ -106,7 +97,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     workModelFile = new WorkModelFile(dataDirectory.resolve("work-model.gz"), workModel);
     workModelFile.loadModel();
     gossip = new Gossip(exchange, membership, workModel);
-    links = new LinkMonitor(exchange);
+    links = new LinkMonitor(exchange, tickTimer::recordActivity);
     sites = new LocalSites(config, gateway, workModel, gossip::shareEstimate);
     // An update waits for the view's lock, which the exchange's event loop must never do.
     exchange.registerHandler(
@@ -118,15 +109,19 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   }
 
   public void start() {
-    scheduleTask(this::runTick, TICK_MILLIS);
-    scheduleTask(schedulerDelay::startSample, TICK_MILLIS);
-    scheduleTask(sites::pollNode, 5 * TICK_MILLIS);
-    scheduleTask(workModelFile::saveModel, SAVE_INTERVAL_MILLIS);
+    tickTimer.start();
+    var _ =
+        saveTimer.scheduleWithFixedDelay(
+            () -> runLogged(workModelFile::saveModel),
+            SAVE_INTERVAL.toSeconds(),
+            SAVE_INTERVAL.toSeconds(),
+            TimeUnit.SECONDS);
   }
 
   @Override
   public void close() {
-    timer.close();
+    tickTimer.close();
+    saveTimer.close();
     workModelFile.saveModel();
   }
 
@@ -142,12 +137,12 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   @Override
   public StageTracker trackStage(Stage stage) {
-    lastUseSeconds = MonotonicClock.readSeconds();
+    tickTimer.recordActivity();
     StageTracker startedTracker = sites.trackStage(stage);
     // A long stage must keep the reports frequent.
     StageTracker tracker =
         progress -> {
-          lastUseSeconds = MonotonicClock.readSeconds();
+          tickTimer.recordActivity();
           return startedTracker.recordProgress(progress);
         };
     synchronized (view) {
@@ -193,8 +188,9 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   @Override
   public synchronized QueryEstimate estimateQuery(
       Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored) {
+    tickTimer.recordActivity();
     return calibrator.estimateQuery(
-        MonotonicClock.readSeconds(), plan, prediction, elapsedSeconds, isStored);
+        MonotonicClock.readSeconds(), prediction, elapsedSeconds, isStored);
   }
 
   @Override
@@ -234,19 +230,12 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     }
   }
 
-  private void scheduleTask(Runnable task, long intervalMillis) {
-    var _ =
-        timer.scheduleWithFixedDelay(
-            () -> {
-              try {
-                task.run();
-              } catch (RuntimeException failure) {
-                LOG.error("a telemetry task failed", failure);
-              }
-            },
-            intervalMillis,
-            intervalMillis,
-            TimeUnit.MILLISECONDS);
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException failure) {
+      LOG.error("a telemetry task failed", failure);
+    }
   }
 
   private void runTick() {
@@ -256,18 +245,11 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
             .map(NodeConfig::id)
             .filter(node -> !node.equals(localNode))
             .toList();
-    links.pollLinks(peers);
+    schedulerDelay.startSample();
+    links.pollLinks(peers, isCpuSaturated());
     sites.pollServers(isCpuSaturated());
     boolean isLive = config.get().planner().liveCosts();
     long localChangeCount = isLive ? links.getChangeCount() + sites.getChangeCount() : 0;
-    double nowSeconds = MonotonicClock.readSeconds();
-    if (nowSeconds - lastUseSeconds > IDLE_SECONDS
-        && nowSeconds - lastReportSeconds < IDLE_REPORT_INTERVAL_SECONDS
-        && localChangeCount == reportedChangeCount) {
-      return;
-    }
-    lastReportSeconds = nowSeconds;
-    reportedChangeCount = localChangeCount;
     List<Report> reports = new ArrayList<>(links.listReports(isLive));
     reports.addAll(sites.listReports());
     recentState = buildState(reports);
@@ -277,12 +259,15 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
         gossip.sendUpdate(peer, recentState.getLink(localNode, peer), localChangeCount, reports);
       }
     }
+    sites.pollNode();
   }
 
   private void applyUpdate(String fromNode, ReportScheduler.Update update) {
     update.shapes().forEach(workModel::mergeEstimate);
     applyReports(fromNode, update.reports());
-    recordChangeCount(fromNode, update.changeCount());
+    if (recordChangeCount(fromNode, update.changeCount())) {
+      tickTimer.recordActivity(); // The router reads the state of the last tick.
+    }
   }
 
   private void applyReports(String fromNode, List<Report> reports) {
@@ -292,10 +277,14 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     }
   }
 
-  private synchronized void recordChangeCount(String node, long nodeChangeCount) {
-    if (!Objects.equals(changeCountsByNode.put(node, nodeChangeCount), nodeChangeCount)) {
+  /** Returns whether the count differs from the node's last one. */
+  private synchronized boolean recordChangeCount(String node, long nodeChangeCount) {
+    boolean isChanged =
+        !Objects.equals(changeCountsByNode.put(node, nodeChangeCount), nodeChangeCount);
+    if (isChanged) {
       changeCount.incrementAndGet();
     }
+    return isChanged;
   }
 
   private ClusterCostModel buildCostModel() {

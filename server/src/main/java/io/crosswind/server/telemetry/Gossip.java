@@ -2,6 +2,7 @@ package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.estimation.ProbeScheduler;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.ReportScheduler;
 import io.crosswind.planner.estimation.ShapeSharingPolicy;
@@ -47,7 +48,11 @@ final class Gossip {
       workModel.listEstimates().forEach(peer.scheduler::addShape);
     }
     peer.scheduler
-        .chooseUpdate(MonotonicClock.readSeconds(), link.bytesPerSecond(), changeCount, reports)
+        .chooseUpdate(
+            MonotonicClock.readSeconds(),
+            ProbeScheduler.getBudgetedRate(link),
+            changeCount,
+            reports)
         .ifPresent(update -> exchange.send(node, update, Exchange.Priority.BACKGROUND));
   }
 }

@@ -1,8 +1,9 @@
 package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.LinkState;
-import io.crosswind.planner.estimation.BandwidthProber;
+import io.crosswind.planner.estimation.DeliverySampler;
 import io.crosswind.planner.estimation.LinkEstimator;
+import io.crosswind.planner.estimation.ProbeScheduler;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.LinkCounters;
@@ -29,17 +30,22 @@ final class LinkMonitor implements LinkObserver {
   record BandwidthProbe(byte[] padding) {}
 
   private static final class Peer {
-    final LinkEstimator estimator = new LinkEstimator();
-    final BandwidthProber prober =
-        new BandwidthProber(estimator, ThreadLocalRandom.current().nextDouble(5, 20));
+    final DeliverySampler sampler = new DeliverySampler();
+    final LinkEstimator estimator = sampler.getLink();
+    final ProbeScheduler prober = ProbeScheduler.createForLink();
     @Nullable LinkCounters counters;
     @Nullable LinkState firstState;
   }
 
+  private record Probe(int byteCount, boolean restartsPacing) {}
+
   private final Exchange exchange;
+  private final Runnable onActivity;
   private final Map<String, Peer> peers = new HashMap<>();
 
-  LinkMonitor(Exchange exchange) {
+  /** {@code onActivity} asks for an early {@link #pollLinks}, and must not block. */
+  LinkMonitor(Exchange exchange, Runnable onActivity) {
+    this.onActivity = onActivity;
     this.exchange = exchange;
     exchange.registerHandler(BandwidthProbe.class, (_, _) -> {});
     exchange.setLinkObserver(this);
@@ -48,7 +54,7 @@ final class LinkMonitor implements LinkObserver {
   @Override
   public synchronized void recordRoundTrip(String node, long rttNanos) {
     getPeer(node)
-        .estimator
+        .sampler
         .recordRoundTrip(MonotonicClock.readSeconds(), MonotonicClock.toSeconds(rttNanos));
   }
 
@@ -59,11 +65,21 @@ final class LinkMonitor implements LinkObserver {
 
   @Override
   public synchronized void recordDelivery(
-      String node, long wireByteCount, long aheadByteCount, long elapsedNanos) {
+      String node, long wireByteCount, long unackedByteCount, long elapsedNanos) {
     double nowSeconds = MonotonicClock.readSeconds();
-    LinkEstimator estimator = getPeer(node).estimator;
-    estimator.recordDelivery(
-        nowSeconds, (double) wireByteCount, MonotonicClock.toSeconds(elapsedNanos));
+    Peer peer = getPeer(node);
+    LinkEstimator estimator = peer.estimator;
+    long changeCount = estimator.getChangeCount();
+    peer.sampler.recordDelivery(
+        nowSeconds,
+        (double) wireByteCount,
+        MonotonicClock.toSeconds(elapsedNanos),
+        (double) unackedByteCount);
+    if (peer.prober.isSearching()
+        || estimator.isDropSuspected()
+        || estimator.getChangeCount() != changeCount) {
+      onActivity.run();
+    }
     if (LOG.isTraceEnabled()) {
       LOG.trace(
           "{} acknowledged {} bytes after {} ms; {}",
@@ -75,9 +91,10 @@ final class LinkMonitor implements LinkObserver {
   }
 
   /** Reads the connections' counters and sends the probes that are due. */
-  void pollLinks(List<String> nodes) {
+  void pollLinks(List<String> nodes, boolean isCpuSaturated) {
     for (String node : nodes) {
-      pollLink(node, exchange.getLinkCounters(node)).ifPresent(probe -> sendProbe(node, probe));
+      pollLink(node, exchange.getLinkCounters(node), isCpuSaturated)
+          .ifPresent(probe -> sendProbe(node, probe));
     }
   }
 
@@ -92,7 +109,8 @@ final class LinkMonitor implements LinkObserver {
             new Report.LinkReport(
                 node,
                 isLive || peer.firstState == null ? state : peer.firstState,
-                (float) peer.estimator.getAgeSeconds(nowSeconds)));
+                (float) peer.estimator.getAgeSeconds(nowSeconds),
+                (float) Math.min(nowSeconds, peer.estimator.getBandwidthAgeSeconds(nowSeconds))));
       }
     });
     return reports;
@@ -102,34 +120,38 @@ final class LinkMonitor implements LinkObserver {
     return peers.values().stream().mapToLong(peer -> peer.estimator.getChangeCount()).sum();
   }
 
-  private void sendProbe(String node, BandwidthProber.Probe probe) {
-    if (probe.restartsRateSearch()) {
+  private void sendProbe(String node, Probe probe) {
+    if (probe.restartsPacing()) {
       exchange.restartRateSearch(node);
     }
-    if (probe.byteCount() > 0) {
-      byte[] padding = new byte[probe.byteCount()];
-      ThreadLocalRandom.current().nextBytes(padding);
-      Metrics.counter("crosswind.link.probe.bytes", "peer", node).increment(padding.length);
-      exchange.sendDirect(node, new BandwidthProbe(padding), Exchange.Priority.PROBE);
-    }
+    byte[] padding = new byte[probe.byteCount()];
+    ThreadLocalRandom.current().nextBytes(padding);
+    Metrics.counter("crosswind.link.probe.bytes", "peer", node).increment(padding.length);
+    exchange.sendDirect(node, new BandwidthProbe(padding), Exchange.Priority.PROBE);
   }
 
-  private synchronized Optional<BandwidthProber.Probe> pollLink(
-      String node, LinkCounters counters) {
+  private synchronized Optional<Probe> pollLink(
+      String node, LinkCounters counters, boolean isCpuSaturated) {
     double nowSeconds = MonotonicClock.readSeconds();
     Peer peer = getPeer(node);
+    peer.estimator.setCpuSaturated(isCpuSaturated);
     LinkCounters previous = peer.counters;
     if (!counters.equals(previous)) {
       peer.counters = counters;
       countSentBytes(node, "control", previous, counters, LinkCounters::controlByteCount);
       countSentBytes(node, "bulk", previous, counters, LinkCounters::bulkByteCount);
-      recordCounters(nowSeconds, peer.estimator, previous == null ? counters : previous, counters);
+      recordCounters(nowSeconds, peer.sampler, previous == null ? counters : previous, counters);
     }
 
-    if (peer.firstState == null && peer.prober.isCalibrated()) {
+    if (peer.firstState == null && !peer.prober.isSearching()) {
       peer.firstState = peer.estimator.getState(nowSeconds);
     }
-    return peer.prober.chooseProbe(nowSeconds);
+    boolean isSearching = peer.prober.isSearching();
+    int byteCount = peer.prober.chooseProbe(nowSeconds, peer.estimator);
+    return byteCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            new Probe(byteCount, peer.sampler.recordProbe(nowSeconds, byteCount, !isSearching)));
   }
 
   private static void countSentBytes(
@@ -146,7 +168,8 @@ final class LinkMonitor implements LinkObserver {
   }
 
   private static void recordCounters(
-      double nowSeconds, LinkEstimator estimator, LinkCounters previous, LinkCounters counters) {
+      double nowSeconds, DeliverySampler sampler, LinkCounters previous, LinkCounters counters) {
+    LinkEstimator estimator = sampler.getLink();
     estimator.setUp(
         counters.isConnected()
             && MonotonicClock.toSeconds(counters.silentNanos()) < MAX_SILENT_SECONDS);
@@ -162,7 +185,7 @@ final class LinkMonitor implements LinkObserver {
     double windowBytesPerSecond =
         (double) counters.congestionWindowByteCount()
             / estimator.getState(nowSeconds).roundTripSeconds();
-    estimator.recordSenderState(
+    sampler.recordSenderState(
         nowSeconds,
         (double) counters.unackedByteCount(),
         MonotonicClock.toSeconds(counters.stalledNanos()),

@@ -2,7 +2,8 @@ package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.estimation.LinkEstimator;
-import io.crosswind.planner.estimation.PathProber;
+import io.crosswind.planner.estimation.ProbeScheduler;
+import io.crosswind.planner.estimation.ResultSampler;
 import io.crosswind.server.source.SaturatedTransfer;
 import java.util.HashMap;
 import java.util.List;
@@ -18,11 +19,21 @@ final class RegionPath {
 
   private static final double SAME_ROUTE_TOLERANCE = 0.03;
 
-  private final Map<String, LinkEstimator> estimators = new HashMap<>();
-  private final PathProber prober = new PathProber();
+  /** A path with a shorter round trip is local, and has no budget for activity samples. */
+  private static final double MIN_WAN_ROUND_TRIP_SECONDS = 0.01;
+
+  /** The bytes of one activity sample in one direction, with TCP headers and acknowledgements. */
+  private static final double ACTIVITY_SAMPLE_BYTE_COUNT = 300;
+
+  private static final double ACTIVITY_SAMPLE_LINK_FRACTION = 0.003;
+
+  /** Nothing measures an unused path, so its probes must fit a congested link. */
+  private static final double UNUSED_BYTES_PER_SECOND = 80_000;
+
+  private final Map<String, ResultSampler> samplers = new HashMap<>();
+  private final ProbeScheduler prober = ProbeScheduler.createForServerPath();
   private int serverCount = 1;
   private double contentionSeconds = Double.NEGATIVE_INFINITY;
-  private boolean isGatewaySaturated;
 
   /**
    * Records the gateway's state; to be called several times a second.
@@ -32,7 +43,7 @@ final class RegionPath {
   synchronized void recordActivity(
       int regionServerCount, int statementCount, boolean isCpuSaturated) {
     serverCount = regionServerCount;
-    isGatewaySaturated = isCpuSaturated;
+    samplers.values().forEach(sampler -> sampler.getLink().setCpuSaturated(isCpuSaturated));
     if (isCpuSaturated || statementCount > MAX_MEASURABLE_STATEMENT_COUNT) {
       contentionSeconds = MonotonicClock.readSeconds();
     }
@@ -41,25 +52,21 @@ final class RegionPath {
   /** Records a whole result. {@code partCount} connections carried it side by side. */
   synchronized void recordResult(double byteCount, int partCount, double networkSeconds) {
     double nowSeconds = MonotonicClock.readSeconds();
-    prober.recordResult(nowSeconds, byteCount);
-    // Smaller results arrive within TCP's first window and say nothing about the path.
-    if (byteCount / partCount > 1.5 * LinkState.FIRST_FLIGHT_BYTE_COUNT
-        && nowSeconds - networkSeconds > contentionSeconds) {
-      estimators
+    prober.recordUse(nowSeconds);
+    if (nowSeconds - networkSeconds > contentionSeconds) {
+      samplers
           .values()
-          .forEach(path -> path.recordTransfer(nowSeconds, byteCount / partCount, networkSeconds));
+          .forEach(
+              sampler -> sampler.recordResult(nowSeconds, byteCount / partCount, networkSeconds));
     }
   }
 
   synchronized void recordSaturatedTransfer(SaturatedTransfer transfer) {
     double nowSeconds = MonotonicClock.readSeconds();
-    prober.recordResult(nowSeconds, (double) transfer.byteCount());
-    if (!isGatewaySaturated) {
-      estimators
-          .values()
-          .forEach(path ->
-              path.recordSaturatedTransfer(
-                  nowSeconds, (double) transfer.byteCount(), transfer.seconds()));
+    prober.recordUse(nowSeconds);
+    for (ResultSampler sampler : samplers.values()) {
+      sampler.recordSaturatedTransfer(
+          nowSeconds, (double) transfer.byteCount(), transfer.seconds());
     }
   }
 
@@ -70,26 +77,34 @@ final class RegionPath {
       listEstimatorsOfRoute(server)
           .forEach(path -> path.recordRoundTrip(nowSeconds, Math.max(1e-5, seconds)));
     } else if (nowSeconds - seconds > contentionSeconds) {
-      prober
-          .evaluateProbe(paddingByteCount, seconds, getState(server))
-          .ifPresent(delaySeconds ->
-              estimators
-                  .values()
-                  .forEach(path -> path.recordPadding(nowSeconds, paddingByteCount, delaySeconds)));
+      // Another server's round trip may differ, so each gets the same delay on top of its own.
+      double delaySeconds = seconds - getState(server).roundTripSeconds();
+      samplers.forEach((name, sampler) ->
+          sampler.recordPadding(
+              nowSeconds, paddingByteCount, getState(name).roundTripSeconds() + delaySeconds));
     }
   }
 
   /** Returns the padding that a probe of {@code server} should carry if one is sent now. */
   synchronized int choosePadding(String server) {
     double nowSeconds = MonotonicClock.readSeconds();
-    return nowSeconds - contentionSeconds < 0.5
+    return nowSeconds - contentionSeconds < 0.5 || isLocal(server)
         ? 0
-        : prober.choosePadding(nowSeconds, getEstimator(server));
+        : prober.chooseProbe(nowSeconds, getEstimator(server));
   }
 
+  /** Returns the least interval between the activity samples of each of the region's servers. */
   synchronized double computeCensusIntervalSeconds(String server) {
-    return prober.computeCensusIntervalSeconds(
-        MonotonicClock.readSeconds(), getState(server), serverCount);
+    if (isLocal(server)) {
+      return 0;
+    }
+    double bytesPerSecond =
+        prober.isInUse(MonotonicClock.readSeconds())
+            ? ProbeScheduler.getBudgetedRate(getState(server))
+            : UNUSED_BYTES_PER_SECOND;
+    return serverCount
+        * ACTIVITY_SAMPLE_BYTE_COUNT
+        / (ACTIVITY_SAMPLE_LINK_FRACTION * bytesPerSecond);
   }
 
   synchronized void setUp(String server, boolean isUp) {
@@ -113,16 +128,15 @@ final class RegionPath {
     return getEstimator(server).getChangeCount();
   }
 
-  /**
-   * Distant servers with the same round trip share a route, so each census measures all of them.
-   */
+  /** Distant servers with the same round trip share a route, so each probe measures all of them. */
   private List<LinkEstimator> listEstimatorsOfRoute(String server) {
     LinkEstimator own = getEstimator(server);
     double nowSeconds = MonotonicClock.readSeconds();
     double seconds = own.getState(nowSeconds).roundTripSeconds();
-    return !own.hasSettledRoundTrip() || seconds < PathProber.MIN_WAN_ROUND_TRIP_SECONDS
+    return !own.hasSettledRoundTrip() || isLocal(server)
         ? List.of(own)
-        : estimators.values().stream()
+        : samplers.values().stream()
+            .map(ResultSampler::getLink)
             .filter(path ->
                 path.hasSettledRoundTrip()
                     && Math.abs(path.getState(nowSeconds).roundTripSeconds() - seconds)
@@ -131,6 +145,10 @@ final class RegionPath {
   }
 
   private LinkEstimator getEstimator(String server) {
-    return estimators.computeIfAbsent(server, _ -> LinkEstimator.createForServerPath());
+    return samplers.computeIfAbsent(server, _ -> new ResultSampler()).getLink();
+  }
+
+  private boolean isLocal(String server) {
+    return getState(server).roundTripSeconds() < MIN_WAN_ROUND_TRIP_SECONDS;
   }
 }

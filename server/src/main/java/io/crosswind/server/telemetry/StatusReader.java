@@ -48,6 +48,7 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
             server.region(),
             gatewayRegion,
             received.report().path(),
+            servers.getLast().ageMs(),
             servers.getLast().ageMs());
       }
     }
@@ -104,7 +105,8 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
         from.region(),
         to.region(),
         received.report().link(),
-        toMillis(received.report().ageSeconds() + nowSeconds - received.receiveSeconds()));
+        toMillis(received.report().ageSeconds() + nowSeconds - received.receiveSeconds()),
+        toMillis(received.report().bandwidthAgeSeconds() + nowSeconds - received.receiveSeconds()));
   }
 
   /** Of several measurements of one region pair, keeps the newest that shows the link as up. */
@@ -113,7 +115,8 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
       String fromRegion,
       String toRegion,
       LinkState link,
-      long ageMs) {
+      long ageMs,
+      long bandwidthAgeMs) {
     var status =
         new ClusterStatus.LinkStatus(
             fromRegion,
@@ -121,7 +124,8 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
             roundDecimals(link.roundTripSeconds() * 1000),
             link.isUp() ? roundDecimals(link.bytesPerSecond() * 8 / 1e6) : 0,
             roundDecimals(link.lossRate()),
-            ageMs);
+            ageMs,
+            bandwidthAgeMs);
     links.merge(
         List.of(fromRegion, toRegion),
         status,

@@ -22,6 +22,9 @@ final class EngineBenchmark implements AutoCloseable {
   /** Negative, so that the warm-up draws other parameters than any measured trace. */
   private static final long WARMUP_SEED = -1;
 
+  /** Keeps a few slow queries from occupying all clients of the warm-up. */
+  private static final Duration WARMUP_TIMEOUT = Duration.ofSeconds(4);
+
   private final Deployment deployment;
   private final String engineLabel;
   private final Engine engine;
@@ -55,7 +58,13 @@ final class EngineBenchmark implements AutoCloseable {
 
   /** Cycles through the templates for {@code duration}, and returns the number of queries run. */
   int warmUp(Duration duration) {
-    warmupExecutions = runner.runWarmup(this::createWarmupQuery, duration);
+    warmupExecutions =
+        new TraceRunner(
+                deployment.fleet(),
+                engine,
+                client.withTimeout(WARMUP_TIMEOUT),
+                runner.shapeHistory())
+            .runWarmup(this::createWarmupQuery, duration);
     return warmupExecutions.size();
   }
 

@@ -46,7 +46,12 @@ public final class JdbcClient implements QueryClient, AutoCloseable {
 
   @Override
   public QueryOutcome executeQuery(String sql) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    return executeQuery(sql, timeout);
+  }
+
+  /** Cancels the query after {@code queryTimeout}, which may be shorter than the client's. */
+  public QueryOutcome executeQuery(String sql, Duration queryTimeout) {
+    long deadlineNanos = System.nanoTime() + queryTimeout.toNanos();
     if (!Uninterruptibles.tryAcquireUninterruptibly(connectionPermits, timeout)) {
       return new Failed(Failed.QUERY_CANCELED, "no connection became free within " + timeout);
     }

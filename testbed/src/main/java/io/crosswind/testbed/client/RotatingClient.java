@@ -28,7 +28,16 @@ public final class RotatingClient implements QueryClient, AutoCloseable {
 
   @Override
   public QueryOutcome executeQuery(String sql) {
-    return pools.get(Math.floorMod(queryCount.getAndIncrement(), pools.size())).executeQuery(sql);
+    return selectPool().executeQuery(sql);
+  }
+
+  /** Returns a client of the same pools that cancels queries after {@code queryTimeout}. */
+  public QueryClient withTimeout(Duration queryTimeout) {
+    return sql -> selectPool().executeQuery(sql, queryTimeout);
+  }
+
+  private JdbcClient selectPool() {
+    return pools.get(Math.floorMod(queryCount.getAndIncrement(), pools.size()));
   }
 
   @Override

@@ -6,7 +6,9 @@ import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadOptions;
+import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.process.ManagedProcess;
 import io.crosswind.testbed.workload.DashboardWorkload;
 import io.crosswind.testbed.workload.Workload;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +34,8 @@ public final class ExperimentCommand implements Callable<Integer> {
     STEADY,
     SHIFTING,
     TRACKING,
+    STEADY_LINKS,
+    SHIFTING_LINKS,
     OVERHEAD,
     REGRET,
     HERDING,
@@ -79,6 +84,14 @@ public final class ExperimentCommand implements Callable<Integer> {
   @Option(names = "--warmup-s", description = "Length of the warm-up.")
   private int warmupSeconds = 40;
 
+  @Option(names = "--launcher", description = "Absolute path of the bin/crosswind to run.")
+  private @Nullable Path launcher;
+
+  @Option(
+      names = "--busy-start",
+      description = "Processes that compete for the nodes' cores until the warm-up has ended.")
+  private int busyProcessCount;
+
   @Option(names = "--output", description = "Directory for query reports and logs.")
   private Path outputDirectory = Path.of("target", "experiment");
 
@@ -97,18 +110,24 @@ public final class ExperimentCommand implements Callable<Integer> {
     try (Deployment deployment =
         deploymentOptions.startDeployment(
             workload, /* simulatesWan= */ true, outputDirectory.resolve("logs"))) {
-      try (var session = new Session(deployment, deployment.createClusterSpec(layout))) {
-        runExperiments(session);
+      List<ManagedProcess> busyProcesses =
+          LinkExperiment.startBusyProcesses(deployment.fleet(), busyProcessCount);
+      ClusterSpec cluster = deployment.createClusterSpec(layout);
+      try (var session =
+          new Session(deployment, launcher == null ? cluster : cluster.withLauncher(launcher))) {
+        runExperiments(session, busyProcesses);
       }
     }
     return 0;
   }
 
-  private void runExperiments(Session session) throws IOException, SQLException {
+  private void runExperiments(Session session, List<ManagedProcess> busyProcesses)
+      throws IOException, SQLException {
     if (experiments.contains(Experiment.UNSEEN)) {
       AccuracyExperiment.measureUnseenTemplates(session, outputDirectory);
     }
     var accuracy = new AccuracyExperiment(session, outputDirectory, session.warmUp(warmupSeconds));
+    busyProcesses.forEach(process -> process.stopWithSignal("KILL"));
     for (Experiment experiment : experiments) {
       switch (experiment) {
         case UNSEEN -> {}
@@ -117,6 +136,12 @@ public final class ExperimentCommand implements Callable<Integer> {
             accuracy.measureScenario(Scenario.SHIFTING, durationSeconds, queriesPerHour);
         case TRACKING ->
             new TrackingExperiment(session, queriesPerHour).measureSteps(TRACKING_STEP_COUNT);
+        case STEADY_LINKS ->
+            new LinkExperiment(session, durationSeconds, queriesPerHour)
+                .measureErrors(Scenario.STEADY);
+        case SHIFTING_LINKS ->
+            new LinkExperiment(session, durationSeconds, queriesPerHour)
+                .measureErrors(Scenario.SHIFTING);
         case OVERHEAD -> new OverheadExperiment(session).measureOverhead();
         case REGRET -> new RegretExperiment(session).measureRegret();
         case HERDING ->
