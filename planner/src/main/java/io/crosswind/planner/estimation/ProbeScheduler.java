@@ -24,6 +24,7 @@ public final class ProbeScheduler {
   private static final double MIN_BUDGETED_BYTES_PER_SECOND = 125_000;
 
   private static final double INTERVAL_SECONDS = 1.5;
+  private static final double DELAY_CHANGE_FRACTION = 0.08;
   private static final double IN_USE_SECONDS = 12;
   private static final int MIN_BYTE_COUNT = 1_300;
   private static final int MAX_LINK_BYTE_COUNT = 64 << 10;
@@ -40,6 +41,7 @@ public final class ProbeScheduler {
 
   private double lastUseSeconds = Double.NEGATIVE_INFINITY;
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
+  private double lastRoundTripSeconds = Double.NaN;
   private int lastByteCount = MIN_BYTE_COUNT;
   private int searchByteCount;
 
@@ -95,11 +97,18 @@ public final class ProbeScheduler {
     if (isSearching()) {
       byteCount = continueSearch(bandwidth);
     } else {
+      boolean isWatched = bandwidth.isDegraded() || isInUse(nowSeconds);
+      // Congestion usually begins and ends with a change of delay.
+      boolean hasDelayChanged =
+          Math.abs(state.roundTripSeconds() - lastRoundTripSeconds)
+              > DELAY_CHANGE_FRACTION * lastRoundTripSeconds
+                  + link.getRoundTrip().getNoiseSeconds();
+      boolean isUrgent = bandwidth.isDropSuspected() || (isWatched && hasDelayChanged);
       boolean isDue =
-          bandwidth.isDropSuspected()
-              ? balance > -MAX_PROBE_SECONDS / 2
+          isUrgent
+              ? balance > -MAX_PROBE_SECONDS
               : balance > 0
-                  && (bandwidth.isDegraded() || isInUse(nowSeconds))
+                  && isWatched
                   && Math.min(idleSeconds, link.getBandwidthAgeSeconds(nowSeconds))
                       > INTERVAL_SECONDS;
       if (!isDue || (link.isCpuSaturated() && !bandwidth.isDegraded())) {
@@ -110,6 +119,7 @@ public final class ProbeScheduler {
     }
     lastProbeSeconds = nowSeconds;
     lastByteCount = byteCount;
+    lastRoundTripSeconds = state.roundTripSeconds();
     return byteCount;
   }
 

@@ -21,8 +21,9 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, IOException, SQLException {
     System.out.println("Starting and loading PostgreSQL sources in five regions");
-    try (Deployment deployment = Demo.startDeployment()) {
-      if (!new Demo(deployment, System.out).runPhases()) {
+    try (Deployment deployment = Demo.startDeployment();
+        var demo = new Demo(deployment)) {
+      if (!demo.runPhases()) {
         System.err.println("error: an answer differs from the reference's");
         return 1;
       }

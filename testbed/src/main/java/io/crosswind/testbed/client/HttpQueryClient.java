@@ -81,7 +81,12 @@ public final class HttpQueryClient implements QueryClient, AutoCloseable {
 
   /** Returns the query's report, after waiting up to a second for its final state. */
   public JsonNode readReport(String queryId) throws IOException, InterruptedException {
-    return sendRequest(createRequest("/" + queryId + "?wait_ms=1000"));
+    return readReport(queryId, Duration.ofSeconds(1));
+  }
+
+  public JsonNode readReport(String queryId, Duration maxWait)
+      throws IOException, InterruptedException {
+    return sendRequest(createRequest("/" + queryId + "?wait_ms=" + maxWait.toMillis()));
   }
 
   public JsonNode waitUntilFinished(String queryId, Duration queryTimeout)
