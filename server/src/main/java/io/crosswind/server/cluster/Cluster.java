@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.concurrent.Watchdog;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.TcpExchange;
 import io.micrometer.core.instrument.Metrics;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class Cluster implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
   private static final Duration FAST_INTERVAL = Duration.ofMillis(25);
-  private static final Duration DISK_INTERVAL = Duration.ofMillis(50);
+  private static final Duration SERVER_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration LEADER_INTERVAL = Duration.ofMillis(100);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -46,8 +50,11 @@ public final class Cluster implements AutoCloseable {
   private final VoterSupervisor supervisor;
   private final ReplicatedQueryLog queryLog;
   private final TakeoverScheduler takeovers;
-  private final LeaderDuties duties;
+  private final LeaderTasks leaderTasks;
+  private final GatewayAssigner gatewayAssigner;
+  private final ServerChecker serverChecker;
   private final DiskMonitor diskMonitor;
+  private volatile @Nullable Watchdog diskWatchdog;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
 
   /** The query log is stored in {@code dataDirectory/query-log}. */
@@ -66,8 +73,11 @@ public final class Cluster implements AutoCloseable {
     LogService log = new LogService(exchange, voter, state, membership, placement::recordSave);
     queryLog = new ReplicatedQueryLog(exchange, membership, state);
     takeovers = new TakeoverScheduler(exchange, membership, state, log);
-    duties = new LeaderDuties(voter, state, membership, log, placement);
+    leaderTasks = new LeaderTasks(voter, state, membership, log, placement);
     diskMonitor = new DiskMonitor(dataDirectory, System::nanoTime, membership::setDiskProblem);
+    membership.setDiskCheck(diskMonitor::checkDisk);
+    gatewayAssigner = new GatewayAssigner(state, membership, log);
+    serverChecker = new ServerChecker(membership);
     Metrics.gauge(
         "crosswind.query_log.leader", membership, each -> each.getLeaderTerm(nodeId) > 0 ? 1 : 0);
   }
@@ -93,21 +103,44 @@ public final class Cluster implements AutoCloseable {
   public void start() {
     tasks.add(new PeriodicTask("cluster-status", FAST_INTERVAL, this::publishStatus));
     tasks.add(new PeriodicTask("voter-supervision", FAST_INTERVAL, supervisor::superviseVoter));
-    tasks.add(new PeriodicTask("disk-monitor", DISK_INTERVAL, diskMonitor::checkDisk));
+    diskWatchdog =
+        new Watchdog(
+            "disk",
+            diskMonitor::checkDisk,
+            stall ->
+                setStalled(
+                    "the data directory's disk does not answer",
+                    stall.compareTo(DISK_TIMEOUT) >= 0));
     tasks.add(
         new PeriodicTask(
             "region-probes",
             PROBE_INTERVAL,
             () -> regionProber.probeRegions(membership.getConfig(), region)));
     startLeaderTask("takeovers", _ -> takeovers.scheduleTakeovers());
-    startLeaderTask("gateway-assignment", _ -> duties.assignGateways());
+    startLeaderTask("gateway-assignment", _ -> gatewayAssigner.assignGateways());
     startLeaderTask(
         "log-maintenance",
         raft -> {
-          duties.expireQueries(raft.leaderTerm());
-          duties.reconcileVoters(raft.voters());
-          duties.moveLeadership(raft.voters());
+          leaderTasks.expireQueries(raft.leaderTerm());
+          leaderTasks.reconcileVoters(raft.voters());
+          leaderTasks.moveLeadership(raft.voters());
         });
+  }
+
+  /** Lets the assignment of gateways depend on this node's {@code activity}, which is polled. */
+  public void watchGateway(Supplier<GatewayActivity> activity) {
+    tasks.add(
+        new PeriodicTask(
+            "server-checks",
+            SERVER_CHECK_INTERVAL,
+            () -> serverChecker.checkServers(activity.get())));
+  }
+
+  /**
+   * While stalled for any {@code reason}, the node is unhealthy, and the others count it as failed.
+   */
+  public void setStalled(String reason, boolean isStalled) {
+    membership.setStalled(reason, isStalled);
   }
 
   /** Applies changed nodes, voters, sources and limits, here and in the exchange. */
@@ -125,6 +158,7 @@ public final class Cluster implements AutoCloseable {
   public void close() {
     queryLog.close();
     tasks.forEach(PeriodicTask::close);
+    Optional.ofNullable(diskWatchdog).ifPresent(Watchdog::close);
     supervisor.close();
   }
 
@@ -138,7 +172,11 @@ public final class Cluster implements AutoCloseable {
     Set<String> usersOverBudget =
         raft.lastIndex() < 0 ? Set.of() : state.listUsersOverBudget(LOG_BUDGET);
     membership.publishStatus(
-        raft, voter.hasEntries(), usersOverBudget, regionProber.getRttMillis());
+        raft,
+        voter.hasEntries(),
+        usersOverBudget,
+        regionProber.getRttMillis(),
+        serverChecker.getFindings());
     // Records when a leader was last seen, which the answer depends on during an election.
     queryLog.hasQuorum();
   }

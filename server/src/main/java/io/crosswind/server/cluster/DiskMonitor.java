@@ -19,7 +19,6 @@ final class DiskMonitor {
   private static final long MIN_FREE_BYTE_COUNT = 16 << 20;
 
   private static final int PROBE_BYTE_COUNT = 4 << 10;
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   /** Work that fails on a full disk frees its files, which is not yet a recovery. */
   private static final long RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -27,7 +26,7 @@ final class DiskMonitor {
   private final Path directory;
   private final LongSupplier nanoClock;
   private final Consumer<Optional<String>> listener;
-  private long nextProbeNanos;
+
   private long failureNanos;
   private boolean hasProblem;
 
@@ -36,17 +35,13 @@ final class DiskMonitor {
     this.directory = directory;
     this.nanoClock = nanoClock;
     this.listener = listener;
-    nextProbeNanos = nanoClock.getAsLong();
   }
 
-  /** Called often, by one thread. */
-  void checkDisk() {
+  /** Blocks for as long as the disk hangs. */
+  synchronized void checkDisk() {
     long nowNanos = nanoClock.getAsLong();
     try {
-      if (nowNanos - nextProbeNanos >= 0) {
-        nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
-        writeProbe();
-      }
+      writeProbe();
       if (directory.toFile().getUsableSpace() < MIN_FREE_BYTE_COUNT) {
         throw new IOException("less than %d MiB is free".formatted(MIN_FREE_BYTE_COUNT >> 20));
       }
@@ -66,10 +61,17 @@ final class DiskMonitor {
     }
   }
 
-  /** Free space says nothing about a quota, a file size limit or a read-only file system. */
+  /**
+   * Free space says nothing about a quota, a file size limit or a read-only file system, and a
+   * write without a sync says nothing about a device that hangs. Overwriting changes no metadata
+   * that the sync must wait for.
+   */
   private void writeProbe() throws IOException {
-    Path probe = Files.createDirectories(directory).resolve("write-probe");
     Files.write(
-        probe, new byte[PROBE_BYTE_COUNT], StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        Files.createDirectories(directory).resolve("write-probe"),
+        new byte[PROBE_BYTE_COUNT],
+        StandardOpenOption.CREATE,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DSYNC);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,9 +20,14 @@ final class GatewayPlanner {
    * A node that can be a gateway.
    *
    * @param isStable whether it has been up for long enough to take servers from a live gateway
+   * @param serverReachability see {@link NodeStatus.Role}
    */
   record Candidate(
-      String node, String region, boolean isStable, Map<String, Integer> regionRttMillis) {
+      String node,
+      String region,
+      boolean isStable,
+      Map<String, Integer> regionRttMillis,
+      Map<String, Boolean> serverReachability) {
     int getDistanceMillis(String serverRegion) {
       return region.equals(serverRegion)
           ? -RTT_TOLERANCE_MILLIS - 1
@@ -31,9 +37,17 @@ final class GatewayPlanner {
 
   private GatewayPlanner() {}
 
-  /** Returns {@code current} itself if nothing should change, and else the next version. */
+  /**
+   * Returns {@code current} itself if nothing should change, and else the next version.
+   *
+   * @param busyServers those with work that a move would discard. They move only away from a node
+   *     that cannot reach them.
+   */
   static GatewayTable planGateways(
-      GatewayTable current, List<ServerConfig> servers, List<Candidate> candidates) {
+      GatewayTable current,
+      List<ServerConfig> servers,
+      List<Candidate> candidates,
+      Set<String> busyServers) {
     if (candidates.isEmpty()) {
       return current;
     }
@@ -47,7 +61,12 @@ final class GatewayPlanner {
       GatewayTable.Assignment assignment = current.assignments().get(server.name());
       String oldNode = assignment == null ? "" : assignment.node();
       serverCounts.merge(oldNode, -1, Integer::sum);
-      String node = chooseNode(server.region(), oldNode, candidates, serverCounts);
+      List<Candidate> connected = listConnectedCandidates(server.name(), oldNode, candidates);
+      boolean isCutOff = containsNode(candidates, oldNode) && !containsNode(connected, oldNode);
+      String node =
+          busyServers.contains(server.name()) && !isCutOff
+              ? oldNode
+              : chooseNode(server.region(), oldNode, connected, serverCounts);
       serverCounts.merge(node, 1, Integer::sum);
       assignments.put(
           server.name(),
@@ -60,13 +79,41 @@ final class GatewayPlanner {
         : new GatewayTable(current.version() + 1, assignments);
   }
 
+  /**
+   * While any node fails to reach the server, it goes only to a node that has reached it. If none
+   * has, the server itself is down, and any node will do.
+   */
+  private static List<Candidate> listConnectedCandidates(
+      String server, String oldNode, List<Candidate> candidates) {
+    if (candidates.stream()
+        .allMatch(candidate -> candidate.serverReachability().getOrDefault(server, true))) {
+      return candidates;
+    }
+    List<Candidate> connected =
+        candidates.stream()
+            .filter(candidate ->
+                candidate
+                    .serverReachability()
+                    .getOrDefault(server, candidate.node().equals(oldNode)))
+            .toList();
+    if (!connected.isEmpty()) {
+      return connected;
+    }
+    return containsNode(candidates, oldNode)
+        ? candidates.stream().filter(candidate -> candidate.node().equals(oldNode)).toList()
+        : candidates;
+  }
+
+  private static boolean containsNode(List<Candidate> candidates, String node) {
+    return candidates.stream().anyMatch(candidate -> candidate.node().equals(node));
+  }
+
   private static String chooseNode(
       String region,
       String oldNode,
       List<Candidate> candidates,
       Map<String, Integer> serverCounts) {
-    boolean isOldNodeAvailable =
-        candidates.stream().anyMatch(candidate -> candidate.node().equals(oldNode));
+    boolean isOldNodeAvailable = containsNode(candidates, oldNode);
     List<Candidate> eligible =
         candidates.stream()
             .filter(candidate ->

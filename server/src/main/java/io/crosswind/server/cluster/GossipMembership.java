@@ -19,7 +19,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +31,10 @@ final class GossipMembership implements Membership {
 
   private record FetchViews() {}
 
-  /** {@code aliveSinceNanos} is null from the node's failure until its next status. */
-  private record Peer(NodeStatus status, @Nullable Long aliveSinceNanos) {}
+  /**
+   * {@code sinceNanos} is when {@code isUp} last changed. A node is up again with its next status.
+   */
+  private record Peer(NodeStatus status, long statusNanos, boolean isUp, long sinceNanos) {}
 
   private final String localNode;
   private final TcpExchange exchange;
@@ -50,6 +51,9 @@ final class GossipMembership implements Membership {
   private volatile ClusterConfig config;
   private volatile boolean isStopping;
   private volatile Optional<String> diskProblem = Optional.empty();
+  private volatile Optional<String> logProblem = Optional.empty();
+  private final Set<String> stalls = ConcurrentHashMap.newKeySet();
+  private volatile Runnable diskCheck = () -> {};
   private long lastStatusNanos;
   private long lastSequenceNumber;
 
@@ -96,6 +100,30 @@ final class GossipMembership implements Membership {
   }
 
   @Override
+  public boolean isWorthWaitingFor(String node, long workStartNanos) {
+    Peer peer = peers.get(node);
+    if (peer == null || isAlive(node)) {
+      return false;
+    }
+    long nowNanos = System.nanoTime();
+    long downNanos = peer.isUp() ? nowNanos : peer.sinceNanos();
+    return nowNanos - downNanos
+        < OutageGrace.computeGrace(
+                Duration.ofNanos(downNanos - workStartNanos), exchange.hasPeerClosed(node))
+            .toNanos();
+  }
+
+  /**
+   * Returns when {@code node} took its oldest open snapshot of {@code server}, as last reported.
+   */
+  Optional<Long> findSnapshotStartNanos(String node, String server) {
+    return Optional.ofNullable(peers.get(node))
+        .flatMap(peer ->
+            Optional.ofNullable(peer.status().snapshotAgeMillis().get(server))
+                .map(ageMillis -> peer.statusNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis)));
+  }
+
+  @Override
   public boolean isDraining(String node) {
     return node.equals(localNode)
         ? findDrainReason().isPresent()
@@ -104,7 +132,9 @@ final class GossipMembership implements Membership {
 
   @Override
   public Optional<String> findDrainReason() {
-    return isStopping ? Optional.of("the node is shutting down") : diskProblem;
+    return isStopping
+        ? Optional.of("the node is shutting down")
+        : diskProblem.or(() -> logProblem).or(() -> stalls.stream().findFirst());
   }
 
   @Override
@@ -157,6 +187,39 @@ final class GossipMembership implements Membership {
     notifyListeners();
   }
 
+  void setDiskCheck(Runnable check) {
+    diskCheck = check;
+  }
+
+  @Override
+  public void checkDisk() {
+    diskCheck.run();
+  }
+
+  /** The node drains while {@code problem} is present. */
+  void setLogProblem(Optional<String> problem) {
+    logProblem = problem;
+    scheduleNotification();
+  }
+
+  /**
+   * A stalled node cannot even drain, because any of its threads may be blocked. It closes its
+   * connections instead, so that the others take its work as they do after a crash.
+   */
+  void setStalled(String reason, boolean isStalled) {
+    synchronized (stalls) {
+      if (isStalled ? stalls.add(reason) : stalls.remove(reason)) {
+        exchange.setSuspended(!stalls.isEmpty());
+        scheduleNotification();
+        if (isStalled) {
+          LOG.error("{}; leaving the cluster until it does", reason);
+        } else {
+          LOG.info("recovered from: {}", reason);
+        }
+      }
+    }
+  }
+
   List<String> listConfiguredVoters() {
     return config.nodes().stream().filter(NodeConfig::isVoter).map(NodeConfig::id).toList();
   }
@@ -164,7 +227,7 @@ final class GossipMembership implements Membership {
   /** Returns the latest status of a live node. */
   Optional<NodeStatus> findStatus(String node) {
     return Optional.ofNullable(peers.get(node))
-        .filter(peer -> peer.aliveSinceNanos() != null && exchange.isReachable(node))
+        .filter(peer -> peer.isUp() && exchange.isReachable(node))
         .map(Peer::status);
   }
 
@@ -182,8 +245,9 @@ final class GossipMembership implements Membership {
   /** Returns whether the node's current process has been alive for {@code duration}. */
   boolean hasBeenAliveFor(String node, Duration duration) {
     Peer peer = peers.get(node);
-    Long sinceNanos = peer == null ? null : peer.aliveSinceNanos();
-    return sinceNanos != null && System.nanoTime() - sinceNanos >= duration.toNanos();
+    return peer != null
+        && peer.isUp()
+        && System.nanoTime() - peer.sinceNanos() >= duration.toNanos();
   }
 
   /** Returns whether every node has been heard, or has had the time to be heard. */
@@ -233,7 +297,8 @@ final class GossipMembership implements Membership {
       RaftVoter.State raft,
       boolean hasLog,
       Set<String> usersOverLogBudget,
-      Map<String, Integer> regionRttMillis) {
+      Map<String, Integer> regionRttMillis,
+      ServerChecker.Findings servers) {
     var role =
         new NodeStatus.Role(
             isDraining(localNode),
@@ -244,7 +309,8 @@ final class GossipMembership implements Membership {
             raft.voters(),
             Set.copyOf(listConfiguredVoters()),
             usersOverLogBudget,
-            findLeaderTerm(raft).isPresent() ? null : raft.lastIndex());
+            findLeaderTerm(raft).isPresent() ? null : raft.lastIndex(),
+            servers.reachability());
     highestCommittedIndex.accumulateAndGet(raft.committedIndex(), Math::max);
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
@@ -262,7 +328,8 @@ final class GossipMembership implements Membership {
             role,
             getHighestCommittedIndex(),
             nodeRttMillis,
-            regionRttMillis);
+            regionRttMillis,
+            servers.snapshotAgeMillis());
     receiveStatus(localNode, status);
     Exchange.Priority priority =
         isUpdateDue ? Exchange.Priority.CONTROL : Exchange.Priority.PERIODIC;
@@ -282,13 +349,13 @@ final class GossipMembership implements Membership {
       return;
     }
     highestCommittedIndex.accumulateAndGet(status.highestCommittedIndex(), Math::max);
-    if (previous == null || !isSameProcess || previous.aliveSinceNanos() == null) {
-      peers.put(node, new Peer(status, System.nanoTime()));
+    if (previous == null || !isSameProcess || !previous.isUp()) {
+      peers.put(node, new Peer(status, System.nanoTime(), true, System.nanoTime()));
       LOG.info("node {} is up", node);
       isStatusDue.set(true);
       scheduleNotification();
     } else {
-      peers.put(node, new Peer(status, previous.aliveSinceNanos()));
+      peers.put(node, new Peer(status, System.nanoTime(), true, previous.sinceNanos()));
 
       if (previous.status().role().isDraining() != status.role().isDraining()) {
         scheduleNotification();
@@ -300,9 +367,9 @@ final class GossipMembership implements Membership {
 
   private void handleReachabilityChange() {
     peers.forEach((node, peer) -> {
-      if (peer.aliveSinceNanos() != null && !exchange.isReachable(node)) {
+      if (peer.isUp() && !exchange.isReachable(node)) {
         LOG.warn("node {} is down", node);
-        peers.put(node, new Peer(peer.status(), null));
+        peers.put(node, new Peer(peer.status(), peer.statusNanos(), false, System.nanoTime()));
       }
     });
     isStatusDue.set(true);

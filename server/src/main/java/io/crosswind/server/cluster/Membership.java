@@ -14,10 +14,21 @@ public interface Membership {
   boolean isAlive(String node);
 
   /**
+   * Returns whether {@code node} is down but may only be paused, and waiting a little longer costs
+   * less than repeating the work that it has done since {@code workStartNanos}.
+   */
+  default boolean isWorthWaitingFor(String node, long workStartNanos) {
+    return false;
+  }
+
+  /**
    * Returns whether {@code node} is shutting down or cannot write to its disk: it finishes its work
    * and should get no more.
    */
   boolean isDraining(String node);
+
+  /** Checks the disk now, after an I/O error. Unlike the other methods, this blocks. */
+  default void checkDisk() {}
 
   /** Returns whether this node cannot write to its data directory. */
   boolean hasDiskProblem();

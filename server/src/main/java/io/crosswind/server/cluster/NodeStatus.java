@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param highestCommittedIndex the highest log index that the node has heard to be committed
  * @param nodeRttMillis the recent minimum round trip to each other node
  * @param regionRttMillis the round trip to the source servers of each other region
+ * @param snapshotAgeMillis the age of the node's oldest open snapshot of each server that has one
  */
 record NodeStatus(
     long incarnation,
@@ -17,7 +18,8 @@ record NodeStatus(
     Role role,
     long highestCommittedIndex,
     Map<String, Integer> nodeRttMillis,
-    Map<String, Integer> regionRttMillis) {
+    Map<String, Integer> regionRttMillis,
+    Map<String, Long> snapshotAgeMillis) {
   /** Stands for every user in {@link Role#usersOverLogBudget}. No user has this name. */
   static final String ALL_USERS = "";
 
@@ -30,6 +32,7 @@ record NodeStatus(
    * @param configuredVoters the voters according to the node's configuration file
    * @param usersOverLogBudget the users for whose queries the node has no room until some expire
    * @param leaderlessLastIndex the last index of the node's log if it knows no leader, else null
+   * @param serverReachability whether the node can connect to each server that some node cannot
    */
   record Role(
       boolean isDraining,
@@ -40,5 +43,6 @@ record NodeStatus(
       Set<String> activeVoters,
       Set<String> configuredVoters,
       Set<String> usersOverLogBudget,
-      @Nullable Long leaderlessLastIndex) {}
+      @Nullable Long leaderlessLastIndex,
+      Map<String, Boolean> serverReachability) {}
 }

@@ -24,6 +24,12 @@ public interface QueryLog {
   CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes);
 
   /**
+   * Tells the nodes that would fail a streamed query after this node's crash that it has succeeded.
+   * Unlike {@link #finishQuery}, which must follow, this takes no round trip.
+   */
+  void announceDelivery(QueryReport finalReport);
+
+  /**
    * Blocks. Gives this node's attempt at a stored query to another node, which takes it over.
    * Returns false if no other node is available or the attempt no longer owns the query. May be
    * called while the save is still in flight.

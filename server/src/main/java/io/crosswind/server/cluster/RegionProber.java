@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -46,18 +47,24 @@ final class RegionProber {
         });
   }
 
-  private void probeServer(ServerConfig server) {
+  /** Blocks. Returns empty if the server accepts no connection in time. */
+  static OptionalInt measureHandshakeMillis(ServerConfig server) {
     InetSocketAddress address = new InetSocketAddress(server.url().host(), server.url().port());
     try (Socket socket = new Socket()) {
       long startNanos = System.nanoTime();
       socket.connect(address, CONNECT_TIMEOUT_MILLIS);
-      rttMillis.merge(
-          server.region(),
-          (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-          Math::min);
-      sampleCounts.merge(server.region(), 1, Integer::sum);
+      return OptionalInt.of((int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (IOException failure) {
-      LOG.debug("cannot measure the round trip to server {}", server.name(), failure);
+      LOG.debug("cannot connect to server {}", server.name(), failure);
+      return OptionalInt.empty();
     }
+  }
+
+  private void probeServer(ServerConfig server) {
+    measureHandshakeMillis(server)
+        .ifPresent(millis -> {
+          rttMillis.merge(server.region(), millis, Math::min);
+          sampleCounts.merge(server.region(), 1, Integer::sum);
+        });
   }
 }

@@ -107,6 +107,23 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   @Override
+  public void announceDelivery(QueryReport finalReport) {
+    String localNode = membership.getLocalNode();
+    var delivery = new TakeoverScheduler.Delivery(Reports.shrinkSummary(finalReport, ""));
+    Set<String> nextLeaders =
+        membership
+            .findLeader()
+            .filter(leader -> !leader.equals(localNode))
+            .map(Set::of)
+            .orElse(activeVoters);
+    for (String node : nextLeaders) {
+      if (!node.equals(localNode) && membership.isAlive(node)) {
+        exchange.send(node, delivery, Exchange.Priority.REPLICATED);
+      }
+    }
+  }
+
+  @Override
   public boolean handOverQuery(QueryReport report) {
     CompletableFuture<SavedQuery> save = unfinishedSaves.get(report.id());
     if (save != null && save.exceptionally(_ -> null).join() == null) {
@@ -135,6 +152,9 @@ final class ReplicatedQueryLog implements QueryLog {
     Optional<LoggedQuery> local = localState.findQueryWithoutLock(id);
     if (local.isPresent() && local.get().isFinished()) {
       return local.map(LoggedQuery::expandQuery);
+    }
+    if (!hasQuorum()) {
+      throw createQuorumRefusal();
     }
     return callLeader(
             new LogService.Find(id), LogService.Queries.class, CALL_TIMEOUT, createElectionWait())
@@ -234,7 +254,7 @@ final class ReplicatedQueryLog implements QueryLog {
                 SqlState.INSUFFICIENT_RESOURCES,
                 "the query log is full for user \"%s\"; lower limits.result_retention_s or give the voters more memory"
                     .formatted(user),
-                LeaderDuties.CLOCK_INTERVAL.toMillis()));
+                LeaderTasks.CLOCK_INTERVAL.toMillis()));
       }
     }
   }

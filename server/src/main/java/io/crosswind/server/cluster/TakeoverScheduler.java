@@ -1,5 +1,7 @@
 package io.crosswind.server.cluster;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
@@ -11,13 +13,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** On the leader, gives the unfinished queries of failed processes to live nodes. */
 final class TakeoverScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(TakeoverScheduler.class);
-  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_DELIVERY_COUNT = 10_000;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   /** Keeps one log entry below the size at which appends are no longer pipelined. */
@@ -27,6 +30,17 @@ final class TakeoverScheduler {
    * Tells the process with {@code incarnation} that it owns the query. It answers true or false.
    */
   record Takeover(SavedQuery query, long incarnation) {}
+
+  /** The final report of a streamed query, sent before the client gets the end of the result. */
+  record Delivery(QueryReport report) {}
+
+  /** A delivery is needed only until its commit, unless its sender fails first. */
+  private final Cache<String, QueryReport> deliveries =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_DELIVERY_COUNT)
+          .expireAfterWrite(Duration.ofMinutes(5))
+          .executor(Runnable::run)
+          .build();
 
   private final Exchange exchange;
   private final GossipMembership membership;
@@ -42,10 +56,12 @@ final class TakeoverScheduler {
     this.membership = membership;
     this.state = state;
     this.log = log;
+    exchange.registerHandler(
+        Delivery.class, (_, delivery) -> deliveries.put(delivery.report().id(), delivery.report()));
   }
 
   void scheduleTakeovers() {
-    if (!membership.isViewComplete(STARTUP_TIMEOUT)) {
+    if (!membership.isViewComplete(LeaderTasks.STARTUP_TIMEOUT)) {
       return;
     }
     deliveredAttempts
@@ -54,8 +70,9 @@ final class TakeoverScheduler {
     List<NodeConfig> available = membership.listAvailableNodes();
     List<QueryReport> orphans =
         state.listUnfinishedQueries().stream()
-            .filter(this::isOrphaned)
+            .filter(query -> isOrphaned(query) && !isOwnerAwaited(query))
             .map(LoggedQuery::getReport)
+            .filter(report -> !tryFinishDelivered(report))
             .limit(MAX_BATCH_CLAIM_COUNT)
             .toList();
     if (!orphans.isEmpty() && !available.isEmpty()) {
@@ -72,6 +89,28 @@ final class TakeoverScheduler {
     String owner = query.getReport().node();
     return !membership.isAlive(owner)
         || membership.getIncarnation(owner) != query.ownerIncarnation();
+  }
+
+  /**
+   * A takeover can only fail a streamed query, so it waits as long as for any work. A stored query
+   * loses the work that its coordinator's node has done.
+   */
+  private boolean isOwnerAwaited(LoggedQuery query) {
+    QueryReport report = query.getReport();
+    long ageMillis =
+        query.summary().isStored()
+            ? System.currentTimeMillis() - report.submittedEpochMs()
+            : Integer.MAX_VALUE;
+    return membership.getIncarnation(report.node()) == query.ownerIncarnation()
+        && membership.isWorthWaitingFor(
+            report.node(), System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+  }
+
+  /** Returns whether the failed owner had announced that the client got the whole result. */
+  private boolean tryFinishDelivered(QueryReport report) {
+    QueryReport delivered = deliveries.getIfPresent(report.id());
+    return delivered != null
+        && log.commitCommand(Command.Finish.create(delivered, List.of())).isAccepted();
   }
 
   /** A new leader delivers every claim again, because its predecessor may have failed to. */

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster;
 
+import com.google.common.base.Throwables;
 import io.crosswind.server.cluster.raft.ElectionPolicy;
 import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.config.NodeConfig;
@@ -20,6 +21,9 @@ final class VoterSupervisor {
   private static final Duration COMMIT_STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
 
+  /** A log that fails again after a restart, on a disk that works, is damaged. */
+  private static final int DAMAGE_FAILURE_COUNT = 2;
+
   private final RaftVoter voter;
   private final GossipMembership membership;
   private final ElectionPolicy electionPolicy;
@@ -28,6 +32,8 @@ final class VoterSupervisor {
 
   private long committedIndex;
   private long progressNanos;
+  private int failureCount;
+  private long recoveryIndex;
   private boolean isClosed;
 
   VoterSupervisor(RaftVoter voter, GossipMembership membership, ElectionPolicy electionPolicy) {
@@ -53,12 +59,15 @@ final class VoterSupervisor {
         throw new IOException("the Raft server stopped");
       } else if (isLeaderStuck()) {
         voter.stop();
-        throw new IOException(
-            "the leader has committed nothing for %d s"
-                .formatted(COMMIT_STALL_TIMEOUT.toSeconds()));
+        LOG.error(
+            "the leader has committed nothing for {} s; restarting the query log",
+            COMMIT_STALL_TIMEOUT.toSeconds());
+        nextStartNanos = System.nanoTime() + RESTART_DELAY.toNanos();
       } else if (voter.isStarted()) {
+        checkRecovery();
         replaceDeadLeader();
       } else {
+        discardDamagedLog();
         startVoter();
       }
     } catch (IOException | RuntimeException failure) {
@@ -67,6 +76,50 @@ final class VoterSupervisor {
           RESTART_DELAY.toSeconds(),
           failure);
       nextStartNanos = System.nanoTime() + RESTART_DELAY.toNanos();
+      recoveryIndex = membership.getHighestCommittedIndex();
+      membership.checkDisk();
+      if (!membership.hasDiskProblem() && ++failureCount == DAMAGE_FAILURE_COUNT) {
+        membership.setLogProblem(
+            Optional.of(
+                "this node's copy of the query log is damaged: "
+                    + Throwables.getRootCause(failure)));
+      }
+    }
+  }
+
+  /** An idle log shows its damage only with the next entry, so a quiet period counts as well. */
+  private void checkRecovery() {
+    if (failureCount > 0
+        && voter.getState().committedIndex() >= recoveryIndex
+        && (voter.isReplicating()
+            || System.nanoTime() - nextStartNanos > COMMIT_STALL_TIMEOUT.toNanos())) {
+      failureCount = 0;
+      membership.setLogProblem(Optional.empty());
+    }
+  }
+
+  /**
+   * Continues like a voter with an empty disk, once a leader has a majority without this node. That
+   * leader holds every committed entry.
+   */
+  private void discardDamagedLog() throws IOException {
+    String localNode = membership.getLocalNode();
+    Set<String> voters =
+        membership
+            .findLeader()
+            .filter(leader -> !leader.equals(localNode))
+            .flatMap(membership::findStatus)
+            .map(leader -> leader.role().activeVoters())
+            .orElse(Set.of());
+    if (failureCount >= DAMAGE_FAILURE_COUNT
+        && voter.hasStorage()
+        && voters.stream()
+                .filter(node -> !node.equals(localNode) && membership.isVoterRunning(node))
+                .count()
+            > voters.size() / 2) {
+      LOG.warn(
+          "moved the damaged query log to {}; copying it from the leader",
+          voter.moveStorageAside());
     }
   }
 

@@ -217,7 +217,9 @@ final class Transport implements AutoCloseable {
         nodes.add(node);
       }
     }
-    heardLinks.stream().filter(this::isPeerDeaf).forEach(link -> nodes.remove(link.getPeer().id()));
+    heardLinks.stream()
+        .filter(this::hasInboundFailure)
+        .forEach(link -> nodes.remove(link.getPeer().id()));
     if (!nodes.equals(reachableNodes)) {
       reachableNodes = nodes;
       reachabilityListeners.forEach(Transport::runLogged);
@@ -232,7 +234,7 @@ final class Transport implements AutoCloseable {
   /**
    * A node whose incoming packets are dropped keeps sending heartbeats until its window is full.
    */
-  private boolean isPeerDeaf(Link link) {
+  private boolean hasInboundFailure(Link link) {
     return !link.hearsNode(localNode.id())
         && links.keySet().stream()
             .noneMatch(node -> !node.equals(link.getPeer().id()) && link.hearsNode(node));

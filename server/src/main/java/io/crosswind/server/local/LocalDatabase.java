@@ -56,6 +56,7 @@ public final class LocalDatabase implements AutoCloseable {
   private Map<String, String> viewDefinitions = Map.of();
   private volatile Function<String, Predicate<NamedRelation>> grants = _ -> _ -> true;
   private volatile @Nullable Instance instance;
+  private volatile boolean isUnresponsive;
   private boolean isClosed;
 
   /**
@@ -279,6 +280,23 @@ public final class LocalDatabase implements AutoCloseable {
           isClosed = true;
           return true;
         });
+  }
+
+  /** Returns whether the server has stopped answering and has not been replaced yet. */
+  public boolean isUnresponsive() {
+    return isUnresponsive;
+  }
+
+  void setUnresponsive(boolean newValue) {
+    isUnresponsive = newValue;
+  }
+
+  Optional<LocalServer> findServer() {
+    return Optional.ofNullable(instance).map(current -> current.server);
+  }
+
+  void restartIfExited() {
+    getInstance();
   }
 
   ProcessHandle getProcessHandle() {

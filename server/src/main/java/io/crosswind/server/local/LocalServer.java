@@ -41,6 +41,7 @@ final class LocalServer implements AutoCloseable {
   final ConnectionPool analysisPool;
   final ConnectionPool stagePool;
   final ConnectionPool readerPool;
+  private final ConnectionPool probePool;
 
   LocalServer(LocalDatabase.Options options, DatabaseLocale locale) {
     this.locale = locale;
@@ -60,6 +61,7 @@ final class LocalServer implements AutoCloseable {
     // misestimated input is quadratic. See journal/local-stage-execution.md.
     stagePool = createPool(WORKER_LOGIN, options.slotCount(), Map.of("enable_nestloop", "off"));
     readerPool = createPool(READER_LOGIN, READER_SLOT_COUNT, Map.of());
+    probePool = createPool(READER_LOGIN, 1, Map.of());
     try {
       createDatabase();
     } catch (RuntimeException failure) {
@@ -74,6 +76,22 @@ final class LocalServer implements AutoCloseable {
 
   boolean isAlive() {
     return process.isAlive();
+  }
+
+  /** Blocks until a backend has answered and the postmaster is not stopped. */
+  void awaitAnswer() {
+    probePool.useConnection(
+        new CancellationToken(),
+        connection -> {
+          connection.executeScript("SELECT");
+          return true;
+        });
+    process.awaitResumed();
+  }
+
+  /** Ends the server's processes, stopped ones included. {@link #close} must follow. */
+  void kill() {
+    process.kill();
   }
 
   /** After a backend's crash, the server takes a moment to exit. */
@@ -99,7 +117,8 @@ final class LocalServer implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(ownerPool, analysisPool, stagePool, readerPool).forEach(ConnectionPool::close);
+    List.of(ownerPool, analysisPool, stagePool, readerPool, probePool)
+        .forEach(ConnectionPool::close);
     process.close();
   }
 

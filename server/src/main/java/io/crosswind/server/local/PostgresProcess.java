@@ -135,6 +135,22 @@ public final class PostgresProcess implements AutoCloseable {
     awaitCondition(() -> !server.isAlive(), timeout);
   }
 
+  /** Waits while the postmaster is stopped by a signal, in which state it accepts no connection. */
+  void awaitResumed() {
+    Path statusFile = Path.of("/proc", Long.toString(server.pid()), "stat");
+    awaitCondition(() -> !readProcessFile(statusFile).matches("(?s).*\\) [Tt] .*"), START_TIMEOUT);
+  }
+
+  /** Ends the server without waiting for its backends to react. */
+  void kill() {
+    server.descendants().forEach(ProcessHandle::destroyForcibly);
+    try {
+      killServer(server.toHandle());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   /** Ends the server and deletes its data. */
   @Override
   public void close() {

@@ -20,6 +20,7 @@ import io.crosswind.server.execution.worker.LocalSlots;
 import io.crosswind.server.execution.worker.Worker;
 import io.crosswind.server.execution.worker.WorkerServices;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.ServerWatchdog;
 import io.crosswind.server.operator.Operators;
 import io.crosswind.server.results.ReplicatedResultStore;
 import io.crosswind.server.source.SourceGateway;
@@ -169,6 +170,12 @@ public final class Node implements AutoCloseable {
 
     exchange.start();
     cluster.start();
+    cluster.watchGateway(worker::getGatewayActivity);
+    closer.register(
+        new ServerWatchdog(
+                localDatabase,
+                isStalled -> cluster.setStalled("the private PostgreSQL does not start", isStalled))
+            ::close);
     catalogService.start();
     telemetry.start();
     clients.start(exchange, membership);

@@ -31,13 +31,13 @@ final class ResultRepairer {
   /** The request names results, and the response names those of them that the receiver lacks. */
   private record Names(List<String> names) {}
 
-  private record Sighting(long incarnation, long nanos) {}
+  private record NodeObservation(long incarnation, long nanos) {}
 
   private final ResultDirectory directory;
   private final ResultReplicator replicator;
   private final Exchange exchange;
   private final Membership membership;
-  private final Map<String, Sighting> sightings = new HashMap<>();
+  private final Map<String, NodeObservation> observations = new HashMap<>();
   private boolean isRepairDue;
   private long lastArrivalNanos;
 
@@ -65,16 +65,16 @@ final class ResultRepairer {
     List<String> peers = replicator.listPeers();
     for (String node : peers) {
       long incarnation = membership.getIncarnation(node);
-      Sighting previous = sightings.put(node, new Sighting(incarnation, nowNanos));
+      NodeObservation previous = observations.put(node, new NodeObservation(incarnation, nowNanos));
       if (previous == null || previous.incarnation() != incarnation) {
         isRepairDue = true;
         lastArrivalNanos = nowNanos;
       }
     }
     isRepairDue |=
-        sightings
+        observations
             .values()
-            .removeIf(sighting -> nowNanos - sighting.nanos() > LOSS_TIMEOUT.toNanos());
+            .removeIf(observation -> nowNanos - observation.nanos() > LOSS_TIMEOUT.toNanos());
     // A node that has just started would otherwise copy results whose holders it has yet to hear.
     boolean isViewSettled =
         peers.size() == membership.listNodes().size() - 1

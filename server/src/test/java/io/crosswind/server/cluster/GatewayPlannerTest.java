@@ -7,6 +7,7 @@ import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.SourceUrl;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,10 +25,12 @@ class GatewayPlannerTest {
                   null,
                   20))
           .toList();
-  private static final Candidate FIRST = new Candidate("eu-1", "eu", true, Map.of());
-  private static final Candidate SECOND = new Candidate("eu-2", "eu", true, Map.of());
-  private static final Candidate NEAR = new Candidate("us-1", "us", true, Map.of("eu", 80));
-  private static final Candidate FAR = new Candidate("apac-1", "apac", true, Map.of("eu", 160));
+  private static final Candidate FIRST = new Candidate("eu-1", "eu", true, Map.of(), Map.of());
+  private static final Candidate SECOND = new Candidate("eu-2", "eu", true, Map.of(), Map.of());
+  private static final Candidate NEAR =
+      new Candidate("us-1", "us", true, Map.of("eu", 80), Map.of());
+  private static final Candidate FAR =
+      new Candidate("apac-1", "apac", true, Map.of("eu", 160), Map.of());
 
   @Test
   void spreadsServersOverTheirRegionAndMovesOnlyThoseOfAFailedNode() {
@@ -45,14 +48,53 @@ class GatewayPlannerTest {
     GatewayTable table = planGateways(GatewayTable.EMPTY, FAR, NEAR);
     assertThat(countServers(table)).isEqualTo(Map.of("us-1", 6L));
 
-    assertThat(planGateways(table, NEAR, new Candidate("eu-1", "eu", false, Map.of())))
+    assertThat(planGateways(table, NEAR, new Candidate("eu-1", "eu", false, Map.of(), Map.of())))
         .isSameAs(table);
     assertThat(planGateways(table, NEAR, FIRST).assignments().values())
         .containsOnly(new GatewayTable.Assignment("eu-1", 2));
   }
 
+  @Test
+  void movesAServerOnlyToANodeThatReachesItAndBackAfterTheRepair() {
+    GatewayTable table = planGateways(GatewayTable.EMPTY, FIRST, NEAR, FAR);
+    Candidate cutOff = withReachability(FIRST, false);
+    assertThat(planGateways(table, cutOff, NEAR, FAR)).isSameAs(table);
+    assertThat(
+            planGateways(
+                table, cutOff, withReachability(NEAR, false), withReachability(FAR, false)))
+        .isSameAs(table);
+
+    GatewayTable moved =
+        GatewayPlanner.planGateways(
+            table,
+            SERVERS,
+            List.of(cutOff, withReachability(NEAR, false), withReachability(FAR, true)),
+            Set.of("s0"));
+    assertThat(countServers(moved)).isEqualTo(Map.of("eu-1", 5L, "apac-1", 1L));
+    assertThat(countServers(planGateways(moved, FIRST, NEAR, FAR))).isEqualTo(Map.of("eu-1", 6L));
+  }
+
+  @Test
+  void leavesABusyServerWithItsSubstituteOrItsPausedGateway() {
+    GatewayTable table = planGateways(GatewayTable.EMPTY, NEAR);
+    for (List<Candidate> candidates : List.of(List.of(NEAR, FIRST), List.of(FIRST))) {
+      assertThat(
+              countServers(GatewayPlanner.planGateways(table, SERVERS, candidates, Set.of("s3"))))
+          .isEqualTo(Map.of("eu-1", 5L, "us-1", 1L));
+    }
+  }
+
+  private static Candidate withReachability(Candidate candidate, boolean isReachable) {
+    return new Candidate(
+        candidate.node(),
+        candidate.region(),
+        true,
+        candidate.regionRttMillis(),
+        Map.of("s0", isReachable));
+  }
+
   private static GatewayTable planGateways(GatewayTable current, Candidate... candidates) {
-    return GatewayPlanner.planGateways(current, SERVERS, List.of(candidates));
+    return GatewayPlanner.planGateways(current, SERVERS, List.of(candidates), Set.of());
   }
 
   private static Map<String, Long> countServers(GatewayTable table) {

@@ -74,6 +74,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private volatile CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(null);
   private volatile @Nullable RaftServer server;
+  private volatile boolean hasAppendSucceeded;
   private final AtomicLong votedTerm = new AtomicLong(NO_TERM);
   private final AtomicInteger pendingVoteCount = new AtomicInteger();
 
@@ -90,6 +91,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   /** Delivers messages to {@code startedServer}, or drops them if it is null. */
   void setServer(@Nullable RaftServer startedServer) {
     earlierAppends = CompletableFuture.completedFuture(null);
+    hasAppendSucceeded = false;
     server = startedServer;
   }
 
@@ -200,12 +202,21 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
         earlierAppends = reply;
       }
       var _ =
-          reply.thenAccept(result ->
-              exchange.send(
-                  leader, new AppendReply(result.toByteArray()), Exchange.Priority.REPLICATED));
+          reply.thenAccept(result -> {
+            if (result.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                && request.getEntriesCount() > 0) {
+              hasAppendSucceeded = true;
+            }
+            exchange.send(
+                leader, new AppendReply(result.toByteArray()), Exchange.Priority.REPLICATED);
+          });
     } catch (IOException failure) {
       LOG.debug("dropped an append from node {}", leader, failure);
     }
+  }
+
+  boolean hasAppendSucceeded() {
+    return hasAppendSucceeded;
   }
 
   /** Returns whether an append failed, after which this follower acknowledges nothing. */

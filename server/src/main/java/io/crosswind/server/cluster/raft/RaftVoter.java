@@ -170,6 +170,22 @@ public final class RaftVoter {
     hasEntries = false;
   }
 
+  /** Leaves this stopped voter without a log, and returns where the old one is kept. */
+  public Path moveStorageAside() throws IOException {
+    Path target = directory.resolveSibling(directory.getFileName() + ".damaged");
+    if (Files.exists(target)) {
+      MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    Files.move(directory, target);
+    hasEntries = false;
+    return target;
+  }
+
+  /** Returns whether the server leads, or has stored entries from a leader since its start. */
+  public boolean isReplicating() {
+    return getState().leaderTerm() > 0 || transport.hasAppendSucceeded();
+  }
+
   public boolean isStarted() {
     return instance != null;
   }

@@ -187,6 +187,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
     if (drainReason.isPresent()) {
       return drainReason;
     }
+    if (services.localDatabase().isUnresponsive()) {
+      return Optional.of("the private PostgreSQL does not answer, and is being replaced");
+    }
     if (!services.catalogService().isLoaded()) {
       return Optional.of("the node is importing the schemas of the sources");
     }

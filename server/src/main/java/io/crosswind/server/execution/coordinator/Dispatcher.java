@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.google.common.collect.Maps;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.exchange.Exchange;
@@ -10,11 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +34,17 @@ final class Dispatcher {
   private final long executionId;
   private final Assignment.QueryContext context;
   private final CoordinatorServices services;
+  private final ReportRouter reportRouter;
   private final String localNode;
   private final long startNanos = System.nanoTime();
   private final Map<String, WorkerState> workers = new LinkedHashMap<>();
 
+  private final Set<String> discardedNodes = new HashSet<>();
+
   private static final class WorkerState {
+    /** The ID under which the worker knows the execution. A readmitted worker gets a new one. */
+    final long executionId;
+
     final long incarnation;
     final long firstSentNanos = System.nanoTime();
     List<Assignment.StageTask> stages = List.of();
@@ -49,12 +57,18 @@ final class Dispatcher {
     long clockOffsetNanos;
     boolean isLost;
 
-    WorkerState(long incarnation) {
+    WorkerState(long executionId, long incarnation) {
+      this.executionId = executionId;
       this.incarnation = incarnation;
     }
   }
 
-  Dispatcher(long executionId, Assignment.QueryContext context, CoordinatorServices services) {
+  Dispatcher(
+      long executionId,
+      Assignment.QueryContext context,
+      CoordinatorServices services,
+      ReportRouter reportRouter) {
+    this.reportRouter = reportRouter;
     this.executionId = executionId;
     this.context = context;
     this.services = services;
@@ -63,7 +77,7 @@ final class Dispatcher {
 
   /**
    * Sends each node its part of the current plan, if that has changed. Returns false, and sends
-   * nothing, if the plan uses a process that was given up and may still hold older assignments.
+   * nothing, if the plan still counts on the state of a node that was given up.
    */
   boolean dispatchPlan(StageGraph graph, Catalog catalog, boolean isPlanForced) {
     Map<String, List<Assignment.StageTask>> stagesByNode = new HashMap<>();
@@ -73,22 +87,25 @@ final class Dispatcher {
             stagesByNode
                 .computeIfAbsent(entry.stage.site().node(), _ -> new ArrayList<>())
                 .add(entry.toTask(catalog, isPlanForced)));
-    Map<String, List<Assignment.TransferTask>> transfersByNode = new HashMap<>();
-    graph
-        .listNeededStreams()
-        .forEach(stream ->
-            transfersByNode
-                .computeIfAbsent(stream.producer.stage.site().node(), _ -> new ArrayList<>())
-                .add(stream.toTask()));
     stagesByNode.putIfAbsent(localNode, List.of());
     for (String node : stagesByNode.keySet()) {
-      long incarnation = services.membership().getIncarnation(node);
       WorkerState worker = workers.get(node);
-      if (worker == null || (worker.isLost && worker.incarnation != incarnation)) {
-        workers.put(node, new WorkerState(incarnation));
+      if (worker == null) {
+        workers.put(
+            node,
+            new WorkerState(
+                discardedNodes.contains(node) ? reportRouter.createAlias(executionId) : executionId,
+                services.membership().getIncarnation(node)));
       } else if (worker.isLost) {
         return false;
       }
+    }
+    Map<String, List<Assignment.TransferTask>> transfersByNode = new HashMap<>();
+    for (StreamEntry stream : graph.listNeededStreams()) {
+      WorkerState target = workers.get(stream.targetNode);
+      transfersByNode
+          .computeIfAbsent(stream.producer.stage.site().node(), _ -> new ArrayList<>())
+          .add(stream.toTask(target == null ? executionId : target.executionId));
     }
     // The local node is last, because its assignment is applied on this thread.
     for (String node :
@@ -109,12 +126,24 @@ final class Dispatcher {
     return true;
   }
 
-  /** Returns the worker's clock minus this node's, or empty if the report must be ignored. */
-  OptionalLong recordReport(String node, WorkerReport report, long receivedNanos) {
+  /** Returns whether {@code report} is from the state that {@code node} holds now. */
+  boolean isCurrent(String node, WorkerReport report) {
     WorkerState worker = workers.get(node);
-    if (worker == null || worker.isLost) {
-      return OptionalLong.empty();
+    boolean isCurrent =
+        worker != null && !worker.isLost && worker.executionId == report.executionId();
+    if (!isCurrent
+        && discardedNodes.contains(node)
+        && report.version() != WorkerReport.LOST_VERSION) {
+      services
+          .exchange()
+          .send(node, new Release(report.executionId()), Exchange.Priority.BACKGROUND);
     }
+    return isCurrent;
+  }
+
+  /** Returns the worker's clock minus this node's. {@code report} must be current. */
+  long recordReport(String node, WorkerReport report, long receivedNanos) {
+    WorkerState worker = Objects.requireNonNull(workers.get(node));
     if (worker.reportedVersion == 0 && !node.equals(localNode)) {
       worker.clockOffsetNanos =
           (report.assignmentNanos() - worker.firstSentNanos) / 2
@@ -122,7 +151,14 @@ final class Dispatcher {
     }
     worker.reportedVersion = Math.max(worker.reportedVersion, report.version());
     worker.heardNanos = receivedNanos;
-    return OptionalLong.of(worker.clockOffsetNanos);
+    return worker.clockOffsetNanos;
+  }
+
+  /** Returns whether a worker is down and has not been given up yet. */
+  boolean isAwaitingWorker() {
+    return workers.entrySet().stream()
+        .anyMatch(
+            entry -> !entry.getValue().isLost && !services.membership().isAlive(entry.getKey()));
   }
 
   /** Repeats unconfirmed assignments, and returns the nodes that died, restarted or went silent. */
@@ -131,7 +167,10 @@ final class Dispatcher {
     Membership membership = services.membership();
     List<String> failedNodes = new ArrayList<>();
     workers.forEach((node, worker) -> {
-      if (worker.isLost || node.equals(localNode)) {
+      if (worker.isLost
+          || node.equals(localNode)
+          || (membership.isWorthWaitingFor(node, worker.firstSentNanos)
+              && membership.getIncarnation(node) == worker.incarnation)) {
         return;
       }
       long silenceNanos = nowNanos - worker.heardNanos;
@@ -158,22 +197,28 @@ final class Dispatcher {
     return true;
   }
 
-  List<String> listLostNodes() {
-    return workers.entrySet().stream()
-        .filter(entry -> entry.getValue().isLost)
-        .map(Map.Entry::getKey)
-        .toList();
+  /**
+   * Forgets the nodes that were given up, and returns them. The caller must discard their stages. A
+   * later plan may use them again, under a new ID that keeps their old state and chunks apart.
+   */
+  List<String> removeLostNodes() {
+    List<String> nodes = List.copyOf(Maps.filterValues(workers, worker -> worker.isLost).keySet());
+    workers.keySet().removeAll(nodes);
+    discardedNodes.addAll(nodes);
+    return nodes;
   }
 
   /** A worker that misses this message reports again, and is released in response. */
   void releaseWorkers() {
-    for (String node : workers.keySet()) {
+    workers.forEach((node, worker) -> {
       if (node.equals(localNode)) {
         services.worker().releaseExecution(executionId);
       } else {
-        services.exchange().send(node, new Release(executionId), Exchange.Priority.BACKGROUND);
+        services
+            .exchange()
+            .send(node, new Release(worker.executionId), Exchange.Priority.BACKGROUND);
       }
-    }
+    });
   }
 
   /** Returns whether the last assignment was probably lost, and another route is now in use. */
@@ -188,7 +233,7 @@ final class Dispatcher {
     worker.sentNanos = System.nanoTime();
     Assignment assignment =
         new Assignment(
-            executionId,
+            worker.executionId,
             worker.version,
             services.membership().getIncarnation(localNode),
             worker.incarnation,

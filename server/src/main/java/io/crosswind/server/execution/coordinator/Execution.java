@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -66,7 +65,7 @@ final class Execution {
     this.services = services;
     this.reportRouter = reportRouter;
     graph = new StageGraph(services.membership().getLocalNode());
-    dispatcher = new Dispatcher(id, context, services);
+    dispatcher = new Dispatcher(id, context, services, reportRouter);
     runningPlan =
         new RunningPlan(
             query,
@@ -208,13 +207,12 @@ final class Execution {
 
   private void applyReport(ReportRouter.ReceivedReport received) {
     WorkerReport report = received.report();
+    if (!dispatcher.isCurrent(received.node(), report)) {
+      return;
+    }
     if (report.version() != WorkerReport.LOST_VERSION) {
-      OptionalLong clockOffsetNanos =
-          dispatcher.recordReport(received.node(), report, received.receivedNanos());
-      if (clockOffsetNanos.isEmpty()) {
-        return;
-      }
-      applyStatuses(report, clockOffsetNanos.getAsLong());
+      applyStatuses(
+          report, dispatcher.recordReport(received.node(), report, received.receivedNanos()));
     }
     if (!isStopped) {
       recovery.inspectReport(received.node(), report);
@@ -244,6 +242,10 @@ final class Execution {
     if (recovery.hasPendingFailure()) {
       hedgeRace.cancel();
       return recovery.planRetry(runningPlan.hasFixedShape());
+    }
+    // The cost model has no node that is down, so a review would abandon its work.
+    if (dispatcher.isAwaitingWorker()) {
+      return Optional.empty();
     }
     return hedgeRace.isRunning() ? hedgeRace.findWinner() : reviewer.findSwitch();
   }

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
@@ -14,10 +15,77 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The reportable state of an execution. */
 record ExecutionSummary(
     List<StageReport> stages, List<SnapshotReport> snapshots, List<SwitchReport> switches) {
+
+  static final ExecutionSummary EMPTY = new ExecutionSummary(List.of(), List.of(), List.of());
+
+  /** Returns this summary with a last switch that abandons every stage. */
+  ExecutionSummary addRestart(double atMillis, String reason) {
+    var restart =
+        new SwitchReport(
+            atMillis,
+            reason,
+            List.of(),
+            stages.stream().filter(StageReport::isInFinalPlan).map(StageReport::id).toList(),
+            0,
+            SwitchKind.RECOVERY);
+    return new ExecutionSummary(
+        stages, snapshots, Stream.concat(switches.stream(), Stream.of(restart)).toList());
+  }
+
+  /** Puts the stages and switches of {@code earlier} executions first, and renumbers its own. */
+  ExecutionSummary addAbandoned(ExecutionSummary earlier) {
+    if (earlier.switches.isEmpty()) {
+      return this;
+    }
+    int offset = earlier.stages.size();
+    return new ExecutionSummary(
+        Stream.concat(
+                earlier.stages.stream().map(stage -> renumberStage(stage, 0, false)),
+                stages.stream().map(stage -> renumberStage(stage, offset, stage.isInFinalPlan())))
+            .toList(),
+        snapshots,
+        Stream.concat(
+                earlier.switches.stream(),
+                switches.stream()
+                    .map(each ->
+                        new SwitchReport(
+                            each.atMs(),
+                            each.reason(),
+                            addOffset(each.keptStages(), offset),
+                            addOffset(each.abandonedStages(), offset),
+                            each.predictedGainMs(),
+                            each.kind())))
+            .toList());
+  }
+
+  private static StageReport renumberStage(StageReport stage, int offset, boolean isInFinalPlan) {
+    return new StageReport(
+        stage.id() + offset,
+        stage.site(),
+        stage.node(),
+        stage.sql(),
+        addOffset(stage.inputs(), offset),
+        stage.state(),
+        stage.estimatedRows(),
+        stage.actualRows(),
+        stage.estimatedMs(),
+        stage.actualMs(),
+        stage.startMs(),
+        stage.queueMs(),
+        stage.sourceMs(),
+        stage.networkMs(),
+        stage.bytes(),
+        isInFinalPlan);
+  }
+
+  private static List<Integer> addOffset(List<Integer> numbers, int offset) {
+    return numbers.stream().map(number -> number + offset).toList();
+  }
 
   /** Stage start times count from {@code submittedNanos}. */
   static ExecutionSummary create(

@@ -87,7 +87,7 @@ final class FailureRecovery {
     if (!retryBudget.tryStartRetry()) {
       return Optional.empty();
     }
-    dispatcher.listLostNodes().forEach(graph::discardNode);
+    dispatcher.removeLostNodes().forEach(graph::discardNode);
     hasLostNode = false;
     CostModel costModel = services.telemetry().getCostModel();
     ExecutionProgress progress = graph.getProgress(System.nanoTime());

@@ -46,6 +46,7 @@ final class QueryAttempt {
   private final Assignment.QueryContext context;
   private volatile PlannedQuery query;
   private volatile Execution execution;
+  private volatile ExecutionSummary abandonedWork = ExecutionSummary.EMPTY;
   private volatile long rowCount;
   private volatile @Nullable Outcome outcome;
 
@@ -164,6 +165,12 @@ final class QueryAttempt {
     synchronized (this) {
       cancellation.throwIfCancelled();
       query = newQuery;
+      abandonedWork =
+          execution
+              .summarize()
+              .addAbandoned(abandonedWork)
+              .addRestart(
+                  (double) getElapsedMillis(), "restart after: " + failure.getError().message());
       reservation.updatePlan(newQuery.plan());
       execution =
           new Execution(context, newQuery, reservation, retryBudget, services, reportRouter);
@@ -204,7 +211,7 @@ final class QueryAttempt {
 
   QueryReport getReport() {
     Outcome end = outcome;
-    ExecutionSummary summary = execution.summarize();
+    ExecutionSummary summary = execution.summarize().addAbandoned(abandonedWork);
     return new QueryReport(
         savedReport.id(),
         savedReport.user(),
@@ -255,20 +262,22 @@ final class QueryAttempt {
     if (!setOutcome(state, error)) {
       return;
     }
+    CompletableFuture<?> lastReports = execution.finish();
+    if (state == QueryState.SUCCEEDED && context.storedAttempt() == 0) {
+      services.queryLog().announceDelivery(getReport());
+    }
     var _ =
-        execution
-            .finish()
-            .thenRunAsync(
-                () -> {
-                  QueryReport report = getReport();
-                  QueryMetrics.recordOutcome(report);
-                  var _ =
-                      services
-                          .queryLog()
-                          .finishQuery(report, resultNodes)
-                          .whenComplete((_, _) -> publication.complete(report));
-                },
-                Thread::startVirtualThread);
+        lastReports.thenRunAsync(
+            () -> {
+              QueryReport report = getReport();
+              QueryMetrics.recordOutcome(report);
+              var _ =
+                  services
+                      .queryLog()
+                      .finishQuery(report, resultNodes)
+                      .whenComplete((_, _) -> publication.complete(report));
+            },
+            Thread::startVirtualThread);
   }
 
   private synchronized boolean setOutcome(QueryState state, @Nullable QueryError error) {

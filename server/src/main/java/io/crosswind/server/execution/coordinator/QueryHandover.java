@@ -40,6 +40,9 @@ final class QueryHandover {
 
   /** Blocks. Returns whether the log has given the query to another attempt. */
   static boolean tryHandOver(QueryReport report, QueryError error, CoordinatorServices services) {
+    if (NODE_ERROR_CLASSES.contains(error.sqlState().substring(0, 2))) {
+      services.membership().checkDisk();
+    }
     boolean isCausedByNode =
         error.sqlState().equals(SqlState.DISK_FULL)
             || (services.membership().findDrainReason().isPresent()

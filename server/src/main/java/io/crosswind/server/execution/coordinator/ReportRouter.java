@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Passes each worker report to its execution, and releases executions that no longer exist. */
@@ -25,6 +26,7 @@ final class ReportRouter {
   private final Map<Long, Queue<ReceivedReport>> mailboxes = new ConcurrentHashMap<>();
   private final Map<Long, Consumer<RebindOffer>> offerHandlers = new ConcurrentHashMap<>();
 
+  private final Map<Long, Long> executionIdsByAlias = new ConcurrentHashMap<>();
   private final Cache<Long, Boolean> abandonedIds =
       Caffeine.newBuilder().expireAfterWrite(ADOPTION_TIMEOUT).build();
 
@@ -32,18 +34,18 @@ final class ReportRouter {
     exchange.registerHandler(
         WorkerReport.class,
         (node, report) -> {
-          Queue<ReceivedReport> mailbox = mailboxes.get(report.executionId());
+          Queue<ReceivedReport> mailbox = mailboxes.get(resolveAlias(report.executionId()));
           if (mailbox != null) {
             // A report that does not fit is repeated by the worker's next full report.
             mailbox.offer(new ReceivedReport(node, report, System.nanoTime()));
-          } else if (abandonedIds.getIfPresent(report.executionId()) == null) {
+          } else if (abandonedIds.getIfPresent(resolveAlias(report.executionId())) == null) {
             exchange.send(node, new Release(report.executionId()), Exchange.Priority.BACKGROUND);
           }
         });
     exchange.registerHandler(
         RebindOffer.class,
         (_, offer) ->
-            Optional.ofNullable(offerHandlers.get(offer.executionId()))
+            Optional.ofNullable(offerHandlers.get(resolveAlias(offer.executionId())))
                 .ifPresent(handler -> Thread.startVirtualThread(() -> handler.accept(offer))));
   }
 
@@ -54,6 +56,17 @@ final class ReportRouter {
     return mailbox;
   }
 
+  /** Returns another ID whose reports go to the mailbox of {@code executionId}. */
+  long createAlias(long executionId) {
+    long alias = ThreadLocalRandom.current().nextLong();
+    executionIdsByAlias.put(alias, executionId);
+    return alias;
+  }
+
+  private long resolveAlias(long id) {
+    return executionIdsByAlias.getOrDefault(id, id);
+  }
+
   /** Delays the release of an execution, so that another node can adopt its stages. */
   void abandonExecution(long executionId) {
     abandonedIds.put(executionId, true);
@@ -62,5 +75,6 @@ final class ReportRouter {
   void closeMailbox(long executionId) {
     mailboxes.remove(executionId);
     offerHandlers.remove(executionId);
+    executionIdsByAlias.values().removeIf(id -> id == executionId);
   }
 }

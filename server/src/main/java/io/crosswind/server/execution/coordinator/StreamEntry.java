@@ -52,7 +52,8 @@ final class StreamEntry {
         projection, targetNode, status.textByteCount(), status.isComplete());
   }
 
-  Assignment.TransferTask toTask() {
-    return new Assignment.TransferTask(id, producer.number, projection, targetNode);
+  Assignment.TransferTask toTask(long targetExecutionId) {
+    return new Assignment.TransferTask(
+        id, producer.number, projection, targetNode, targetExecutionId);
   }
 }

@@ -63,7 +63,15 @@ public record Assignment(
       long maxInputRowCount,
       double maxSeconds) {}
 
-  /** A stream of a stage's projected output to {@code targetNode}, which may be this node. */
+  /**
+   * A stream of a stage's projected output to {@code targetNode}, which may be this node.
+   *
+   * @param targetExecutionId the ID under which that node knows the execution
+   */
   public record TransferTask(
-      int streamId, int producerNumber, Projection projection, String targetNode) {}
+      int streamId,
+      int producerNumber,
+      Projection projection,
+      String targetNode,
+      long targetExecutionId) {}
 }

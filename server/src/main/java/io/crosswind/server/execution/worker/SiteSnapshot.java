@@ -6,6 +6,8 @@ import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceGateway;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot of one server site, open while any of the site's stages is unfinished. */
@@ -14,6 +16,7 @@ final class SiteSnapshot {
 
   private final SnapshotLease lease;
   private final boolean isSingleStatement;
+  private final long openNanos = System.nanoTime();
   private SnapshotLedger ledger;
   private @Nullable SnapshotReport report;
   private int activeStageCount;
@@ -64,6 +67,16 @@ final class SiteSnapshot {
   synchronized void replaceLedger(SnapshotLedger newLedger) {
     ledger = newLedger;
     findReport().ifPresent(known -> newLedger.addSnapshot(site, known));
+  }
+
+  /**
+   * Returns the time since the snapshot was requested; empty before its first use and after its
+   * last.
+   */
+  synchronized OptionalLong findAgeMillis() {
+    return activeStageCount == 0 || lease.isUnbound()
+        ? OptionalLong.empty()
+        : OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openNanos));
   }
 
   SnapshotLease getLease() {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.cluster.GatewayActivity;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.PeriodicTask;
@@ -13,13 +14,16 @@ import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.stream.StreamChunk;
 import io.crosswind.server.execution.stream.StreamSender;
 import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.source.ServerActivity;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of every execution that has work on this node. */
@@ -112,6 +116,17 @@ public final class Worker implements AutoCloseable {
     if (execution != null) {
       execution.release();
     }
+  }
+
+  public GatewayActivity getGatewayActivity() {
+    Map<String, Long> ageMillisByServer = new HashMap<>();
+    executions.values().forEach(execution -> execution.addSnapshotAges(ageMillisByServer));
+    return new GatewayActivity(
+        services.gateway().listOwnedServers().stream()
+            .filter(server -> !server.isReachable())
+            .map(ServerActivity::server)
+            .collect(Collectors.toSet()),
+        ageMillisByServer);
   }
 
   public boolean isIdle() {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ final class WorkerExecution {
   private final long createdNanos = System.nanoTime();
   private final CancellationToken cancellation = new CancellationToken();
   private final Map<Integer, StageRun> runs = new HashMap<>();
-  private final Map<Site, SiteSnapshot> snapshots = new HashMap<>();
+  private final Map<Site, SiteSnapshot> snapshots = new ConcurrentHashMap<>();
   private final Map<Integer, InboundStream> inboundStreams = new HashMap<>();
   private final Map<Integer, OutboundStream> outboundStreams = new HashMap<>();
   private final Set<Integer> startedTransferIds = new HashSet<>();
@@ -164,6 +165,17 @@ final class WorkerExecution {
     return streamIds.stream().map(streamId -> getInboundStream(streamId).getSpool()).toList();
   }
 
+  /** Adds the age of each snapshot that statements are reading, if it is its server's oldest. */
+  void addSnapshotAges(Map<String, Long> ageMillisByServer) {
+    snapshots.forEach((site, snapshot) -> {
+      if (site instanceof Site.Server server) {
+        snapshot
+            .findAgeMillis()
+            .ifPresent(millis -> ageMillisByServer.merge(server.server(), millis, Math::max));
+      }
+    });
+  }
+
   boolean isAssigned() {
     return reporter != null;
   }
@@ -184,7 +196,8 @@ final class WorkerExecution {
     if (activeReporter == null || assignment == null) {
       return nowNanos - createdNanos > unassignedTimeoutNanos;
     }
-    if (activeReporter.isCoordinatorAlive()) {
+    if (activeReporter.isCoordinatorAlive()
+        || services.membership().isWorthWaitingFor(activeReporter.getCoordinator(), createdNanos)) {
       coordinatorSeenNanos = nowNanos;
       return false;
     }
@@ -299,7 +312,10 @@ final class WorkerExecution {
     } else {
       OutboundStream stream =
           streamSender.createStream(
-              executionId, transfer.streamId(), transfer.targetNode(), cancellation);
+              transfer.targetExecutionId(),
+              transfer.streamId(),
+              transfer.targetNode(),
+              cancellation);
       outboundStreams.put(transfer.streamId(), stream);
       sink =
           batches ->

@@ -6,7 +6,6 @@ import io.crosswind.server.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -15,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the leader decides for the cluster. Each method is called by one thread. */
-final class LeaderDuties {
-  private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
-  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration MIN_STABLE_UPTIME = Duration.ofSeconds(3);
+final class LeaderTasks {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderTasks.class);
+  static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration MIN_STABLE_UPTIME = Duration.ofSeconds(3);
   static final Duration CLOCK_INTERVAL = Duration.ofSeconds(60);
   private static final Duration MIN_ADVANTAGE_DURATION = Duration.ofSeconds(3);
   private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(10);
@@ -37,7 +36,7 @@ final class LeaderDuties {
   private long clockNanos;
   private long nextTransferNanos = System.nanoTime();
 
-  LeaderDuties(
+  LeaderTasks(
       RaftVoter voter,
       ClusterState state,
       GossipMembership membership,
@@ -48,36 +47,6 @@ final class LeaderDuties {
     this.membership = membership;
     this.log = log;
     this.placement = placement;
-  }
-
-  void assignGateways() {
-    if (!membership.isViewComplete(STARTUP_TIMEOUT)) {
-      return;
-    }
-    List<GatewayPlanner.Candidate> candidates =
-        membership.listAvailableNodes().stream()
-            .map(node ->
-                new GatewayPlanner.Candidate(
-                    node.id(),
-                    node.region(),
-                    membership.hasBeenAliveFor(node.id(), MIN_STABLE_UPTIME),
-                    membership
-                        .findStatus(node.id())
-                        .map(NodeStatus::regionRttMillis)
-                        .orElse(Map.of())))
-            .toList();
-    GatewayTable current = state.getGateways();
-    GatewayTable next =
-        GatewayPlanner.planGateways(current, membership.getConfig().listServers(), candidates);
-    if (next.version() != current.version()
-        && log.commitCommand(new Command.AssignGateways(next)).isAccepted()) {
-      LOG.info(
-          "gateway epoch {} assigns {} servers",
-          next.version(),
-          next.assignments().values().stream()
-              .filter(assignment -> assignment.epoch() == next.version())
-              .count());
-    }
   }
 
   void expireQueries(long leaderTerm) {
