@@ -28,3 +28,17 @@ The console has no framework and builds elements from text nodes. Its content se
 requires Trusted Types and defines none, so an assignment to `innerHTML` throws instead of relying on
 review. Cross-site requests are recognized by `Origin` and `Sec-Fetch-Site`. Requiring a JSON content
 type or a token would also work, but would break `curl -d`.
+
+## One selection, updated in place
+
+The first console kept the running query in the editor and the selected one in the URL. Six faults
+followed from that, such as one query's rows under another's report and a disabled Cancel after a
+reload. Every panel now follows the URL's query.
+
+Rebuilding the lists each second dropped focus and clicks. Skipping unchanged data did not help,
+because a running query changes every second. A keyed update of 50 lines now changes only what
+differs; a framework would need a build step or a Trusted Types policy.
+
+Comparing a link with its own history and with the other links made its color depend on when the
+page was opened. Colors now use fixed thresholds, and a bandwidth older than 30 s is gray and shows
+its age. Elapsed time comes from the node, because a browser's clock can be minutes off.

@@ -1,0 +1,25 @@
+# Temporary tables
+
+Analysts join a spreadsheet or a data frame with the sources. The private PostgreSQL's sessions are
+pooled and a source has no temporary tables, so neither can simply hold the rows.
+
+| Option | For | Against |
+|---|---|---|
+| A backend pinned to each session that has a table | PostgreSQL does everything | A process per session; its locks on imported types block schema changes; a restart of the private server loses the rows; transactions must be mirrored. Not built. |
+| Parse `CREATE TABLE` and `INSERT` in Java | No round trip | A second definition of assignment casts, defaults and constraints. An explicit cast to `varchar(3)` truncates where an assignment fails. Not built. |
+| **Rows in the session; each write runs on a copy that is rolled back** | PostgreSQL's semantics and errors, no state outside the session, and savepoints are references to immutable versions | Each write creates the table again. A table with a unique key is reloaded for each write, so single-row inserts into it are quadratic. |
+
+A query reads a table as a CTE over one `text[]` parameter per column, placed before the client's
+text. A CTE hides a table of the same name exactly as a temporary table does, and the planner needs
+no new operator. The price: a query's own outermost CTE of that name is an error.
+
+Values are stored in ISO and full-precision text. The settings of the session that wrote them would
+not do: `IntervalStyle = sql_standard` and `extra_float_digits = 0` read back differently.
+
+A statement with a subquery never runs on the copy, because there it would bypass analysis and
+read the empty logical tables. `INSERT` and `CREATE TABLE AS` run their query on the ordinary path
+and load its rows; others are refused.
+
+Plain `CREATE TABLE` is still refused. Treating it as temporary would make `to_sql` work without
+`schema="pg_temp"`, but would silently lose a table that the user believes to be saved.
+`if_exists="replace"` fails in SQLAlchemy, whose reflection omits temporary tables.
