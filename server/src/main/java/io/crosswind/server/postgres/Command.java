@@ -13,6 +13,7 @@ public final class Command {
   final String sql;
   final List<byte @Nullable []> parameters = new ArrayList<>();
   List<Integer> parameterTypeOids = List.of();
+  List<Boolean> binaryColumns = List.of();
   boolean hasBinaryParameters;
 
   boolean isDescribeOnly;
@@ -61,6 +62,12 @@ public final class Command {
 
   public Command withBinaryParameters() {
     hasBinaryParameters = true;
+    return this;
+  }
+
+  /** Reads columns into typed vectors; see {@link RowReader#selectBinaryColumns}. */
+  public Command withBinaryColumns(List<Boolean> isBinary) {
+    binaryColumns = isBinary.contains(true) ? isBinary : List.of();
     return this;
   }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.LargeArrays;
 import java.io.EOFException;
 import java.io.IOException;
@@ -80,21 +79,8 @@ final class MessageReader {
   }
 
   /** Appends the current DataRow to {@code builder}. */
-  void readRow(BatchBuilder builder) {
-    byte[] bytes = buffer.array();
-    int columnCount = buffer.getShort();
-    int offset = buffer.position();
-    for (int column = 0; column < columnCount; column++) {
-      int length = buffer.getInt(offset);
-      offset += Integer.BYTES;
-      if (length < 0) {
-        builder.setNull(column);
-      } else {
-        builder.setValue(column, bytes, offset, length);
-        offset += length;
-      }
-    }
-    builder.finishRow();
+  void readRow(RowReader builder) {
+    builder.readRow(buffer, buffer.position() + Short.BYTES);
   }
 
   /** Decodes the current ErrorResponse. An error that ends the session is transient. */

@@ -4,7 +4,6 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.Batch;
-import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -256,7 +255,9 @@ public final class PostgresConnection implements AutoCloseable {
         writer.writeInt(value.length).writeBytes(value);
       }
     }
-    writer.writeShort(1).writeShort(0).finishMessage();
+    writer.writeShort(command.binaryColumns.size());
+    command.binaryColumns.forEach(isBinary -> writer.writeShort(isBinary ? 1 : 0));
+    writer.finishMessage();
     writer.startMessage('D').writeByte('P').writeString(command.portalName).finishMessage();
     writer.startMessage('E').writeString(command.portalName).writeInt(0).finishMessage();
     if (command.copyInput != null) {
@@ -345,8 +346,11 @@ public final class PostgresConnection implements AutoCloseable {
     List<Batch> batches = new ArrayList<>();
     String tag = "";
     if (!command.isDescribeOnly) {
-      BatchBuilder builder =
-          new BatchBuilder(fields.size(), command.output != null ? command.output : batches::add);
+      var builder =
+          new RowReader(
+              fields,
+              command.binaryColumns,
+              command.output != null ? command.output : batches::add);
       for (type = readMessage(); type != 'C' && type != 'I'; type = readMessage()) {
         if (type == 'D') {
           reader.readRow(builder);

@@ -1,0 +1,89 @@
+package io.crosswind.server.postgres;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.crosswind.server.value.Decimals;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+
+/** Decodes single values of PostgreSQL's binary format. */
+final class BinaryValues {
+  static final int UUID_TEXT_LENGTH = 36;
+
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
+
+  /** A numeric is its group count, weight, sign and scale, then groups of four decimal digits. */
+  private static final int NUMERIC_HEADER_LENGTH = 8;
+
+  private static final int GROUP_DIGIT_COUNT = 4;
+  private static final int GROUP_BASE = 10_000;
+  private static final int MAX_PACKED_GROUP_COUNT = 4;
+  private static final short NEGATIVE = 0x4000;
+  private static final short NAN = (short) 0xC000;
+  private static final short POSITIVE_INFINITY = (short) 0xD000;
+
+  private BinaryValues() {}
+
+  static long readDate(ByteBuffer buffer, int offset) {
+    int days = buffer.getInt(offset);
+    return days == Integer.MAX_VALUE
+        ? Long.MAX_VALUE
+        : days == Integer.MIN_VALUE ? Long.MIN_VALUE : days;
+  }
+
+  /** Returns NOT_PACKED if the value does not fit into a word. */
+  static long readPackedDecimal(ByteBuffer buffer, int offset) {
+    int groupCount = buffer.getChar(offset);
+    short sign = buffer.getShort(offset + 4);
+    int scale = buffer.getShort(offset + 6);
+    int exponent = GROUP_DIGIT_COUNT * (buffer.getShort(offset + 2) - groupCount + 1) + scale;
+    if (sign < 0
+        || groupCount > MAX_PACKED_GROUP_COUNT
+        || GROUP_DIGIT_COUNT * groupCount + exponent > Decimals.MAX_SCALE) {
+      return Decimals.pack(readNumeric(buffer, offset));
+    }
+    long magnitude = 0;
+    for (int group = 0; group < groupCount; group++) {
+      magnitude =
+          GROUP_BASE * magnitude + buffer.getShort(offset + NUMERIC_HEADER_LENGTH + 2 * group);
+    }
+    long unscaled =
+        exponent < 0
+            ? magnitude / Decimals.getPowerOfTen(-exponent)
+            : magnitude * Decimals.getPowerOfTen(exponent);
+    return Decimals.pack(sign == NEGATIVE ? -unscaled : unscaled, scale);
+  }
+
+  static Number readNumeric(ByteBuffer buffer, int offset) {
+    int groupCount = buffer.getChar(offset);
+    short sign = buffer.getShort(offset + 4);
+    if (sign < 0) {
+      return sign == NAN
+          ? Double.NaN
+          : sign == POSITIVE_INFINITY ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+    }
+    var digits = new StringBuilder(sign == NEGATIVE ? "-0" : "0");
+    for (int group = 0; group < groupCount; group++) {
+      digits.append(
+          Integer.toString(
+              GROUP_BASE + buffer.getShort(offset + NUMERIC_HEADER_LENGTH + 2 * group)),
+          1,
+          1 + GROUP_DIGIT_COUNT);
+    }
+    return new BigDecimal(digits.toString())
+        .scaleByPowerOfTen(GROUP_DIGIT_COUNT * (buffer.getShort(offset + 2) - groupCount + 1))
+        .setScale(buffer.getShort(offset + 6), RoundingMode.DOWN);
+  }
+
+  static void printUuid(ByteBuffer buffer, int offset, byte[] text) {
+    for (int index = 0, end = 0; end < UUID_TEXT_LENGTH; index++) {
+      if (index == 4 || index == 6 || index == 8 || index == 10) {
+        text[end++] = '-';
+      }
+      byte value = buffer.get(offset + index);
+      text[end++] = HEX_DIGITS[(value >> 4) & 0xF];
+      text[end++] = HEX_DIGITS[value & 0xF];
+    }
+  }
+}
