@@ -44,7 +44,9 @@ public record Plan(List<Stage> stages, Input result) {
           stage.inputs().stream().map(input -> input.mapProducerIds(newIds)).toList();
       Stage mapped = stage;
       if (!site.equals(stage.site()) || !inputs.equals(stage.inputs())) {
-        mapped = Stage.create(site, stage.operation(), inputs, stage.columnCount(), stage.work());
+        mapped =
+            Stage.create(site, stage.operation(), inputs, stage.columnCount(), stage.work())
+                .withColumnTypes(stage.columnTypes());
         newIds.put(stage.id(), mapped.id());
       }
       mappedStages.add(mapped);

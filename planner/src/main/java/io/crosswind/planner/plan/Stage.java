@@ -2,18 +2,29 @@ package io.crosswind.planner.plan;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 
-/** One unit of execution, retry and reuse. */
+/**
+ * One unit of execution, retry and reuse.
+ *
+ * @param columnTypes the exact types of a SQL stage's columns, which are then read in binary; empty
+ *     to read them as text
+ */
 public record Stage(
     long id,
     Site site,
     Operation operation,
     List<Input> inputs,
     int columnCount,
-    WorkEstimate work) {
+    WorkEstimate work,
+    List<ValueType> columnTypes) {
   public Stage withWork(WorkEstimate newWork) {
-    return new Stage(id, site, operation, inputs, columnCount, newWork);
+    return new Stage(id, site, operation, inputs, columnCount, newWork, columnTypes);
+  }
+
+  public Stage withColumnTypes(List<ValueType> types) {
+    return new Stage(id, site, operation, inputs, columnCount, work, types);
   }
 
   /** Returns whether the output is empty if the input at {@code index} is. */
@@ -44,6 +55,6 @@ public record Stage(
       input.producerIds().forEach(hasher::putLong);
       hasher.putUnencodedChars(input.projection().toString());
     }
-    return new Stage(hasher.hash().asLong(), site, operation, inputs, columnCount, work);
+    return new Stage(hasher.hash().asLong(), site, operation, inputs, columnCount, work, List.of());
   }
 }

@@ -53,7 +53,7 @@ final class CsvWriter {
 
   void writePage(ResultPage page) throws IOException {
     for (byte[] encoded : page.encodedBatches()) {
-      Batch batch = BatchCodec.decodeBatch(encoded);
+      Batch batch = BatchCodec.decodeBatch(encoded).toText();
       for (int row = 0; row < batch.rowCount(); row++) {
         for (int index = 0; index < isNumeric.length; index++) {
           writeSeparator(index);

@@ -48,7 +48,8 @@ final class PageWriter {
       page.encodedBatches().stream()
           .gather(
               Gatherers.mapConcurrent(
-                  MAX_PARALLEL_BATCH_COUNT, encoded -> formatRows(BatchCodec.decodeBatch(encoded))))
+                  MAX_PARALLEL_BATCH_COUNT,
+                  encoded -> formatRows(BatchCodec.decodeBatch(encoded).toText())))
           .forEachOrdered(rows -> writeRows(rows.position(skippedByteCount.getAndSet(0)), output));
     } catch (UncheckedIOException failure) {
       throw failure.getCause();

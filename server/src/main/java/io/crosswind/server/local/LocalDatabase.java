@@ -198,6 +198,7 @@ public final class LocalDatabase implements AutoCloseable {
       Operation.LocalSql operation,
       List<Input> definitions,
       List<List<Spool>> finishedInputs,
+      List<ValueType> columnTypes,
       SessionSettings settings,
       Runnable onStart,
       Consumer<Batch> output,
@@ -210,7 +211,7 @@ public final class LocalDatabase implements AutoCloseable {
           long startNanos = System.nanoTime();
           onStart.run();
           new StageStatement(connection, cancellation, tableBudget)
-              .execute(operation, definitions, finishedInputs, settings, output);
+              .execute(operation, definitions, finishedInputs, columnTypes, settings, output);
           return new LocalTiming(
               (startNanos - queuedNanos) / 1e9, (System.nanoTime() - startNanos) / 1e9);
         });

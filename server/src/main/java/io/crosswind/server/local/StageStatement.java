@@ -15,6 +15,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.RowReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ final class StageStatement {
       Operation.LocalSql operation,
       List<Input> definitions,
       List<List<Spool>> inputSpools,
+      List<ValueType> columnTypes,
       SessionSettings settings,
       Consumer<Batch> output) {
     Map<String, String> settingValues = LocalSettings.toParameters(settings);
@@ -99,7 +101,10 @@ final class StageStatement {
         }
         sql = sql.replace(placeholder, fromItem);
       }
-      Command query = Command.of(sql).withOutput(output);
+      Command query =
+          Command.of(sql)
+              .withBinaryColumns(RowReader.selectBinaryColumns(columnTypes, settings))
+              .withOutput(output);
       parameters.forEach(query::withParameter);
       connection.executePipeline(
           List.of(LocalSettings.createReadOnlyCommand(settingValues), query), cancellation);

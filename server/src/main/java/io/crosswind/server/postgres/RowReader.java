@@ -162,7 +162,8 @@ public final class RowReader {
       BinaryValues.printUuid(buffer, offset, uuidText);
       textColumns.setValue(textIndexes[column], uuidText, 0, uuidText.length);
     } else {
-      textColumns.setValue(textIndexes[column], buffer.array(), offset, length);
+      textColumns.setValue(
+          textIndexes[column], buffer.array(), buffer.arrayOffset() + offset, length);
     }
   }
 

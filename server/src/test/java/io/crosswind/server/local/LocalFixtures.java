@@ -90,6 +90,7 @@ final class LocalFixtures {
         new Operation.LocalSql(sql.replaceAll("@(\\d)", "\0$1\0")),
         definitions,
         inputs.stream().map(List::of).toList(),
+        List.of(),
         SETTINGS,
         () -> {},
         output::add,

@@ -110,6 +110,7 @@ class StageExecutionTest {
                   new Operation.LocalSql("SELECT pg_sleep(600)"),
                   List.of(),
                   List.of(),
+                  List.of(),
                   SETTINGS,
                   startedStages::countDown,
                   _ -> {},

@@ -282,6 +282,7 @@ class OperatorsTest {
         new Operation.LocalSql(sql.replaceAll("@(\\d)", "\0$1\0")),
         definitions,
         Stream.of(inputs).map(List::of).toList(),
+        List.of(),
         SessionSettings.createDefault("UTC"),
         () -> {},
         expected::add,

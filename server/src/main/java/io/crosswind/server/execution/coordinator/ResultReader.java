@@ -42,8 +42,7 @@ final class ResultReader implements BatchSource {
     if (source == null) {
       source = openCurrent(this::tryOpenResult);
     }
-    Batch batch = source.readBatch();
-    return batch == null ? null : batch.toText();
+    return source.readBatch();
   }
 
   private @Nullable BatchSource tryOpenResult(ResultView view) {

@@ -164,15 +164,7 @@ final class StageEntry {
   Assignment.StageTask toTask(Catalog catalog, boolean isPlanForced) {
     return new Assignment.StageTask(
         number,
-        isPlanForced
-            ? new Stage(
-                stage.id(),
-                stage.site(),
-                stage.operation(),
-                stage.inputs(),
-                stage.columnCount(),
-                stage.work().withoutLearning())
-            : stage,
+        isPlanForced ? stage.withWork(stage.work().withoutLearning()) : stage,
         inputs.stream().map(input -> input.stream().map(stream -> stream.id).toList()).toList(),
         listTableVersions(stage, catalog),
         listProducers().stream().map(producer -> producer.number).toList(),

@@ -61,8 +61,9 @@ final class StreamedQuery implements RunningQuery {
         attempt.succeed(List.of());
         attempt.getCancellation().throwIfCancelled();
         isExhausted = true;
+        return null;
       }
-      return batch;
+      return batch.toText();
     } catch (RuntimeException failure) {
       attempt.fail(QueryError.fromThrowable(failure));
       throw failure;

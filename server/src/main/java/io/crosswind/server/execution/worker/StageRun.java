@@ -230,6 +230,7 @@ final class StageRun {
               sql,
               stage.inputs(),
               inputs,
+              stage.columnTypes(),
               context.settings(),
               clock::markRunning,
               this::appendBatch,
