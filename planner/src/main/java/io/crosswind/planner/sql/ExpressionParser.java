@@ -88,6 +88,13 @@ final class ExpressionParser {
             && !isAtCall()
             && !tokens.peek(-1).matches("COLLATION"))) {
       Token first = tokens.peek();
+      if (first.matches("OPERATOR") && isAtCall()) {
+        // OPERATOR(schema.symbol) is six tokens, and stays text.
+        for (int index = 0; index < 6; index++) {
+          sequence.addWord(tokens.next());
+        }
+        continue;
+      }
       Expression operand = parseOperand();
       if (operand == null) {
         sequence.addWord(tokens.next());

@@ -1,6 +1,5 @@
 package io.crosswind.planner.sql;
 
-import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.Expression.*;
 import io.crosswind.planner.sql.FromEntry.*;
 import io.crosswind.planner.sql.Query.*;
@@ -17,8 +16,13 @@ public class SqlPrinter {
     return output.toString();
   }
 
-  protected String formatTableName(TableName name) {
-    return SqlText.quoteTableName(name);
+  /** Returns the FROM item of a table. {@code sampleClause} is empty if it has none. */
+  protected String formatTable(Table table, String alias, String sampleClause) {
+    return (table.isOnly() ? "ONLY " : "")
+        + SqlText.quoteTableName(table.name())
+        + " "
+        + SqlText.quoteIdentifier(alias)
+        + (sampleClause.isEmpty() ? "" : " " + sampleClause);
   }
 
   protected String formatTypeName(String type) {
@@ -145,8 +149,14 @@ public class SqlPrinter {
 
   private void appendEntry(FromEntry entry, boolean isFirst) {
     switch (entry.relation()) {
-      case Table table ->
-          output.append(table.isOnly() ? "ONLY " : "").append(formatTableName(table.name()));
+      case Table table -> {
+        int start = output.length();
+        if (table.sample() != null) {
+          appendExpression(table.sample());
+        }
+        output.replace(
+            start, output.length(), formatTable(table, entry.alias(), output.substring(start)));
+      }
       case SystemTable(var name) -> output.append(name);
       case CommonTableReference(var name) -> output.append(SqlText.quoteIdentifier(name));
       case FragmentReference(var fragmentId) -> appendFragment(entry, fragmentId);
@@ -159,12 +169,10 @@ public class SqlPrinter {
         appendSubquery(query);
       }
     }
-    output.append(' ').append(SqlText.quoteIdentifier(entry.alias()));
+    if (!(entry.relation() instanceof Table)) {
+      output.append(' ').append(SqlText.quoteIdentifier(entry.alias()));
+    }
     switch (entry.relation()) {
-      case Table table when table.sample() != null -> {
-        output.append(' ');
-        appendExpression(table.sample());
-      }
       case Table _, CommonTableReference _ -> {}
       case FunctionScan scan -> appendColumnNames(entry.columnNames(), scan.columnTypes());
       case SystemTable _, Derived _, FragmentReference _ ->

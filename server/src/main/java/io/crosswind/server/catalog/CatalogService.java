@@ -2,18 +2,22 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.estimation.TokenBucket;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.SourceConfig;
+import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourceSchema;
@@ -21,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,7 +47,9 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MENTION_REFRESH_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
   private static final double MENTION_REFRESHES_PER_SECOND = 3;
+  private static final double MAX_MENTION_REFRESH_BURST = 50;
   private static final int MISSING_FETCH_TICK_COUNT = 10;
 
   private final Membership membership;
@@ -54,8 +61,7 @@ public final class CatalogService implements AutoCloseable {
   private final Map<String, FetchLock> fetchLocks = new ConcurrentHashMap<>();
   private final Set<String> fetchingSources = ConcurrentHashMap.newKeySet();
   private final List<Consumer<Catalog>> listeners = new ArrayList<>();
-  private final RateLimiter mentionRefreshLimiter =
-      RateLimiter.create(MENTION_REFRESHES_PER_SECOND);
+  private final TokenBucket mentionRefreshBudget = new TokenBucket(MAX_MENTION_REFRESH_BURST);
   private final AtomicBoolean isStale = new AtomicBoolean();
   private final CancellationToken shutdown = new CancellationToken();
 
@@ -69,8 +75,12 @@ public final class CatalogService implements AutoCloseable {
   /** The versions of the sources that the sender watches. */
   public record Announcement(Map<String, Long> versions) {}
 
-  /** Asks a source's gateway for its state, after polling the source if {@code isRefresh}. */
-  public record StateRequest(String source, long knownVersion, boolean isRefresh) {}
+  /**
+   * Asks a source's gateway for its state, after polling the source if {@code isRefresh}. The
+   * gateway first adopts those of {@code bindings} that are older than its own.
+   */
+  public record StateRequest(
+      String source, long knownVersion, boolean isRefresh, TableBindings bindings) {}
 
   /** {@code state} is null if the caller has it already, or if there is none yet. */
   public record StateResponse(@Nullable SourceState state) {}
@@ -93,7 +103,7 @@ public final class CatalogService implements AutoCloseable {
       store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
     }
     catalog = CatalogMerger.mergeCatalog(config, states);
-    mergedSources = Set.copyOf(states.keySet());
+    mergedSources = listKnownSources(states);
     exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
     exchange.registerCallHandler(
@@ -169,16 +179,8 @@ public final class CatalogService implements AutoCloseable {
         && System.nanoTime() - startNanos < LOAD_TIMEOUT.toNanos()) {
       Uninterruptibles.sleepUninterruptibly(TICK);
     }
-    if (mentionRefreshLimiter.tryAcquire()) {
-      CompletableFuture.allOf(
-              sources.stream()
-                  .map(source ->
-                      CompletableFuture.runAsync(
-                          () -> refreshSource(source), Thread::startVirtualThread))
-                  .toArray(CompletableFuture<?>[]::new))
-          .orTimeout(MENTION_REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .exceptionally(_ -> null)
-          .join();
+    if (tryAcquireRefresh()) {
+      startRefreshes(sources).join();
     }
     for (String source : sources) {
       SourceState state = states.get(source);
@@ -191,6 +193,46 @@ public final class CatalogService implements AutoCloseable {
     }
   }
 
+  /**
+   * Refreshes a source whose schema has changed, and the sources that share one of {@code tables}
+   * with it, because a migration changes them too.
+   */
+  public void refreshChangedSource(String source, Set<TableName> tables) {
+    Set<String> related = new HashSet<>();
+    for (TableConfig table : config.tables()) {
+      List<String> sources = Lists.transform(table.partitions(), TableConfig.Partition::source);
+      if (tables.contains(new TableName("public", table.name())) && sources.contains(source)) {
+        related.addAll(sources);
+      }
+    }
+    related.remove(source);
+    CompletableFuture<?> refreshes = startRefreshes(related);
+    refreshSource(source);
+    refreshes.join();
+  }
+
+  private boolean tryAcquireRefresh() {
+    synchronized (mentionRefreshBudget) {
+      boolean isAvailable =
+          mentionRefreshBudget.refillTokens(System.nanoTime() / 1e9, MENTION_REFRESHES_PER_SECOND)
+              >= 1;
+      mentionRefreshBudget.spendTokens(isAvailable ? 1 : 0);
+      return isAvailable;
+    }
+  }
+
+  /** Returns a future that completes within {@link #MENTION_REFRESH_TIMEOUT}, and never fails. */
+  private CompletableFuture<?> startRefreshes(Set<String> sources) {
+    return CompletableFuture.allOf(
+            sources.stream()
+                .map(source ->
+                    CompletableFuture.runAsync(
+                        () -> refreshSource(source), Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new))
+        .orTimeout(MENTION_REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null);
+  }
+
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     states.keySet().removeIf(source -> newConfig.findSource(source).isEmpty());
@@ -201,6 +243,7 @@ public final class CatalogService implements AutoCloseable {
   @Override
   public void close() {
     shutdown.cancel(QueryError.of(SqlState.CANNOT_CONNECT_NOW, "the node is shutting down"));
+    store.close();
     synchronized (this) {
       listeners.clear();
     }
@@ -255,13 +298,12 @@ public final class CatalogService implements AutoCloseable {
         var watcher =
             new SourceWatcher(
                 name,
-                states.get(name),
                 gateway,
                 () -> config,
                 () -> importFromReplica(name),
                 state -> publishState(name, state));
         watchers.put(name, watcher);
-        watcher.start();
+        watcher.start(() -> collectStates(name));
         listPeers().forEach(node -> announceVersions(node, Set.of(name)));
       }
     }
@@ -279,7 +321,7 @@ public final class CatalogService implements AutoCloseable {
         throw failure;
       }
       catalog = merged;
-      mergedSources = currentStates.keySet();
+      mergedSources = listKnownSources(currentStates);
     }
   }
 
@@ -298,11 +340,49 @@ public final class CatalogService implements AutoCloseable {
                 state.schema() != null
                     ? state
                     : new SourceState(
-                        state.version(), known.schema(), known.checks(), state.error()));
+                        state.version(),
+                        known.schema(),
+                        known.bindings().mergeBindings(state.bindings()),
+                        known.checks(),
+                        state.error()));
     isStale.set(true);
     if (merged.schema() != null) {
       store.saveState(source, merged);
     }
+  }
+
+  private static Set<String> listKnownSources(Map<String, SourceState> currentStates) {
+    return Set.copyOf(
+        Maps.filterValues(currentStates, state -> state.schema() != null || state.error() != null)
+            .keySet());
+  }
+
+  /**
+   * Returns this node's state of a source and the other nodes', since this node's disk may be new.
+   */
+  private List<SourceState> collectStates(String source) {
+    List<SourceState> collected = new ArrayList<>();
+    Optional.ofNullable(states.get(source)).ifPresent(collected::add);
+    List<CompletableFuture<StateResponse>> responses =
+        listPeers().stream()
+            .filter(membership::isAlive)
+            .map(node ->
+                exchange
+                    .call(node, createRequest(source, false), StateResponse.class, RECOVERY_TIMEOUT)
+                    .exceptionally(_ -> new StateResponse(null)))
+            .toList();
+    responses.forEach(
+        response -> Optional.ofNullable(response.join().state()).ifPresent(collected::add));
+    return collected;
+  }
+
+  private StateRequest createRequest(String source, boolean isRefresh) {
+    SourceState state = states.get(source);
+    return new StateRequest(
+        source,
+        getVersion(source),
+        isRefresh,
+        state == null ? TableBindings.EMPTY : state.bindings());
   }
 
   private List<String> listPeers() {
@@ -345,7 +425,7 @@ public final class CatalogService implements AutoCloseable {
     for (SourceConfig source : config.sources()) {
       String name = source.name();
       Optional<String> node = membership.findGateway(name);
-      if (!states.containsKey(name)
+      if (!mergedSources.contains(name)
           && !watchers.containsKey(name)
           && node.isPresent()
           && fetchingSources.add(name)) {
@@ -371,10 +451,7 @@ public final class CatalogService implements AutoCloseable {
             shutdown
                 .await(
                     exchange.call(
-                        node,
-                        new StateRequest(source, getVersion(source), isRefresh),
-                        StateResponse.class,
-                        CALL_TIMEOUT))
+                        node, createRequest(source, isRefresh), StateResponse.class, CALL_TIMEOUT))
                 .state();
         if (state != null) {
           storeState(source, state);
@@ -397,8 +474,11 @@ public final class CatalogService implements AutoCloseable {
 
   private StateResponse serveState(StateRequest request) {
     SourceWatcher watcher = watchers.get(request.source());
-    if (watcher != null && request.isRefresh()) {
-      watcher.refreshSchema();
+    if (watcher != null) {
+      watcher.mergeBindings(request.bindings());
+      if (request.isRefresh()) {
+        watcher.refreshSchema();
+      }
     }
     SourceState state = states.get(request.source());
     return new StateResponse(

@@ -17,6 +17,8 @@ final class Locales {
   private static final DatabaseLocale C_LOCALE = new DatabaseLocale("C", "C", null);
   private static final Pattern LIBC_NAME_PATTERN = Pattern.compile("C|POSIX|.*[._].*");
 
+  private static final String BUILTIN_UNICODE_NAME = "PG_UNICODE_FAST";
+
   private Locales() {}
 
   /**
@@ -25,6 +27,9 @@ final class Locales {
    */
   static DatabaseLocale chooseLocale(
       @Nullable String configuredName, Collection<SourceSchema> schemas) {
+    if (BUILTIN_UNICODE_NAME.equalsIgnoreCase(configuredName)) {
+      return new DatabaseLocale("C", "C.UTF-8", null, null, BUILTIN_UNICODE_NAME);
+    }
     if (configuredName != null) {
       return LIBC_NAME_PATTERN.matcher(configuredName).matches()
           ? new DatabaseLocale(configuredName, configuredName, null)
@@ -48,6 +53,9 @@ final class Locales {
   }
 
   static String describeLocale(DatabaseLocale locale) {
+    if (locale.builtinLocale() != null) {
+      return "builtin " + locale.builtinLocale();
+    }
     return locale.icuLocale() != null ? "ICU " + locale.icuLocale() : locale.collate();
   }
 
@@ -61,8 +69,12 @@ final class Locales {
             ? "icu " + locale.icuLocale()
             : locale.collate() + " " + locale.ctype();
     return name.toLowerCase(Locale.ROOT)
-        .replace("posix", "c")
-        .replace("utf-8", "utf8")
-        .replace('_', '-');
+            .replace("posix", "c")
+            .replace("utf-8", "utf8")
+            .replace('_', '-')
+        + " "
+        + locale.builtinLocale()
+        + " "
+        + locale.icuRules();
   }
 }

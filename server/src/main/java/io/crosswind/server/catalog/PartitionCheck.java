@@ -1,11 +1,19 @@
 package io.crosswind.server.catalog;
 
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.schema.ValueType;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of scanning a source for rows outside its declared partition values.
+ * What a source says about a declaration.
  *
- * @param violation null if there is no such row
+ * @param expressionTypes by logical column, with the source's type names
+ * @param isProven whether the source's constraints imply the declared values
+ * @param error why the declaration does not fit the table, or null if it does
  */
-public record PartitionCheck(PartitionDeclaration declaration, @Nullable QueryError violation) {}
+public record PartitionCheck(
+    PartitionDeclaration declaration,
+    Map<String, ValueType> expressionTypes,
+    boolean isProven,
+    @Nullable QueryError error) {}

@@ -2,69 +2,122 @@ package io.crosswind.server.catalog;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TableConfig;
-import io.crosswind.server.source.SchemaReader;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.source.SourceSchema;
+import io.crosswind.server.source.TableInspector;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The configuration's claim that every row of a source's table has one of {@code values}. */
+/**
+ * What the configuration declares about one definition of a source table, where only the source can
+ * tell whether it fits.
+ *
+ * @param expressions by logical column, the SQL of each that is neither a stored column nor NULL
+ * @param valueExpression the SQL of the partition column; null if no values are declared
+ */
 public record PartitionDeclaration(
-    String source, String table, String column, List<String> values) {
+    TableName table,
+    long definitionHash,
+    Map<String, String> expressions,
+    @Nullable String valueExpression,
+    List<String> values) {
+  private static final Pattern DECLARATION_ERROR_STATES = Pattern.compile("(22|42|0A|3F).*");
 
-  static Optional<PartitionDeclaration> findDeclaration(
-      TableConfig table, TableConfig.Partition partition) {
-    return Optional.ofNullable(table.partitionColumn())
-        .filter(_ -> !partition.values().isEmpty())
-        .map(column ->
-            new PartitionDeclaration(partition.source(), table.name(), column, partition.values()));
+  static PartitionDeclaration create(
+      TableConfig config, TableConfig.Partition partition, SourceTable stored) {
+    Map<String, String> expressions = new LinkedHashMap<>();
+    partition
+        .columns()
+        .forEach((name, sql) -> {
+          if (findStoredColumn(stored, sql).isEmpty()
+              && !sql.equals(TableConfig.Partition.NULL_EXPRESSION)) {
+            expressions.put(name, "(" + sql + ")");
+          }
+        });
+    String column = config.partitionColumn();
+    String valueExpression = null;
+    if (column != null && !partition.values().isEmpty()) {
+      String sql = partition.columns().getOrDefault(column, SqlText.quoteIdentifier(column));
+      valueExpression =
+          findStoredColumn(stored, sql)
+              .map(found -> SqlText.quoteIdentifier(found.name()))
+              .orElse("(" + sql + ")");
+    }
+    return new PartitionDeclaration(
+        stored.name(), stored.definitionHash(), expressions, valueExpression, partition.values());
   }
 
-  static List<PartitionDeclaration> listDeclarations(ClusterConfig config, String source) {
-    return config.tables().stream()
-        .flatMap(table ->
-            table.partitions().stream()
-                .filter(partition -> partition.source().equals(source))
-                .flatMap(partition -> findDeclaration(table, partition).stream()))
-        .toList();
+  /** Returns the declarations that a source must check, each with its table. */
+  static Map<PartitionDeclaration, SourceTable> mapDeclarations(
+      ClusterConfig config, String source, SourceSchema schema, TableBindings bindings) {
+    Map<PartitionDeclaration, SourceTable> declarations = new LinkedHashMap<>();
+    for (TableConfig table : config.tables()) {
+      for (TableConfig.Partition partition : table.partitions()) {
+        if (partition.source().equals(source)) {
+          bindings
+              .findTableName(partition)
+              .flatMap(schema::findTable)
+              .ifPresent(stored -> declarations.put(create(table, partition, stored), stored));
+        }
+      }
+    }
+    declarations.keySet().removeIf(PartitionDeclaration::isEmpty);
+    return declarations;
   }
 
-  /** Returns the table at the source, if it exists and has the partition column. */
-  Optional<SourceTable> findTable(SourceSchema schema) {
-    return Optional.ofNullable(TableAliases.mapAliases(schema).get(table))
-        .filter(found -> found.columns().stream().map(Column::name).anyMatch(column::equals));
+  /** Returns the column that {@code sql} consists of, if it is a single name. */
+  static Optional<Column> findStoredColumn(SourceTable stored, String sql) {
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
+    if (tokens.size() != 1
+        || !tokens.getFirst().isIdentifier()
+        || tokens.getFirst().matches("null")) {
+      return Optional.empty();
+    }
+    return stored.columns().stream()
+        .filter(column -> column.name().equals(tokens.getFirst().value()))
+        .findFirst();
   }
 
-  /** Scans {@code sourceTable}. A declared value that is invalid for the column is a violation. */
-  PartitionCheck checkValues(SchemaReader reader, SourceTable sourceTable, String timeZone) {
-    Optional<String> problem;
+  private boolean isEmpty() {
+    return expressions.isEmpty() && valueExpression == null;
+  }
+
+  /** Reads no row. Returns empty if the table no longer has {@link #definitionHash}. */
+  Optional<PartitionCheck> checkAtSource(TableInspector inspector, String timeZone) {
+    Map<String, ValueType> types = new LinkedHashMap<>();
+    PartitionCheck check;
+    String subject = "";
     try {
-      problem =
-          reader
-              .findUndeclaredValue(sourceTable.name(), column, values, timeZone)
-              .map(value ->
-                  "has a row with %s = %s, which is not among its declared values %s"
-                      .formatted(column, value, values));
+      for (Map.Entry<String, String> column : expressions.entrySet()) {
+        subject = "the expression of column \"%s\"".formatted(column.getKey());
+        types.put(column.getKey(), inspector.describeExpression(column.getValue()));
+      }
+      subject = "the declared values %s of %s".formatted(values, valueExpression);
+      boolean isProven =
+          valueExpression != null && inspector.hasProvenValues(valueExpression, values, timeZone);
+      check = new PartitionCheck(this, types, isProven, null);
     } catch (QueryException failure) {
-      if (!failure.getError().sqlState().matches("22.*|42883")) {
+      String state = failure.getError().sqlState();
+      if (!DECLARATION_ERROR_STATES.matcher(state).matches()) {
         throw failure;
       }
-      problem =
-          Optional.of(
-              "cannot be compared with its declared values %s of %s: %s"
-                  .formatted(values, column, failure.getMessage()));
+      String message =
+          "cannot apply %s to table \"%s\": %s"
+              .formatted(subject, table.name(), failure.getMessage());
+      check = new PartitionCheck(this, Map.of(), false, QueryError.of(state, message));
     }
-    return new PartitionCheck(
-        this,
-        problem
-            .map(text ->
-                QueryError.of(
-                    SqlState.CHECK_VIOLATION,
-                    "source \"%s\": table \"%s\" %s".formatted(source, table, text)))
-            .orElse(null));
+    return Optional.of(check).filter(_ -> inspector.readDefinitionHash() == definitionHash);
   }
 }

@@ -1,67 +1,260 @@
 package io.crosswind.server.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.source.PartitionGuard;
+import io.crosswind.server.source.SourceSchema;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.Set;
 
-/** Derives a logical table's columns from those of its partitions. */
+/** Derives one configured table from its sources' tables. */
 final class PartitionMerger {
+  private final TableConfig config;
+  private final Map<String, SourceState> states;
+  private final TypeMerger types;
+  private final TypeWidening widening;
 
-  /** Modifiers that limit what is stored, and change neither a value's text nor its comparisons. */
-  private static final Pattern LIMIT_MODIFIER_PATTERN =
-      Pattern.compile("(?<=^(?:character varying|numeric|timestamp|time))\\([-\\d,]+\\)");
+  /** By source; a source that has never been imported is absent. */
+  private final Map<String, StoredPartition> imported = new LinkedHashMap<>();
 
-  private PartitionMerger() {}
+  private final Set<String> provenSources = new HashSet<>();
 
-  /**
-   * Returns the columns that every partition has, in the order of the first, so that a column can
-   * be added to one source after another. Throws if a column's type or collation differs.
-   */
-  static List<Column> mergeColumns(String tableName, List<SourceTable> partitions) {
-    SourceTable first = partitions.getFirst();
-    Map<String, Column> merged = new LinkedHashMap<>();
-    first.columns().forEach(column -> merged.put(column.name(), column));
-    for (SourceTable partition : partitions) {
-      merged
-          .keySet()
-          .retainAll(partition.columns().stream().map(Column::name).collect(Collectors.toSet()));
-    }
-    for (SourceTable partition : partitions) {
-      for (Column column : partition.columns()) {
-        merged.computeIfPresent(
-            column.name(),
-            (name, known) -> {
-              ValueType type =
-                  known.type().equals(column.type()) ? known.type() : removeLimit(known.type());
-              if (!type.equals(column.type()) && !type.equals(removeLimit(column.type()))) {
-                throw new QueryException(
-                    SqlState.DATATYPE_MISMATCH,
-                    "column \"%s\" of table \"%s\" is %s at source \"%s\" but %s at source \"%s\""
-                        .formatted(
-                            name,
-                            tableName,
-                            describeType(column.type()),
-                            partition.source(),
-                            describeType(known.type()),
-                            first.source()));
-              }
-              return new Column(name, type, known.isNotNull() && column.isNotNull());
-            });
-      }
-    }
-    return List.copyOf(merged.values());
+  PartitionMerger(TableConfig config, Map<String, SourceState> states, TypeMerger types) {
+    this.config = config;
+    this.states = states;
+    this.types = types;
+    widening = new TypeWidening(types);
   }
 
-  private static ValueType removeLimit(ValueType type) {
-    return new ValueType(
-        LIMIT_MODIFIER_PATTERN.matcher(type.name()).replaceFirst(""), type.collation());
+  /** Throws why the table is unavailable. */
+  LogicalTable mergeTable(TableName name) {
+    for (TableConfig.Partition partition : config.partitions()) {
+      SourceState state = states.get(partition.source());
+      if (state != null && state.schema() != null) {
+        imported.put(partition.source(), resolvePartition(partition, state, state.schema()));
+      }
+    }
+    if (imported.isEmpty()) {
+      throw new QueryException(getImportError(config.partitions().getFirst().source()));
+    }
+    List<Column> columns = mergeColumns();
+    if (config.isCopied()) {
+      List<SourceTable> copies =
+          imported.values().stream().map(copy -> copy.createTable(columns, widening)).toList();
+      List<String> key = copies.getFirst().primaryKey();
+      boolean hasKey = copies.stream().allMatch(copy -> copy.primaryKey().equals(key));
+      return new LogicalTable(name, columns, hasKey ? key : List.of(), null, List.of(), copies)
+          .withCopy(copies.getFirst());
+    }
+    List<LogicalTable.Partition> partitions =
+        config.partitions().stream().map(partition -> createPartition(partition, columns)).toList();
+    return new LogicalTable(
+        name, columns, findPrimaryKey(partitions, columns), config.partitionColumn(), partitions);
+  }
+
+  private StoredPartition resolvePartition(
+      TableConfig.Partition partition, SourceState state, SourceSchema schema) {
+    String source = partition.source();
+    SourceTable stored = getStoredTable(partition, state.bindings(), schema);
+    PartitionDeclaration declaration = PartitionDeclaration.create(config, partition, stored);
+    Optional<PartitionCheck> check = state.findCheck(declaration);
+    String column = config.partitionColumn();
+    if (column != null
+        && !partition.columns().containsKey(column)
+        && stored.columns().stream().map(Column::name).noneMatch(column::equals)) {
+      throw new QueryException(
+          SqlState.UNDEFINED_COLUMN,
+          "table \"%s\" of source \"%s\" has no partition column \"%s\""
+              .formatted(partition.table(), source, column));
+    }
+    Optional<QueryError> error = check.map(PartitionCheck::error);
+    if (error.isPresent()) {
+      throw new QueryException(
+          error.get().withMessage("source \"%s\": %s".formatted(source, error.get().message())));
+    }
+    if (check.isEmpty() && !declaration.expressions().isEmpty()) {
+      throw new QueryException(getImportError(source));
+    }
+    String guard = null;
+    if (check.isPresent() && check.get().isProven()) {
+      provenSources.add(source);
+    } else if (column != null && declaration.valueExpression() != null) {
+      guard =
+          PartitionGuard.formatGuard(
+              config.name(), column, declaration.valueExpression(), partition.values());
+    }
+    return StoredPartition.create(
+        stored,
+        partition.columns(),
+        check.map(PartitionCheck::expressionTypes).orElse(Map.of()),
+        guard,
+        types.getSourceTypes(source));
+  }
+
+  private static SourceTable getStoredTable(
+      TableConfig.Partition partition, TableBindings bindings, SourceSchema schema) {
+    Optional<TableName> name = bindings.findTableName(partition);
+    return name.flatMap(schema::findTable)
+        .orElseThrow(() -> {
+          List<String> otherSchemas =
+              schema.tables().stream()
+                  .map(SourceTable::name)
+                  .filter(other -> other.name().equals(partition.table()))
+                  .map(TableName::schema)
+                  .toList();
+          return new QueryException(
+              SqlState.UNDEFINED_TABLE,
+              "source \"%s\" has no table \"%s\" that its role may read%s"
+                  .formatted(
+                      partition.source(),
+                      name.map(found -> found.schema() + ".").orElse("") + partition.table(),
+                      otherSchemas.isEmpty()
+                          ? ""
+                          : "; choose one of the schemas %s with the key schema"
+                              .formatted(otherSchemas)));
+        });
+  }
+
+  /**
+   * Returns the columns that every partition has or may lack, in order of appearance, so that a
+   * column can be added to one source after another. Throws if a column has no common type.
+   */
+  private List<Column> mergeColumns() {
+    Set<String> names = new LinkedHashSet<>();
+    imported.values().forEach(partition -> names.addAll(partition.fields().keySet()));
+    for (TableConfig.Partition partition : config.partitions()) {
+      StoredPartition found = imported.get(partition.source());
+      names.removeIf(name ->
+          found != null
+              && !found.fields().containsKey(name)
+              && !partition.columns().containsKey(name)
+              && !config.optionalColumns().contains(name));
+    }
+    return names.stream().map(this::mergeColumn).toList();
+  }
+
+  private Column mergeColumn(String name) {
+    ValueType merged = null;
+    String mergedSource = "";
+    boolean isNotNull = config.isCopied() || imported.size() == config.partitions().size();
+    for (Map.Entry<String, StoredPartition> partition : imported.entrySet()) {
+      StoredPartition.Field field = partition.getValue().fields().get(name);
+      isNotNull &= field != null && field.isNotNull();
+      if (field == null) {
+        continue;
+      }
+      Optional<ValueType> common =
+          merged == null
+              ? Optional.of(field.type())
+              : widening.findCommonType(merged, field.type());
+      if (common.isEmpty()) {
+        throw new QueryException(
+            SqlState.DATATYPE_MISMATCH,
+            ("column \"%s\" of table \"%s\" is %s at source \"%s\" but %s at source \"%s\";"
+                    + " convert it with the key columns")
+                .formatted(
+                    name,
+                    config.name(),
+                    describeType(field.type()),
+                    partition.getKey(),
+                    describeType(requireNonNull(merged)),
+                    mergedSource));
+      }
+      if (!common.get().equals(merged)) {
+        merged = common.get();
+        mergedSource = partition.getKey();
+      }
+    }
+    return new Column(name, requireNonNull(merged), isNotNull);
+  }
+
+  /**
+   * A partition whose source has never been read gets a placeholder, so that queries that prune it
+   * still run. Its definition hash matches nothing, so it cannot be read by mistake.
+   */
+  private LogicalTable.Partition createPartition(
+      TableConfig.Partition partition, List<Column> columns) {
+    StoredPartition found = imported.get(partition.source());
+    SourceTable sample = imported.values().iterator().next().stored();
+    return new LogicalTable.Partition(
+        found != null
+            ? found.createTable(columns, widening)
+            : new SourceTable(
+                partition.source(),
+                sample.name(),
+                columns,
+                List.of(),
+                List.of(),
+                false,
+                sample.rowCount(),
+                sample.pageCount(),
+                Map.of()),
+        config.trustsValues() || provenSources.contains(partition.source())
+            ? partition.values()
+            : List.of());
+  }
+
+  /** Returns the partitions' common key if no two partitions can hold the same key. */
+  private List<String> findPrimaryKey(
+      List<LogicalTable.Partition> partitions, List<Column> columns) {
+    List<String> key = partitions.getFirst().table().primaryKey();
+    if (partitions.size() == 1) {
+      return key;
+    }
+    Optional<ValueType> type =
+        columns.stream()
+            .filter(column ->
+                column.name().equals(config.partitionColumn()) && key.contains(column.name()))
+            .map(Column::type)
+            .findFirst();
+    Set<String> seenValues = new HashSet<>();
+    for (LogicalTable.Partition partition : partitions) {
+      if (type.isEmpty()
+          || !Set.copyOf(partition.table().primaryKey()).equals(Set.copyOf(key))
+          || partition.values().isEmpty()
+          || !partition.values().stream()
+              .allMatch(value -> isCanonicalText(value, type.get()) && seenValues.add(value))) {
+        return List.of();
+      }
+    }
+    return key;
+  }
+
+  /** Returns whether no other text is known to denote a value that is equal to {@code value}. */
+  private boolean isCanonicalText(String value, ValueType type) {
+    if (widening.isInteger(type)) {
+      return value.matches("0|-?[1-9][0-9]*");
+    }
+    return type.collation() == null
+        && !value.endsWith(" ")
+        && (type.name().matches("text|character( varying)?(\\(\\d+\\))?")
+            || types
+                .findType(type.name())
+                .filter(found -> found.labels().contains(value))
+                .isPresent());
+  }
+
+  private QueryError getImportError(String source) {
+    SourceState state = states.get(source);
+    return state != null && state.error() != null
+        ? state.error()
+        : QueryError.of(
+            SqlState.CANNOT_CONNECT_NOW,
+            "the schema of source \"%s\" has not been imported yet".formatted(source));
   }
 
   private static String describeType(ValueType type) {

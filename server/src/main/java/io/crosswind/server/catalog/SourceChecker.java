@@ -2,140 +2,162 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.source.PartitionGuard;
+import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceDriver;
-import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceSchema;
-import java.io.PrintWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
-/** Connects to each configured server directly, and reports what a cluster would find there. */
+/** Reports what a new cluster would find at the configured servers. */
 public final class SourceChecker {
-  private static final int MAX_CONCURRENT_SERVER_COUNT = 32;
+  private final ClusterConfig config;
+  private final SourceInspections inspections;
+  private final CheckReport report;
 
-  private final SourceDriver driver;
+  /** {@code violations} are rows outside the declared values. */
+  private record Inspection(
+      SourceState state, List<String> errors, List<String> warnings, List<String> violations) {}
 
-  private record Inspection(ServerConfig server, SourceState state, List<String> warnings) {}
-
-  public SourceChecker(SourceDriver driver) {
-    this.driver = driver;
+  public SourceChecker(SourceDriver driver, ClusterConfig config, CheckReport report) {
+    this.config = config;
+    this.report = report;
+    inspections = new SourceInspections(driver, config);
   }
 
-  /** Prints one report for each server and configured table; returns whether none has an error. */
-  public boolean checkSources(ClusterConfig config, PrintWriter output) {
-    Map<String, Inspection> inspections = inspectServers(config);
-    Map<String, SourceState> states = new HashMap<>();
-    config
-        .sources()
-        .forEach(source ->
-            states.put(source.name(), requireNonNull(inspections.get(source.name())).state()));
+  /** Reports on each server and configured table, and returns their catalog. */
+  public Catalog checkSources() {
+    Map<String, Inspection> results =
+        inspections.mapServers(config.listServers(), this::inspectServer);
+    Map<String, SourceState> states = Maps.transformValues(results, Inspection::state);
     Catalog catalog = CatalogMerger.mergeCatalog(config, states);
-    boolean isValid = true;
-    for (Inspection inspection : inspections.values()) {
-      isValid &=
-          reportServer(
-              inspection,
-              requireNonNull(states.get(inspection.server().source())),
-              catalog,
-              output);
-    }
-    for (TableConfig table : config.tables()) {
-      isValid &= reportTable(new TableName("public", table.name()), catalog, output);
-    }
-    output.flush();
-    return isValid;
-  }
-
-  /** Returns the names of each source's tables. Throws if a source cannot be read. */
-  public Map<String, List<String>> listTables(ClusterConfig config) {
-    Map<String, List<String>> tables = new LinkedHashMap<>();
-    inspectServers(config)
-        .forEach((name, inspection) -> {
-          SourceSchema schema = inspection.state().schema();
-          if (schema == null) {
-            throw new QueryException(requireNonNull(inspection.state().error()));
-          }
-          if (!inspection.server().isReplica()) {
-            tables.put(name, List.copyOf(TableAliases.mapAliases(schema).keySet()));
-          }
-        });
-    return tables;
-  }
-
-  private Map<String, Inspection> inspectServers(ClusterConfig config) {
-    Map<String, Inspection> inspections = new LinkedHashMap<>();
-    config.listServers().stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                MAX_CONCURRENT_SERVER_COUNT, server -> inspectServer(config, server)))
-        .forEach(inspection -> inspections.put(inspection.server().name(), inspection));
-    return inspections;
-  }
-
-  private Inspection inspectServer(ClusterConfig config, ServerConfig server) {
-    try {
-      return driver.inspectServer(
+    for (ServerConfig server : config.listServers()) {
+      reportServer(
           server,
-          config.security(),
+          requireNonNull(results.get(server.name())),
+          requireNonNull(states.get(server.source())),
+          catalog);
+    }
+    Map<String, List<SourceTable>> groups = new LinkedHashMap<>();
+    for (TableConfig table : config.tables()) {
+      var name = new TableName("public", table.name());
+      LogicalTable merged = catalog.tables().get(name);
+      if (merged == null) {
+        report.addError(
+            "table \"%s\": %s"
+                .formatted(
+                    table.name(), requireNonNull(catalog.unavailableTables().get(name)).message()));
+        continue;
+      }
+      report.addSuccess(
+          "table \"%s\": %d columns in %d sources"
+              .formatted(table.name(), merged.columns().size(), table.partitions().size()));
+      table
+          .partitions()
+          .forEach(partition ->
+              reportPartition(
+                  table, partition, merged, requireNonNull(states.get(partition.source()))));
+      if (table.partitionColumn() == null) {
+        groups.put(
+            table.name(),
+            table.isCopied()
+                ? merged.copies()
+                : Lists.transform(merged.partitions(), LogicalTable.Partition::table));
+      }
+    }
+    if (report.isValid()) {
+      reportCopies(groups);
+    }
+    return catalog;
+  }
+
+  private Inspection inspectServer(ServerConfig server) {
+    try {
+      return inspections.inspectServer(
+          server,
           reader -> {
-            SourceSchema schema = reader.importSchema();
-            List<PartitionCheck> checks = new ArrayList<>();
-            for (PartitionDeclaration declaration :
-                PartitionDeclaration.listDeclarations(config, server.name())) {
-              declaration
-                  .findTable(schema)
-                  .ifPresent(table ->
-                      checks.add(
-                          declaration.checkValues(reader, table, config.postgres().timeZone())));
-            }
+            SourceState state = inspections.importState(reader, server.name());
             return new Inspection(
-                server, SourceState.create(schema, checks, null), reader.listWarnings());
+                state,
+                reader.listErrors(),
+                reader.listWarnings(),
+                scanUnprovenPartitions(reader, state));
           });
     } catch (QueryException failure) {
       return new Inspection(
-          server,
-          SourceState.create(null, List.of(), SourceErrors.nameSource(server, failure.getError())),
+          SourceState.create(null, TableBindings.EMPTY, List.of(), failure.getError()),
+          List.of(),
+          List.of(),
           List.of());
     }
   }
 
-  private static boolean reportServer(
-      Inspection inspection, SourceState primary, Catalog catalog, PrintWriter output) {
-    ServerConfig server = inspection.server();
+  private List<String> scanUnprovenPartitions(SchemaReader reader, SourceState state) {
+    List<String> violations = new ArrayList<>();
+    for (PartitionCheck check : state.checks()) {
+      PartitionDeclaration declaration = check.declaration();
+      String expression = declaration.valueExpression();
+      if (expression != null && !check.isProven() && check.error() == null) {
+        requireNonNull(state.schema())
+            .findTable(declaration.table())
+            .map(reader::inspectTable)
+            .flatMap(table ->
+                table.findUndeclaredValue(
+                    expression, declaration.values(), config.postgres().timeZone()))
+            .ifPresent(value ->
+                violations.add(
+                    "table \"%s\" has a row with %s = %s, which is not among its declared values %s"
+                        .formatted(
+                            declaration.table().name(), expression, value, declaration.values())));
+      }
+    }
+    return violations;
+  }
+
+  private void reportServer(
+      ServerConfig server, Inspection inspection, SourceState primary, Catalog catalog) {
     SourceSchema schema = inspection.state().schema();
     if (schema == null) {
-      output.printf("error: %s%n", requireNonNull(inspection.state().error()).message());
-      return false;
+      report.addError(requireNonNull(inspection.state().error()).message());
+      return;
     }
-    output.printf(
-        "ok: %s \"%s\": version %d, %s, %s, %d readable tables%n",
-        server.isReplica() ? "replica" : "source",
-        server.name(),
-        schema.majorVersion(),
-        schema.encoding(),
-        Locales.describeLocale(schema.locale()),
-        schema.tables().size());
-    if (!server.isReplica()) {
-      TableAliases.mapAliases(schema)
-          .forEach((alias, table) ->
-              output.printf(
-                  "  %s.%s: %d columns, about %.0f rows%n",
-                  server.name(), alias, table.columns().size(), table.rowCount()));
+    String subject =
+        "%s \"%s\": ".formatted(server.isReplica() ? "replica" : "source", server.name());
+    List<String> errors = new ArrayList<>(inspection.errors());
+    errors.addAll(inspection.violations());
+    SourceSchema primarySchema = primary.schema();
+    if (primarySchema != null && !listVersions(schema).containsAll(listVersions(primarySchema))) {
+      errors.add("its tables differ from those of source \"%s\"".formatted(server.source()));
+    }
+    errors.forEach(error -> report.addError(subject + error));
+    if (errors.isEmpty()) {
+      report.addSuccess(
+          subject
+              + "version %d, %s, %s, %d readable tables"
+                  .formatted(
+                      schema.majorVersion(),
+                      schema.encoding(),
+                      Locales.describeLocale(schema.locale()),
+                      schema.tables().size()));
     }
     List<String> warnings = new ArrayList<>(inspection.warnings());
     if (!Locales.hasLocale(schema, catalog.locale())) {
@@ -144,44 +166,89 @@ public final class SourceChecker {
               .formatted(Locales.describeLocale(catalog.locale())));
     }
     schema.types().stream()
-        .filter(type -> type.kind() == SourceSchema.TypeKind.OPAQUE)
+        .filter(type ->
+            type.kind() == SourceSchema.TypeKind.OPAQUE
+                && TypeDefinitions.findExtension(type).isEmpty())
         .forEach(type ->
             warnings.add(
                 "values of type %s can only be selected or cast to text".formatted(type.name())));
-    warnings.forEach(warning -> output.printf("warning: \"%s\": %s%n", server.name(), warning));
-    SourceSchema primarySchema = primary.schema();
-    if (primarySchema != null && !listVersions(schema).containsAll(listVersions(primarySchema))) {
-      output.printf(
-          "error: the tables of replica \"%s\" differ from those of source \"%s\"%n",
-          server.name(), server.source());
-      return false;
-    }
-    return true;
+    warnings.forEach(warning -> report.addWarning(subject + warning));
   }
 
-  private static boolean reportTable(TableName name, Catalog catalog, PrintWriter output) {
-    LogicalTable table = catalog.tables().get(name);
-    if (table == null) {
-      output.printf(
-          "error: table \"%s\": %s%n",
-          name.name(), requireNonNull(catalog.unavailableTables().get(name)).message());
-      return false;
+  private void reportPartition(
+      TableConfig table, TableConfig.Partition partition, LogicalTable merged, SourceState state) {
+    SourceSchema schema = state.schema();
+    if (schema == null) {
+      return;
     }
-    output.printf(
-        "ok: table \"%s\": %d columns in %d sources%n",
-        name.name(), table.columns().size(), table.partitions().size());
-    Set<String> columnNames =
-        table.columns().stream().map(Column::name).collect(Collectors.toSet());
-    for (LogicalTable.Partition partition : table.partitions()) {
-      for (Column column : partition.table().columns()) {
-        if (!columnNames.contains(column.name())) {
-          output.printf(
-              "warning: table \"%s\" omits column \"%s\" of source \"%s\", which other partitions lack%n",
-              name.name(), column.name(), partition.table().source());
-        }
+    SourceTable stored =
+        state.bindings().findTableName(partition).flatMap(schema::findTable).orElseThrow();
+    String subject = "table \"%s\" at source \"%s\": ".formatted(table.name(), partition.source());
+    List<String> schemas =
+        schema.tables().stream()
+            .map(SourceTable::name)
+            .filter(name -> name.name().equals(partition.table()))
+            .map(TableName::schema)
+            .toList();
+    if (partition.schema() == null && schemas.size() > 1) {
+      report.addWarning(
+          subject
+              + "the schemas %s all have it. A running cluster keeps the one that it found first, and a new one takes public; choose with the key schema"
+                  .formatted(schemas));
+    }
+    Set<String> usedNames = new HashSet<>(Lists.transform(merged.columns(), Column::name));
+    partition
+        .columns()
+        .values()
+        .forEach(sql -> SqlLexer.tokenizeSql(sql).forEach(token -> usedNames.add(token.value())));
+    List<String> omittedNames =
+        Stream.concat(
+                stored.columns().stream()
+                    .map(Column::name)
+                    .filter(name -> !usedNames.contains(name)),
+                partition.columns().keySet().stream()
+                    .filter(name ->
+                        merged.columns().stream().map(Column::name).noneMatch(name::equals)))
+            .distinct()
+            .toList();
+    if (!omittedNames.isEmpty()) {
+      report.addWarning(
+          subject
+              + "omits the columns %s, which other sources lack; list them under optional_columns to read NULL there"
+                  .formatted(omittedNames));
+    }
+    PartitionDeclaration declaration = PartitionDeclaration.create(table, partition, stored);
+    String expression = declaration.valueExpression();
+    if (expression != null
+        && !state.findCheck(declaration).map(PartitionCheck::isProven).orElse(false)) {
+      report.addWarning(
+          subject
+              + "no constraint proves its values, so %s. %s\n  %s"
+                  .formatted(
+                      table.trustsValues() ? "queries skip it on trust" : "no query skips it",
+                      stored.traits().isView() ? "Add this to the table behind it:" : "Run there:",
+                      PartitionGuard.formatConstraint(
+                          stored.name(), expression, partition.values())));
+    }
+  }
+
+  private void reportCopies(Map<String, List<SourceTable>> groups) {
+    Map<String, Integer> contentCounts = inspections.countDistinctContents(groups);
+    for (TableConfig table : config.tables()) {
+      int contentCount = contentCounts.getOrDefault(table.name(), 0);
+      if (table.isCopied()
+          && contentCount > 1
+          && requireNonNull(groups.get(table.name())).stream()
+              .anyMatch(copy -> copy.rowCount() > 0)) {
+        report.addWarning(
+            "table \"%s\": its copies have different rows, so an answer depends on the copy that is read"
+                .formatted(table.name()));
+      } else if (!table.isCopied() && contentCount == 1) {
+        report.addWarning(
+            "table \"%s\": all partitions have the same rows, so each row appears %d times; list them under copies"
+                .formatted(table.name(), table.partitions().size()));
       }
     }
-    return true;
   }
 
   private static Set<TableVersion> listVersions(SourceSchema schema) {

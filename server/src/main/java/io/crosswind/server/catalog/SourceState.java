@@ -17,14 +17,19 @@ import org.jspecify.annotations.Nullable;
 public record SourceState(
     long version,
     @Nullable SourceSchema schema,
+    TableBindings bindings,
     List<PartitionCheck> checks,
     @Nullable QueryError error) {
 
   static SourceState create(
-      @Nullable SourceSchema schema, List<PartitionCheck> checks, @Nullable QueryError error) {
-    return new SourceState(ThreadLocalRandom.current().nextLong(), schema, checks, error);
+      @Nullable SourceSchema schema,
+      TableBindings bindings,
+      List<PartitionCheck> checks,
+      @Nullable QueryError error) {
+    return new SourceState(ThreadLocalRandom.current().nextLong(), schema, bindings, checks, error);
   }
 
+  /** Returns what the source has said about the current definition of the declared table. */
   Optional<PartitionCheck> findCheck(PartitionDeclaration declaration) {
     return checks.stream().filter(check -> check.declaration().equals(declaration)).findFirst();
   }

@@ -1,41 +1,61 @@
 package io.crosswind.server.catalog;
 
-import com.google.common.hash.Hashing;
-import io.crosswind.planner.schema.Column;
-import io.crosswind.planner.schema.DatabaseLocale;
+import static java.util.Objects.requireNonNull;
+
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.source.SourceSchema;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the sources' user-defined types and collations. Identical definitions under one name
- * become one object. A different definition under a name that is taken becomes {@code "NAME#2"}.
+ * become one object, as do enums that differ only by added labels. A different definition under a
+ * name that is taken becomes {@code "NAME#2"}.
  */
 final class TypeMerger {
   private static final int MAX_NAME_PREFIX_LENGTH = 12;
+  private static final String PUBLIC_SCHEMA = "public";
+  private static final Pattern PADDED_TYPE_PATTERN = Pattern.compile("character\\((\\d+)\\)");
 
-  private final Set<TableName> tableNames;
+  private final Set<TableName> reservedNames;
+  private final Map<String, SourceTypes> sources = new HashMap<>();
+  private final Map<String, Set<List<String>>> enumLabels = new HashMap<>();
   private final Map<String, UserType> types = new LinkedHashMap<>();
+  private final Map<String, String> domainBases = new HashMap<>();
   private final Map<String, String> collationDefinitions = new LinkedHashMap<>();
 
   /** {@code tableNames} are taken, because each logical table defines a type of its own name. */
-  TypeMerger(Set<TableName> tableNames) {
-    this.tableNames = tableNames;
+  TypeMerger(Map<String, SourceSchema> schemas, Set<TableName> tableNames) {
+    reservedNames = new HashSet<>(tableNames);
+    schemas.forEach((source, schema) -> {
+      sources.put(source, new SourceTypes(source, schema));
+      for (SourceSchema.Type type : schema.types()) {
+        if (type.kind() == SourceSchema.TypeKind.ENUM) {
+          enumLabels.computeIfAbsent(type.name(), _ -> new LinkedHashSet<>()).add(type.labels());
+        } else if (TypeDefinitions.findExtension(type).isPresent()) {
+          reservedNames.add(new TableName(PUBLIC_SCHEMA, type.unquotedName().name()));
+        }
+      }
+    });
   }
 
-  /** Returns a function that merges a type of the source, and returns it with logical names. */
-  UnaryOperator<ValueType> addSource(String source, SourceSchema schema) {
-    return new SourceTypes(source, schema)::translateType;
+  SourceTypes getSourceTypes(String source) {
+    return requireNonNull(sources.get(source));
   }
 
   /** Returns the types in dependency order. */
@@ -47,119 +67,203 @@ final class TypeMerger {
     return List.copyOf(collationDefinitions.values());
   }
 
-  private final class SourceTypes {
+  /** Returns the user-defined type, or the element type of an array, by its logical name. */
+  Optional<UserType> findType(String name) {
+    return Optional.ofNullable(types.get(removeSuffix(name)));
+  }
+
+  Optional<String> findSourceName(String name, String source) {
+    return findType(name)
+        .map(type -> type.sourceNames().get(source))
+        .map(found -> found + getSuffix(name));
+  }
+
+  /** Returns the logical type with every domain replaced by its base type. */
+  String getBaseType(String name) {
+    String base = domainBases.get(removeSuffix(name));
+    // An array of a domain over an array has no equivalent without the domain.
+    return base == null || (name.endsWith("[]") && base.endsWith("[]"))
+        ? name
+        : getBaseType(base + getSuffix(name));
+  }
+
+  static boolean isSubsequence(List<String> part, List<String> whole) {
+    return whole.stream().filter(Set.copyOf(part)::contains).toList().equals(part);
+  }
+
+  /** Translates the types of one source. */
+  final class SourceTypes {
     private final String source;
+    private final SourceSchema schema;
     private final Map<String, SourceSchema.Type> sourceTypes = new HashMap<>();
     private final Map<String, SourceSchema.Collation> sourceCollations = new HashMap<>();
     private final Map<String, String> logicalNames = new HashMap<>();
 
-    SourceTypes(String source, SourceSchema schema) {
+    /** The logical types that have values which their counterpart here lacks. */
+    private final Set<String> widerTypes = new HashSet<>();
+
+    private SourceTypes(String source, SourceSchema schema) {
       this.source = source;
+      this.schema = schema;
       schema.types().forEach(type -> sourceTypes.put(type.name(), type));
       schema.collations().forEach(collation -> sourceCollations.put(collation.name(), collation));
     }
 
-    ValueType translateType(ValueType type) {
-      String suffix = type.name().endsWith("[]") ? "[]" : "";
-      SourceSchema.Type userType =
-          sourceTypes.get(type.name().substring(0, type.name().length() - suffix.length()));
+    /**
+     * Returns the column whose values {@code sql} computes, in a form whose text means the same on
+     * a node. {@code money} of another currency becomes {@code numeric}, and {@code char(n)} in
+     * SQL_ASCII, which is padded to n bytes, is padded to n characters.
+     */
+    StoredPartition.Field createField(
+        String sql, ValueType type, boolean isNotNull, @Nullable String storedName) {
+      ValueType logical = translateType(type);
+      String base = getBaseType(logical.name());
+      if (!schema.hasStandardMoney() && containsMoney(type.name())) {
+        String name = removeSuffix(base).equals("money") ? "numeric" + getSuffix(base) : "text";
+        return new StoredPartition.Field(sql + "::" + name, ValueType.of(name), isNotNull, null);
+      }
+      Matcher padded = PADDED_TYPE_PATTERN.matcher(base);
+      if (schema.encoding().equals("SQL_ASCII") && padded.matches()) {
+        String paddedSql =
+            ("(%1$s::text || pg_catalog.repeat(' ', %2$s - pg_catalog.length("
+                    + "pg_catalog.convert_to(%1$s::text, 'SQL_ASCII'), 'UTF8')))::bpchar")
+                .formatted(sql, padded.group(1));
+        return new StoredPartition.Field(paddedSql, logical, isNotNull, null);
+      }
+      return new StoredPartition.Field(sql, logical, isNotNull, storedName);
+    }
+
+    private boolean containsMoney(String name) {
+      SourceSchema.Type type = sourceTypes.get(removeSuffix(name));
+      return type == null
+          ? removeSuffix(name).equals("money")
+          : type.members().stream().anyMatch(member -> containsMoney(member.type().name()));
+    }
+
+    private ValueType translateType(ValueType type) {
+      SourceSchema.Type userType = sourceTypes.get(removeSuffix(type.name()));
       SourceSchema.Collation collation = sourceCollations.get(type.collation());
       return new ValueType(
-          userType == null ? type.name() : mergeType(userType) + suffix,
+          userType == null ? type.name() : mergeType(userType) + getSuffix(type.name()),
           collation == null ? type.collation() : mergeCollation(collation));
     }
 
     private String mergeType(SourceSchema.Type type) {
-      String known = logicalNames.get(type.name());
-      if (known != null) {
-        return known;
+      String name = logicalNames.get(type.name());
+      if (name == null) {
+        name =
+            TypeDefinitions.findExtension(type)
+                .map(extension -> mergeExtensionType(type, extension))
+                .orElseGet(() -> mergeDefinedType(type));
+        logicalNames.put(type.name(), name);
       }
-      List<String> members =
-          type.members().stream().map(member -> defineMember(type.kind(), member)).toList();
-      for (int number = tableNames.contains(type.unquotedName()) ? 2 : 1; ; number++) {
+      return name;
+    }
+
+    private String mergeExtensionType(SourceSchema.Type type, String extension) {
+      String name = PUBLIC_SCHEMA + "." + type.unquotedName().name();
+      String definition = TypeDefinitions.defineExtension(extension);
+      types.putIfAbsent(
+          name, new UserType(name, definition, Map.of(), List.of(), extension, false));
+      return name;
+    }
+
+    private String mergeDefinedType(SourceSchema.Type type) {
+      List<ValueType> memberTypes =
+          type.members().stream().map(member -> translateType(member.type())).toList();
+      List<String> labels =
+          enumLabels.getOrDefault(type.name(), Set.of()).stream()
+              .filter(other ->
+                  type.kind() == SourceSchema.TypeKind.ENUM && isSubsequence(type.labels(), other))
+              .max(Comparator.comparingInt(List::size))
+              .orElse(List.of());
+      List<String> members = new ArrayList<>(labels);
+      for (int index = 0; index < memberTypes.size(); index++) {
+        members.add(
+            defineMember(type.kind(), type.members().get(index).name(), memberTypes.get(index)));
+      }
+      boolean isIdentical =
+          labels.equals(type.labels())
+              && memberTypes.stream()
+                  .noneMatch(member -> widerTypes.contains(removeSuffix(member.name())));
+      TableName location = relocateName(type.unquotedName());
+      for (int number = reservedNames.contains(location) ? 2 : 1; ; number++) {
         String name = numberName(type.name(), type.unquotedName(), number);
-        String definition = defineType(type, name, members);
+        String definition = TypeDefinitions.defineType(type, location.schema(), name, members);
         UserType merged =
-            types.computeIfAbsent(name, _ -> new UserType(name, definition, new TreeMap<>()));
-        if (merged.definition().equals(definition) && !merged.sourceNames().containsKey(source)) {
-          merged.sourceNames().put(source, type.name());
-          logicalNames.put(type.name(), name);
+            types.computeIfAbsent(
+                name,
+                _ ->
+                    new UserType(
+                        name,
+                        definition,
+                        new TreeMap<>(),
+                        labels,
+                        null,
+                        type.hasOmittedConstraint()));
+        if (merged.definition().equals(definition)
+            && merged.hasOmittedConstraint() == type.hasOmittedConstraint()
+            && !logicalNames.containsValue(name)) {
+          if (isIdentical) {
+            merged.sourceNames().put(source, type.name());
+          } else {
+            widerTypes.add(name);
+          }
+          if (type.kind() == SourceSchema.TypeKind.DOMAIN) {
+            domainBases.put(name, memberTypes.getFirst().name());
+          }
           return name;
         }
       }
     }
+  }
 
-    private String defineMember(SourceSchema.TypeKind kind, Column member) {
-      ValueType type = translateType(member.type());
-      String name =
-          kind == SourceSchema.TypeKind.COMPOSITE
-              ? SqlText.quoteIdentifier(member.name()) + " "
-              : "";
-      String keyword = kind == SourceSchema.TypeKind.RANGE ? ", COLLATION = " : " COLLATE ";
-      return name + type.name() + (type.collation() == null ? "" : keyword + type.collation());
-    }
+  private static String defineMember(SourceSchema.TypeKind kind, String name, ValueType type) {
+    String prefix =
+        kind == SourceSchema.TypeKind.COMPOSITE ? SqlText.quoteIdentifier(name) + " " : "";
+    String keyword = kind == SourceSchema.TypeKind.RANGE ? ", COLLATION = " : " COLLATE ";
+    return prefix + type.name() + (type.collation() == null ? "" : keyword + type.collation());
   }
 
   private String mergeCollation(SourceSchema.Collation collation) {
-    DatabaseLocale locale = collation.locale();
-    String options =
-        locale.icuLocale() != null
-            ? "PROVIDER = icu, LOCALE = %s, DETERMINISTIC = %s"
-                .formatted(SqlText.quoteLiteral(locale.icuLocale()), collation.isDeterministic())
-            : "LC_COLLATE = %s, LC_CTYPE = %s"
-                .formatted(
-                    SqlText.quoteLiteral(locale.collate()), SqlText.quoteLiteral(locale.ctype()));
     for (int number = 1; ; number++) {
       String name = numberName(collation.name(), collation.unquotedName(), number);
-      String definition = "CREATE COLLATION %s (%s)".formatted(name, options);
+      String definition = TypeDefinitions.defineCollation(collation, name);
       if (collationDefinitions.computeIfAbsent(name, _ -> definition).equals(definition)) {
         return name;
       }
     }
   }
 
-  /** A domain gets no constraints: its source enforces them, and an outer join would break them. */
-  private static String defineType(SourceSchema.Type type, String name, List<String> members) {
-    return switch (type.kind()) {
-      case ENUM ->
-          "CREATE TYPE %s AS ENUM (%s)"
-              .formatted(
-                  name,
-                  type.labels().stream()
-                      .map(SqlText::quoteLiteral)
-                      .collect(Collectors.joining(", ")));
-      case DOMAIN -> "CREATE DOMAIN %s AS %s".formatted(name, members.getFirst());
-      case COMPOSITE -> "CREATE TYPE %s AS (%s)".formatted(name, String.join(", ", members));
-      case RANGE ->
-          "CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s)"
-              .formatted(name, members.getFirst(), nameHelper(type, name, "multirange"));
-      // An opaque type passes its text through and has no operators, so nothing is approximated.
-      case OPAQUE ->
-          """
-          CREATE TYPE %1$s;
-          CREATE FUNCTION %2$s(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT AS 'textin';
-          CREATE FUNCTION %3$s(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'textout';
-          CREATE TYPE %1$s (INPUT = %2$s, OUTPUT = %3$s, LIKE = text, COLLATABLE = true)\
-          """
-              .formatted(name, nameHelper(type, name, "input"), nameHelper(type, name, "output"));
-    };
-  }
-
-  private static String nameHelper(SourceSchema.Type type, String logicalName, String purpose) {
-    String name = purpose + "#" + Hashing.murmur3_32_fixed().hashUnencodedChars(logicalName);
-    return SqlText.quoteTableName(new TableName(type.unquotedName().schema(), name));
+  /** In the logical schema, only built-in objects are in {@code pg_catalog}. */
+  private static TableName relocateName(TableName name) {
+    return name.schema().equals("pg_catalog") ? new TableName(PUBLIC_SCHEMA, name.name()) : name;
   }
 
   /** Returns the name as {@code format_type} prints it, which quotes only where necessary. */
   private static String numberName(String quotedName, TableName name, int number) {
+    boolean isRelocated = !relocateName(name).equals(name);
     if (number == 1) {
-      return quotedName;
+      return isRelocated
+          ? PUBLIC_SCHEMA + "." + quotedName.replaceFirst("^pg_catalog\\.", "")
+          : quotedName;
     }
     String schema =
-        quotedName.startsWith("\"") ? SqlText.quoteIdentifier(name.schema()) : name.schema();
+        !isRelocated && quotedName.startsWith("\"")
+            ? SqlText.quoteIdentifier(name.schema())
+            : relocateName(name).schema();
     int prefixLength =
         Math.min(name.name().codePointCount(0, name.name().length()), MAX_NAME_PREFIX_LENGTH);
     String prefix = name.name().substring(0, name.name().offsetByCodePoints(0, prefixLength));
     return schema + "." + SqlText.quoteIdentifier(prefix + "#" + number);
+  }
+
+  /** Returns {@code []} for an array type. */
+  static String getSuffix(String name) {
+    return name.endsWith("[]") ? "[]" : "";
+  }
+
+  static String removeSuffix(String name) {
+    return name.substring(0, name.length() - getSuffix(name).length());
   }
 }

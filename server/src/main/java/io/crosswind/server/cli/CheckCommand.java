@@ -1,35 +1,30 @@
 package io.crosswind.server.cli;
 
-import io.crosswind.server.catalog.SourceChecker;
-import io.crosswind.server.config.ClusterConfig;
-import io.crosswind.server.source.postgresql.PostgresDriver;
-import java.io.PrintWriter;
-import java.nio.charset.Charset;
+import io.crosswind.server.catalog.CheckReport;
+import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 
 @Command(
     name = "check",
-    description = "Validates the configuration file, connects to each source and reports problems.")
+    description = {
+      "Validates the configuration file, connects to each source, and loads the tables and views into this machine's PostgreSQL as a node would.",
+      "Prints errors first, and exits with 1 if there is one."
+    })
 final class CheckCommand implements Callable<Integer> {
   @Mixin private ConfigOption configOption = new ConfigOption();
 
   @Override
-  public Integer call() {
-    ClusterConfig config = configOption.loadConfig();
-    PrintWriter output = new PrintWriter(System.out, true, Charset.defaultCharset());
-    output.printf(
-        "%s: valid; nodes: %d, sources: %d, tables: %d, views: %d%n",
-        configOption.file,
-        config.nodes().size(),
-        config.sources().size(),
-        config.tables().size(),
-        config.views().size());
-    boolean isValid =
-        new SourceChecker(new PostgresDriver(System::getenv)).checkSources(config, output);
-    output.flush();
-    return isValid ? ExitCode.OK : ExitCode.SOFTWARE;
+  public Integer call() throws IOException {
+    // The report repeats whatever would be logged.
+    ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger("io.crosswind"))
+        .setLevel(ch.qos.logback.classic.Level.ERROR);
+    CheckReport report = ClusterChecker.checkCluster(configOption.loadConfig());
+    System.out.print(report.formatReport());
+    System.out.printf("%s: %s%n", configOption.file, report.isValid() ? "valid" : "has errors");
+    return report.isValid() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 }

@@ -1,11 +1,13 @@
 package io.crosswind.server.cli;
 
 import com.google.common.collect.ImmutableMap;
-import io.crosswind.server.catalog.SourceChecker;
+import io.crosswind.server.catalog.CheckReport;
+import io.crosswind.server.catalog.TableDiscovery;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.SourceUrl;
+import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +20,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,8 +33,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "init",
     description = {
-      "Writes a configuration file from source URLs, with a logical table for each table in their public schemas.",
-      "The password of source NAME is read from the environment variable NAME_PASSWORD, in upper case, if that is set."
+      "Writes a configuration file from source URLs, with a logical table for each readable table in any schema, except partitions and child tables.",
+      "The password of source NAME is read from the file NAME in --password-dir, or from the environment variable NAME_PASSWORD, in upper case, if either exists."
     })
 final class InitCommand implements Callable<Integer> {
   private static final Pattern ARGUMENT_PATTERN =
@@ -58,6 +59,13 @@ final class InitCommand implements Callable<Integer> {
           "A node; repeat for each. Turns on TLS and passwords. The default is one node, node-1, on loopback with neither.")
   private List<String> nodeArguments = List.of();
 
+  @Option(
+      names = "--password-dir",
+      paramLabel = "DIR",
+      description =
+          "The directory of password files, relative to the configuration file (default: ${DEFAULT-VALUE}).")
+  private Path passwordDirectory = Path.of("passwords");
+
   @Option(names = "--insecure", description = "Use no TLS and no passwords, even beyond loopback.")
   private boolean isInsecure;
 
@@ -77,7 +85,7 @@ final class InitCommand implements Callable<Integer> {
     }
     Map<String, Object> document = new LinkedHashMap<>();
     document.put("nodes", describeNodes());
-    document.put("sources", sourceArguments.stream().map(InitCommand::describeSource).toList());
+    document.put("sources", sourceArguments.stream().map(this::describeSource).toList());
     boolean isSecured = !isInsecure && !nodeArguments.isEmpty();
     if (isInsecure) {
       document.put("security", Map.of("mode", "insecure"));
@@ -87,10 +95,12 @@ final class InitCommand implements Callable<Integer> {
           ImmutableMap.of("certificate_dir", "certificates", "users_file", "users.yaml"));
     }
     ClusterConfig config;
+    TableDiscovery.Proposal proposal;
     Files.writeString(configFile, formatYaml(document), StandardOpenOption.CREATE_NEW);
     try {
       config = ConfigLoader.loadConfig(configFile);
-      document.put("tables", describeTables(config));
+      proposal = TableDiscovery.proposeTables(new PostgresDriver(System::getenv), config);
+      document.put("tables", proposal.tables().stream().map(InitCommand::describeTable).toList());
       Files.writeString(configFile, formatYaml(document));
     } catch (RuntimeException failure) {
       Files.delete(configFile);
@@ -98,8 +108,9 @@ final class InitCommand implements Callable<Integer> {
     }
 
     System.out.printf(
-        "Wrote %s. Tables of the same name in several sources became the partitions of one table.%nNext:%n",
-        configFile);
+        "Wrote %s. Tables of the same name in several sources became one table.%n", configFile);
+    proposal.notes().forEach(note -> System.out.println(CheckReport.removeControlCharacters(note)));
+    System.out.println("Next:");
     if (isSecured) {
       System.out.printf(
           "  crosswind create-certificates --config %s%n  crosswind add-user --help%n", configFile);
@@ -135,7 +146,7 @@ final class InitCommand implements Callable<Integer> {
     return nodes;
   }
 
-  private static Map<String, Object> describeSource(String text) {
+  private Map<String, Object> describeSource(String text) {
     Argument source = parseArgument(text);
     String name;
     try {
@@ -148,30 +159,48 @@ final class InitCommand implements Callable<Integer> {
         new LinkedHashMap<>(
             ImmutableMap.of("name", name, "region", source.region(), "url", source.value()));
     String passwordVariable = name.toUpperCase(Locale.ROOT).replaceAll("\\W", "_") + "_PASSWORD";
-    if (System.getenv(passwordVariable) != null) {
+    Path passwordFile = passwordDirectory.resolve(name);
+    if (Files.isRegularFile(configFile.toAbsolutePath().resolveSibling(passwordFile))) {
+      entry.put("password_file", passwordFile.toString());
+    } else if (System.getenv(passwordVariable) != null) {
       entry.put("password_env", passwordVariable);
     }
     return entry;
   }
 
-  private static List<Map<String, Object>> describeTables(ClusterConfig config) {
-    Map<String, List<String>> sourcesByTable = new TreeMap<>();
-    new SourceChecker(new PostgresDriver(System::getenv))
-        .listTables(config)
-        .forEach((source, tables) ->
-            tables.forEach(table ->
-                sourcesByTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(source)));
-    List<Map<String, Object>> tables = new ArrayList<>();
-    sourcesByTable.forEach((table, sources) ->
-        tables.add(
-            sources.size() == 1
-                ? ImmutableMap.of("name", table, "source", sources.getFirst())
-                : ImmutableMap.of(
-                    "name",
-                    table,
-                    "partitions",
-                    sources.stream().map(source -> Map.of("source", source)).toList())));
-    return tables;
+  private static Map<String, Object> describeTable(TableConfig table) {
+    Map<String, Object> entry = new LinkedHashMap<>(Map.of("name", table.name()));
+    List<Map<String, Object>> partitions =
+        table.partitions().stream().map(partition -> describePartition(table, partition)).toList();
+    if (table.partitionColumn() != null) {
+      entry.put("partition_column", table.partitionColumn());
+    }
+    if (!table.optionalColumns().isEmpty()) {
+      entry.put("optional_columns", table.optionalColumns());
+    }
+    entry.putAll(
+        partitions.size() == 1
+            ? partitions.getFirst()
+            : Map.of(table.isCopied() ? "copies" : "partitions", partitions));
+    return entry;
+  }
+
+  private static Map<String, Object> describePartition(
+      TableConfig table, TableConfig.Partition partition) {
+    Map<String, Object> entry = new LinkedHashMap<>(Map.of("source", partition.source()));
+    if (partition.schema() != null) {
+      entry.put("schema", partition.schema());
+    }
+    if (!partition.table().equals(table.name())) {
+      entry.put("table", partition.table());
+    }
+    if (!partition.values().isEmpty()) {
+      entry.put("values", partition.values());
+    }
+    if (!partition.columns().isEmpty()) {
+      entry.put("columns", partition.columns());
+    }
+    return entry;
   }
 
   private static Argument parseArgument(String text) {

@@ -27,7 +27,6 @@ public record ClusterConfig(
     return sources.stream().filter(source -> source.name().equals(name)).findFirst();
   }
 
-  /** Returns every primary and replica. */
   public Set<String> listPartitionValues() {
     return tables.stream()
         .flatMap(table -> table.partitions().stream())
@@ -35,6 +34,7 @@ public record ClusterConfig(
         .collect(Collectors.toUnmodifiableSet());
   }
 
+  /** Returns every primary and replica. */
   public List<ServerConfig> listServers() {
     return sources.stream().flatMap(source -> source.servers().stream()).toList();
   }

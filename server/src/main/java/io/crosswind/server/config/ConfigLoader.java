@@ -2,7 +2,6 @@ package io.crosswind.server.config;
 
 import com.google.common.base.Enums;
 import com.google.common.net.InetAddresses;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class ConfigLoader {
   private static final int DEFAULT_VOTER_COUNT = 3;
   private static final int DEFAULT_MAX_CONNECTIONS = 20;
-  private static final int MAX_IDENTIFIER_BYTE_COUNT = 63;
   private static final long MAX_DURATION = Integer.MAX_VALUE;
   private static final Pattern LABEL_PATTERN = Pattern.compile("\\w[\\w.-]{0,62}");
   private static final Pattern RESERVED_SCHEMA_PATTERN =
@@ -94,7 +92,8 @@ public final class ConfigLoader {
   }
 
   private SourceConfig parseSource(YamlValue source) {
-    source.checkKeys("name", "region", "url", "password_env", "max_connections", "replicas");
+    source.checkKeys(
+        "name", "region", "url", "password_env", "password_file", "max_connections", "replicas");
     ServerConfig primary = parseServer(source, null);
     if (RESERVED_SCHEMA_PATTERN.matcher(primary.name()).matches()) {
       throw source
@@ -104,7 +103,8 @@ public final class ConfigLoader {
     sourceNames.add(primary.name());
     List<ServerConfig> servers = new ArrayList<>(List.of(primary));
     for (YamlValue replica : source.listItems("replicas")) {
-      replica.checkKeys("name", "region", "url", "password_env", "max_connections");
+      replica.checkKeys(
+          "name", "region", "url", "password_env", "password_file", "max_connections");
       servers.add(parseServer(replica, primary));
     }
     return new SourceConfig(primary.name(), List.copyOf(servers));
@@ -113,16 +113,23 @@ public final class ConfigLoader {
   private ServerConfig parseServer(YamlValue server, @Nullable ServerConfig primary) {
     String name =
         addUnique(serverNames, server.getValue("name"), parseLabel(server.getValue("name")));
+    Optional<YamlValue> variable = server.findValue("password_env");
+    Optional<YamlValue> file = server.findValue("password_file");
+    if (variable.isPresent() && file.isPresent()) {
+      throw file.get()
+          .createError("expected at most one of the keys password_env and password_file");
+    }
+    ServerConfig inherited = variable.isPresent() || file.isPresent() ? null : primary;
     return new ServerConfig(
         name,
         primary == null ? name : primary.name(),
         server.getValue("region").asString(),
         primary != null,
         server.getValue("url").parseWith(SourceUrl::parseUrl),
-        server
-            .findValue("password_env")
-            .map(YamlValue::asString)
-            .orElse(primary == null ? null : primary.passwordEnv()),
+        inherited != null
+            ? inherited.passwordEnv()
+            : variable.map(YamlValue::asString).orElse(null),
+        inherited != null ? inherited.passwordFile() : file.map(YamlValue::asPath).orElse(null),
         server
             .findValue("max_connections")
             .map(value -> value.asInt(2, 10_000))
@@ -130,29 +137,7 @@ public final class ConfigLoader {
   }
 
   private TableConfig parseTable(YamlValue table) {
-    table.checkKeys("name", "source", "partition_column", "partitions");
-    Optional<YamlValue> source = table.findValue("source");
-    if (source.isPresent() == !table.listItems("partitions").isEmpty()) {
-      throw table.createError("expected exactly one of the keys source and partitions");
-    }
-    String column = table.findValue("partition_column").map(YamlValue::asString).orElse(null);
-    Set<String> usedSources = new HashSet<>();
-    List<TableConfig.Partition> partitions = new ArrayList<>();
-    source.ifPresent(
-        value -> partitions.add(new TableConfig.Partition(parseSourceReference(value), List.of())));
-    for (YamlValue partition : table.listItems("partitions")) {
-      partition.checkKeys("source", "values");
-      List<String> values = partition.listItems("values").stream().map(YamlValue::asText).toList();
-      if (column == null && !values.isEmpty()) {
-        throw partition.getValue("values").createError("values require the key partition_column");
-      }
-      YamlValue reference = partition.getValue("source");
-      partitions.add(
-          new TableConfig.Partition(
-              addUnique(usedSources, reference, parseSourceReference(reference)), values));
-    }
-    return new TableConfig(
-        parseRelationName(table.getValue("name")), column, List.copyOf(partitions));
+    return new TableParser(sourceNames).parseTable(table, this::parseRelationName);
   }
 
   private ViewConfig parseView(YamlValue view) {
@@ -268,20 +253,8 @@ public final class ConfigLoader {
         || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
   }
 
-  private String parseSourceReference(YamlValue value) {
-    if (!sourceNames.contains(value.asString())) {
-      throw value.createError("\"%s\" is not listed under sources".formatted(value.asString()));
-    }
-    return value.asString();
-  }
-
   private String parseRelationName(YamlValue value) {
-    String name = value.asString();
-    if (name.getBytes(StandardCharsets.UTF_8).length > MAX_IDENTIFIER_BYTE_COUNT) {
-      throw value.createError(
-          "a name must be at most %d bytes long".formatted(MAX_IDENTIFIER_BYTE_COUNT));
-    }
-    return addUnique(relationNames, value, name);
+    return addUnique(relationNames, value, TableParser.parseIdentifier(value));
   }
 
   /** Labels become file names and schema names. */
@@ -294,7 +267,7 @@ public final class ConfigLoader {
     return value.asString();
   }
 
-  private static String addUnique(Set<String> usedNames, YamlValue location, String name) {
+  static String addUnique(Set<String> usedNames, YamlValue location, String name) {
     if (!usedNames.add(name)) {
       throw location.createError("\"%s\" is used twice".formatted(name));
     }

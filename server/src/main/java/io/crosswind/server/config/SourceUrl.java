@@ -40,7 +40,7 @@ public record SourceUrl(
     }
     if (matcher.group("user").contains(":")) {
       throw new IllegalArgumentException(
-          "the URL must not contain a password; name an environment variable in password_env");
+          "the URL must not contain a password; use password_file or password_env");
     }
     int port =
         matcher.group("port") == null ? DEFAULT_PORT : Integer.parseInt(matcher.group("port"));

@@ -7,8 +7,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -77,15 +79,9 @@ public final class YamlValue {
 
   /** Checks that this is a mapping with no repeated key and none but {@code allowedKeys}. */
   public void checkKeys(String... allowedKeys) {
-    Set<String> seenKeys = new HashSet<>();
-    for (NodeTuple entry : listEntries()) {
-      String name = new YamlValue(file, keyPath, entry.getKeyNode()).asString();
-      YamlValue key = createChild(name, entry.getKeyNode());
-      if (!List.of(allowedKeys).contains(name)) {
+    for (YamlValue key : asMap().keySet()) {
+      if (!List.of(allowedKeys).contains(key.asString())) {
         throw key.createError("unknown key; expected one of " + String.join(", ", allowedKeys));
-      }
-      if (!seenKeys.add(name)) {
-        throw key.createError("duplicate key");
       }
     }
   }
@@ -117,6 +113,26 @@ public final class YamlValue {
   /** Returns the items of the list under {@code key}; an absent list is empty. */
   public List<YamlValue> listItems(String key) {
     return findValue(key).map(YamlValue::asList).orElse(List.of());
+  }
+
+  /** Returns the entries of a mapping with any keys, in order. */
+  public Map<YamlValue, YamlValue> asMap() {
+    Map<YamlValue, YamlValue> entries = new LinkedHashMap<>();
+    Set<String> seenKeys = new HashSet<>();
+    for (NodeTuple entry : listEntries()) {
+      String name = new YamlValue(file, keyPath, entry.getKeyNode()).asString();
+      YamlValue key = createChild(name, entry.getKeyNode());
+      if (!seenKeys.add(name)) {
+        throw key.createError("duplicate key");
+      }
+      entries.put(key, createChild(name, entry.getValueNode()));
+    }
+    return entries;
+  }
+
+  /** Returns whether this is the word NULL in any letter case, rather than an omitted value. */
+  public boolean isNullWord() {
+    return node instanceof ScalarNode scalar && scalar.getValue().equalsIgnoreCase("null");
   }
 
   public List<YamlValue> asList() {

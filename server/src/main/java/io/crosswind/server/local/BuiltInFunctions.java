@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /** The properties of PostgreSQL's functions, and which of them analysts may call. */
@@ -29,7 +30,7 @@ final class BuiltInFunctions {
   private static final Pattern REFUSED_STABLE_NAMES =
       Pattern.compile("(table|schema|database)_to_xml\\w*|pg_prepared_statement|pg_cursor");
 
-  private final Map<String, FunctionProperties> propertiesByName = new HashMap<>();
+  private final Map<String, FunctionProperties> propertiesByName = new ConcurrentHashMap<>();
   private final Map<Long, String> refusedNamesByOid = new HashMap<>();
 
   /** Reads the functions, and revokes the refused ones in case a call escapes analysis. */
@@ -37,18 +38,9 @@ final class BuiltInFunctions {
     String sql = "SELECT oid, proname, provolatile, prokind, proretset FROM pg_proc";
     for (CommandResult.Row row : server.executeAsOwner(sql).getRows()) {
       String name = row.getString(1);
-      Volatility volatility =
-          switch (row.getString(2)) {
-            case "i" -> Volatility.IMMUTABLE;
-            case "s" -> Volatility.STABLE;
-            default -> Volatility.VOLATILE;
-          };
-      String kind = row.getString(3);
-      propertiesByName.merge(
-          name,
-          new FunctionProperties(volatility, kind.equals("a"), kind.equals("w"), row.getBoolean(4)),
-          BuiltInFunctions::mergeProperties);
-      if (volatility == Volatility.VOLATILE
+      FunctionProperties properties = parseProperties(row);
+      propertiesByName.merge(name, properties, BuiltInFunctions::mergeProperties);
+      if (properties.volatility() == Volatility.VOLATILE
           ? !HARMLESS_VOLATILE_NAMES.matcher(name).matches()
           : REFUSED_STABLE_NAMES.matcher(name).matches()) {
         refusedNamesByOid.put(row.getLong(0), name);
@@ -60,6 +52,16 @@ final class BuiltInFunctions {
             + " WHERE oid = ANY ($1::oid[]) AND proname <> 'set_config'",
         ArrayLiterals.encodeStrings(
             refusedNamesByOid.keySet().stream().map(Object::toString).toList()));
+  }
+
+  /** Adds the functions of the installed extensions, as {@code public.NAME}. */
+  void readExtensionFunctions(LocalServer server) {
+    String sql =
+        "SELECT oid, 'public.' || proname, provolatile, prokind, proretset FROM pg_proc WHERE oid >= 16384";
+    for (CommandResult.Row row : server.executeAsOwner(sql).getRows()) {
+      propertiesByName.merge(
+          row.getString(1), parseProperties(row), BuiltInFunctions::mergeProperties);
+    }
   }
 
   Optional<FunctionProperties> findProperties(String name) {
@@ -75,6 +77,18 @@ final class BuiltInFunctions {
                   + " tables that the query does not name")
               .formatted(name));
     }
+  }
+
+  private static FunctionProperties parseProperties(CommandResult.Row row) {
+    Volatility volatility =
+        switch (row.getString(2)) {
+          case "i" -> Volatility.IMMUTABLE;
+          case "s" -> Volatility.STABLE;
+          default -> Volatility.VOLATILE;
+        };
+    String kind = row.getString(3);
+    return new FunctionProperties(
+        volatility, kind.equals("a"), kind.equals("w"), row.getBoolean(4));
   }
 
   private static FunctionProperties mergeProperties(

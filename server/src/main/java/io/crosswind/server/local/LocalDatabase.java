@@ -11,6 +11,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SemanticResolver;
 import io.crosswind.planner.schema.SemanticResolver.FunctionProperties;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ByteBudget;
@@ -77,6 +78,7 @@ public final class LocalDatabase implements AutoCloseable {
   /** One server process, and everything that depends on its OIDs. */
   private static final class Instance {
     final LocalServer server;
+    final SourceProfile profile;
     final BuiltInFunctions functions;
     final TypeNames typeNames = new TypeNames();
     final QueryAnalyzer analyzer;
@@ -88,18 +90,23 @@ public final class LocalDatabase implements AutoCloseable {
 
     Instance(LocalServer server, Catalog catalog, Map<String, String> views, String timeZone) {
       this.server = server;
+      profile = LocalProfiles.readProfile(server);
       functions = new BuiltInFunctions(server);
       analyzer = new QueryAnalyzer(server, functions, typeNames);
       installer = new SchemaInstaller(server, analyzer, SessionSettings.createDefault(timeZone));
       readerRoles = new ReaderRoles(server);
-      schema = installer.installSchema(catalog, views);
+      schema = installer.installSchema(LocalProfiles.applyProfile(catalog, profile), views);
+      installer.updateRowCounts(catalog);
+      functions.readExtensionFunctions(server);
       resolver = new LocalResolver(server, functions, typeNames);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
 
     void changeSchema(Catalog catalog, Map<String, String> views) {
       readerRoles.clearRoles();
-      schema = installer.installSchema(catalog, views);
+      schema = installer.installSchema(LocalProfiles.applyProfile(catalog, profile), views);
+      installer.updateRowCounts(catalog);
+      functions.readExtensionFunctions(server);
       resolver = new LocalResolver(server, functions, typeNames);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
@@ -134,7 +141,9 @@ public final class LocalDatabase implements AutoCloseable {
             return restartServer(catalog);
           }
           if (hasSameViews && current.schema.catalog().schemaVersion() == catalog.schemaVersion()) {
-            current.schema = current.schema.withCatalog(catalog);
+            current.schema =
+                current.schema.withCatalog(LocalProfiles.applyProfile(catalog, current.profile));
+            current.installer.updateRowCounts(catalog);
             return current;
           }
           try {
@@ -172,8 +181,13 @@ public final class LocalDatabase implements AutoCloseable {
   public AnalyzedQuery analyzeQuery(
       String sql, List<Integer> parameterTypeOids, SessionSettings settings, String user) {
     AnalyzedQuery query =
-        readSchema(current ->
-            current.analyses.analyzeQuery(sql, parameterTypeOids, settings, current.schema));
+        readSchema(current -> {
+          try {
+            return current.analyses.analyzeQuery(sql, parameterTypeOids, settings, current.schema);
+          } catch (UnavailableRelationException failure) {
+            throw failure.toQueryException(grants.apply(user));
+          }
+        });
     return new AnalyzedQuery(
         sql,
         CanonicalText.substituteUser(query.canonicalSql(), user),
@@ -183,6 +197,16 @@ public final class LocalDatabase implements AutoCloseable {
         query.tables(),
         query.relations(),
         query.catalog());
+  }
+
+  /** Returns the installed catalog, with this server's profile. */
+  public Catalog getCatalog() {
+    return getInstance().schema.catalog();
+  }
+
+  /** Returns why each table or view of the installed catalog that is missing here is missing. */
+  public List<QueryError> listMissingRelations() {
+    return List.copyOf(getInstance().schema.missingRelations().values());
   }
 
   public SemanticResolver getResolver() {

@@ -5,6 +5,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.ConnectionOptions;
 import io.crosswind.server.postgres.Endpoint;
@@ -25,6 +26,12 @@ final class LocalServer implements AutoCloseable {
   /** Analyzes queries and runs stages. It has no privilege on the empty logical tables. */
   private static final String WORKER_LOGIN = "crosswind_worker";
 
+  /**
+   * The path under which canonical SQL is parsed. IS DISTINCT FROM, NULLIF and CASE cannot name the
+   * schema of their operator, which for an extension's type is {@code public}.
+   */
+  static final String CANONICAL_SEARCH_PATH = "pg_catalog, public";
+
   private static final String DATABASE = "crosswind";
   private static final Duration CRASH_EXIT_TIMEOUT = Duration.ofSeconds(1);
   private static final int READER_SLOT_COUNT = 32;
@@ -36,6 +43,7 @@ final class LocalServer implements AutoCloseable {
   private final BackendMemoryMonitor memoryMonitor =
       new BackendMemoryMonitor(BackendMemoryMonitor.computeDefaultBudget());
   private final PostgresProcess process;
+  private int majorVersion;
   final DatabaseLocale locale;
   final ConnectionPool ownerPool;
   final ConnectionPool analysisPool;
@@ -59,7 +67,11 @@ final class LocalServer implements AutoCloseable {
             Map.of("statement_timeout", "10s", "check_function_bodies", "off"));
     // Loading an input is linear, and so is a hash join; a nested loop that was chosen for a
     // misestimated input is quadratic. See journal/local-stage-execution.md.
-    stagePool = createPool(WORKER_LOGIN, options.slotCount(), Map.of("enable_nestloop", "off"));
+    stagePool =
+        createPool(
+            WORKER_LOGIN,
+            options.slotCount(),
+            Map.of("enable_nestloop", "off", "search_path", CANONICAL_SEARCH_PATH));
     readerPool = createPool(READER_LOGIN, READER_SLOT_COUNT, Map.of());
     probePool = createPool(READER_LOGIN, 1, Map.of());
     try {
@@ -72,6 +84,16 @@ final class LocalServer implements AutoCloseable {
 
   ProcessHandle getHandle() {
     return process.getHandle();
+  }
+
+  int getMajorVersion() {
+    return majorVersion;
+  }
+
+  /** A version that lacks the built-in locale uses C.UTF-8, which sorts alike. */
+  boolean hasExactLocale() {
+    return locale.builtinLocale() == null
+        || majorVersion >= (locale.builtinLocale().equals("C.UTF-8") ? 17 : 18);
   }
 
   boolean isAlive() {
@@ -103,6 +125,16 @@ final class LocalServer implements AutoCloseable {
   CommandResult executeAsOwner(String sql, String... parameters) {
     return ownerPool.useConnection(
         new CancellationToken(), connection -> connection.execute(sql, parameters));
+  }
+
+  /** Runs one statement of canonical SQL as the owner of the logical schema. */
+  void executeCanonicalAsOwner(String sql) {
+    List<Command> commands =
+        List.of(
+            LocalSettings.createCommand(Map.of("search_path", CANONICAL_SEARCH_PATH)),
+            Command.of(sql));
+    ownerPool.useConnection(
+        new CancellationToken(), connection -> connection.executePipeline(commands));
   }
 
   /** Runs statements as the owner of the logical schema, in one transaction. */
@@ -160,18 +192,21 @@ final class LocalServer implements AutoCloseable {
   }
 
   private void createDatabase() {
-    String icuLocale = locale.icuLocale();
     try (var connection =
         PostgresConnection.open(createOptions("postgres", PostgresProcess.SUPERUSER, Map.of()))) {
+      majorVersion =
+          (int)
+              connection
+                  .execute("SELECT current_setting('server_version_num')::int / 10000")
+                  .getFirstRow()
+                  .getLong(0);
       connection.executeScript(
           "CREATE DATABASE %s TEMPLATE template0 STRATEGY file_copy LC_COLLATE %s LC_CTYPE %s %s"
               .formatted(
                   DATABASE,
                   SqlText.quoteLiteral(locale.collate()),
                   SqlText.quoteLiteral(locale.ctype()),
-                  icuLocale == null
-                      ? ""
-                      : "LOCALE_PROVIDER icu ICU_LOCALE " + SqlText.quoteLiteral(icuLocale)));
+                  formatProvider()));
     } catch (QueryException failure) {
       throw new QueryException(
           failure
@@ -191,6 +226,20 @@ final class LocalServer implements AutoCloseable {
         CREATE SCHEMA %4$s AUTHORIZATION %1$s\
         """
             .formatted(WORKER_LOGIN, READER_LOGIN, DATABASE, WORK_SCHEMA));
+  }
+
+  private String formatProvider() {
+    if (locale.builtinLocale() != null && hasExactLocale()) {
+      return "LOCALE_PROVIDER builtin BUILTIN_LOCALE "
+          + SqlText.quoteLiteral(locale.builtinLocale());
+    }
+    return locale.icuLocale() == null
+        ? ""
+        : "LOCALE_PROVIDER icu ICU_LOCALE "
+            + SqlText.quoteLiteral(locale.icuLocale())
+            + (locale.icuRules() == null
+                ? ""
+                : " ICU_RULES " + SqlText.quoteLiteral(locale.icuRules()));
   }
 
   private ConnectionPool createPool(String login, int slotCount, Map<String, String> parameters) {

@@ -2,6 +2,7 @@ package io.crosswind.server.local;
 
 import com.google.common.collect.ImmutableSet;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -24,11 +25,12 @@ record LogicalSchema(
     Catalog catalog,
     Map<Long, TableName> relationNames,
     Map<TableName, AnalyzedQuery> views,
-    Map<TableName, QueryError> missingRelations) {
+    Map<TableName, QueryError> missingRelations,
+    InexactConstructs inexactConstructs) {
   static final String DEFAULT_SCHEMA = "public";
 
   LogicalSchema withCatalog(Catalog newCatalog) {
-    return new LogicalSchema(newCatalog, relationNames, views, missingRelations);
+    return new LogicalSchema(newCatalog, relationNames, views, missingRelations, inexactConstructs);
   }
 
   /** Returns the tables and views among {@code relationOids}, without the system's relations. */
@@ -59,13 +61,14 @@ record LogicalSchema(
   }
 
   /** Replaces "relation does not exist" with the cause if the relation is only unavailable. */
-  QueryError explainMissingRelation(QueryError error) {
+  RuntimeException explainMissingRelation(QueryError error) {
     return Stream.of(catalog.unavailableTables(), missingRelations)
         .flatMap(causes -> causes.entrySet().stream())
         .filter(cause -> isNamedInMessage(cause.getKey(), error.message()))
-        .map(cause -> cause.getValue().withKind(QueryError.Kind.PERMANENT))
+        .<RuntimeException>map(
+            cause -> new UnavailableRelationException(cause.getKey(), cause.getValue()))
         .findFirst()
-        .orElse(error);
+        .orElseGet(() -> new QueryException(error));
   }
 
   private static boolean isNamedInMessage(TableName table, String message) {

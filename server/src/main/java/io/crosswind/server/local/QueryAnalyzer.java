@@ -63,12 +63,13 @@ final class QueryAnalyzer {
     QueryTree tree = analyzeSelect(connection, sql, parameterTypes, settings);
     List<NamedRelation> relations =
         schema.findTables(tree.listValues("relid")).stream().map(schema::describeRelation).toList();
+    schema.inexactConstructs().checkTree(tree);
     Map<String, String> viewSelects = schema.findViewSelects(tree.listValues("relid"));
     if (!viewSelects.isEmpty()) {
       String expandedSql = CanonicalText.expandViews(tree.canonicalSql(), viewSelects);
       checkLength("query with its views expanded", expandedSql, MAX_CANONICAL_LENGTH);
 
-      settings.put("search_path", "pg_catalog");
+      settings.put("search_path", LocalServer.CANONICAL_SEARCH_PATH);
       // Deparsed text can have another meaning when it is analyzed, so the planner gets the first.
       tree =
           new QueryTree(
@@ -123,7 +124,7 @@ final class QueryAnalyzer {
     } catch (QueryException failure) {
       QueryError error = failure.getError();
       if (error.sqlState().equals(SqlState.UNDEFINED_TABLE)) {
-        throw new QueryException(schema.explainMissingRelation(error));
+        throw schema.explainMissingRelation(error);
       }
       throw failure;
     }

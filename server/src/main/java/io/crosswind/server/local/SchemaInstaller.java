@@ -2,7 +2,6 @@ package io.crosswind.server.local;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Preconditions;
 import com.google.common.base.Utf8;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -12,20 +11,19 @@ import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.AnalyzedQuery;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,47 +33,47 @@ import org.slf4j.LoggerFactory;
  */
 final class SchemaInstaller {
   private static final Logger logger = LoggerFactory.getLogger(SchemaInstaller.class);
-  private static final Pattern QUALIFIED_NAME =
-      Pattern.compile("(%1$s)\\.%1$s".formatted(CanonicalText.IDENTIFIER));
 
   private final LocalServer server;
   private final QueryAnalyzer analyzer;
   private final SessionSettings viewSettings;
 
-  /** The DROP statement of each existing collation and type, by its CREATE statement. */
-  private final Map<String, String> installedTypes = new HashMap<>();
-
+  private final TypeInstaller types;
   private final Map<TableName, String> installedTables = new HashMap<>();
+  private final Map<TableName, Long> rowCounts = new HashMap<>();
 
   /** In the order of creation. */
   private final SequencedMap<TableName, AnalyzedQuery> installedViews = new LinkedHashMap<>();
 
   SchemaInstaller(LocalServer server, QueryAnalyzer analyzer, SessionSettings viewSettings) {
     this.server = server;
+    types = new TypeInstaller(server);
     this.analyzer = analyzer;
     this.viewSettings = viewSettings;
   }
 
   LogicalSchema installSchema(Catalog catalog, Map<String, String> viewDefinitions) {
-    Set<String> typeDefinitions = new LinkedHashSet<>(catalog.collationDefinitions());
-    catalog.userTypes().forEach(type -> typeDefinitions.add(type.definition()));
     Map<TableName, String> tableDefinitions = new LinkedHashMap<>();
     catalog.tables().forEach((name, table) -> tableDefinitions.put(name, defineTable(table)));
-    boolean hasSameTables =
-        installedTables.equals(tableDefinitions) && installedTypes.keySet().equals(typeDefinitions);
+    Set<String> obsoleteTypes = types.listObsoleteNames(catalog);
+    // A view's constants may name an enum's labels.
+    boolean hasSameTables = installedTables.equals(tableDefinitions) && types.isCurrent(catalog);
     dropViewsAfter(hasSameTables ? countUnchangedViews(viewDefinitions) : 0);
-    dropChangedObjects(typeDefinitions, tableDefinitions);
-
-    Map<TableName, QueryError> missingRelations = new HashMap<>();
-    typeDefinitions.stream()
-        .filter(definition -> !installedTypes.containsKey(definition))
-        .forEach(this::createType);
+    dropChangedTables(obsoleteTypes, tableDefinitions);
+    types.installTypes(catalog);
+    Map<TableName, QueryError> missingRelations = new LinkedHashMap<>();
     tableDefinitions.forEach((name, definition) -> {
       if (!installedTables.containsKey(name)) {
         tryCreateRelation(name, () -> createTable(name, definition), missingRelations);
       }
     });
-    var schema = new LogicalSchema(catalog, new HashMap<>(), new HashMap<>(), missingRelations);
+    var schema =
+        new LogicalSchema(
+            catalog,
+            new HashMap<>(),
+            new HashMap<>(),
+            missingRelations,
+            InexactConstructs.read(server, catalog));
     readRelationNames(schema);
     viewDefinitions.forEach((viewName, sql) -> {
       var name = new TableName(LogicalSchema.DEFAULT_SCHEMA, viewName);
@@ -105,45 +103,61 @@ final class SchemaInstaller {
     }
   }
 
-  private void dropChangedObjects(
-      Set<String> typeDefinitions, Map<TableName, String> tableDefinitions) {
-    // Anything may depend on a type that changed, so everything is created again.
-    boolean hasChangedType = !typeDefinitions.containsAll(installedTypes.keySet());
-    for (TableName table : List.copyOf(installedTables.keySet())) {
-      if (hasChangedType
-          || !Objects.equals(installedTables.get(table), tableDefinitions.get(table))) {
-        server.executeAsOwner("DROP TABLE " + SqlText.quoteTableName(table));
-        installedTables.remove(table);
-      }
-    }
-    if (hasChangedType) {
-      installedTypes.values().forEach(server::executeScriptAsOwner);
-      installedTypes.clear();
+  /** Shows the sources' row counts as {@code reltuples}, which browsing tools read. */
+  void updateRowCounts(Catalog catalog) {
+    Map<String, Long> changed = new HashMap<>();
+    catalog
+        .tables()
+        .forEach((name, table) -> {
+          Long rowCount =
+              Math.round(
+                  table.partitions().stream().mapToDouble(part -> part.table().rowCount()).sum());
+          if (installedTables.containsKey(name)
+              && !rowCount.equals(rowCounts.put(name, rowCount))) {
+            changed.put(SqlText.quoteTableName(name), rowCount);
+          }
+        });
+    if (!changed.isEmpty()) {
+      server.executeAsOwner(
+          "UPDATE pg_class SET reltuples = row_count FROM unnest($1::regclass[], $2::real[]) AS counts (id, row_count) WHERE oid = id",
+          ArrayLiterals.encodeStrings(changed.keySet()),
+          ArrayLiterals.encodeStrings(changed.values().stream().map(Object::toString).toList()));
     }
   }
 
-  private void createType(String definition) {
-    Matcher name = QUALIFIED_NAME.matcher(definition);
-    Preconditions.checkArgument(name.find(), "no qualified name in %s", definition);
-    try {
-      server.executeScriptAsOwner(defineSchema(name.group(1)) + definition);
-      String kind = definition.startsWith("CREATE COLLATION") ? "COLLATION" : "TYPE";
-      installedTypes.put(definition, "DROP %s IF EXISTS %s CASCADE".formatted(kind, name.group()));
-    } catch (QueryException failure) {
-      logger.warn("cannot create {}: {}", name.group(), failure.getMessage());
+  private void dropChangedTables(
+      Set<String> obsoleteTypes, Map<TableName, String> tableDefinitions) {
+    for (TableName table : List.copyOf(installedTables.keySet())) {
+      String definition = tableDefinitions.get(table);
+      if (definition == null
+          || !definition.equals(installedTables.get(table))
+          || TypeInstaller.mentionsAny(definition, obsoleteTypes)) {
+        server.executeAsOwner("DROP TABLE " + SqlText.quoteTableName(table));
+        installedTables.remove(table);
+        rowCounts.remove(table);
+      }
     }
   }
 
   private void createTable(TableName name, String definition) {
-    server.executeScriptAsOwner(defineSchema(SqlText.quoteIdentifier(name.schema())) + definition);
+    Optional<QueryError> typeFailure = types.findFailure(definition);
+    if (typeFailure.isPresent()) {
+      throw new QueryException(typeFailure.get());
+    }
+    server.executeScriptAsOwner(
+        TypeInstaller.defineSchema(SqlText.quoteIdentifier(name.schema())) + definition);
     installedTables.put(name, definition);
   }
 
   private void createView(TableName name, String sql, LogicalSchema schema) {
     AnalyzedQuery query = installedViews.get(name);
     if (query == null) {
-      query = analyzer.analyzeQuery(sql, List.of(), viewSettings, schema);
-      server.executeAsOwner(
+      try {
+        query = analyzer.analyzeQuery(sql, List.of(), viewSettings, schema);
+      } catch (UnavailableRelationException failure) {
+        throw failure.toQueryException(_ -> true);
+      }
+      server.executeCanonicalAsOwner(
           "CREATE VIEW " + SqlText.quoteTableName(name) + " AS " + query.canonicalSql());
       installedViews.put(name, query);
     }
@@ -185,11 +199,6 @@ final class SchemaInstaller {
     }
   }
 
-  private static String defineSchema(String quotedName) {
-    return "CREATE SCHEMA IF NOT EXISTS %1$s; GRANT USAGE ON SCHEMA %1$s TO PUBLIC;"
-        .formatted(quotedName);
-  }
-
   private static String defineTable(LogicalTable table) {
     var elements =
         new StringJoiner(", ", "CREATE TABLE " + SqlText.quoteTableName(table.name()) + " (", ")");
@@ -209,6 +218,25 @@ final class SchemaInstaller {
               .map(SqlText::quoteIdentifier)
               .collect(joining(", ", "PRIMARY KEY (", ")")));
     }
-    return elements.toString();
+    return elements + formatComments(table);
+  }
+
+  /** The first partition that has a comment supplies it. */
+  private static String formatComments(LogicalTable table) {
+    Map<String, String> comments = new TreeMap<>();
+    table
+        .partitions()
+        .forEach(partition -> partition.table().comments().forEach(comments::putIfAbsent));
+    String name = SqlText.quoteTableName(table.name());
+    var script = new StringBuilder();
+    comments.forEach((column, text) ->
+        script.append(
+            "; COMMENT ON %s IS %s"
+                .formatted(
+                    column.isEmpty()
+                        ? "TABLE " + name
+                        : "COLUMN " + name + "." + SqlText.quoteIdentifier(column),
+                    SqlText.quoteLiteral(text))));
+    return script.toString();
   }
 }

@@ -27,6 +27,11 @@ public final class UsersFile {
 
   private UsersFile() {}
 
+  /** Throws ConfigException unless a node can read {@code file}. */
+  public static void checkFile(Path file) {
+    readAccounts(file);
+  }
+
   /** Throws ConfigException. */
   static Accounts readAccounts(Path file) {
     YamlValue root = YamlValue.readFile(file);

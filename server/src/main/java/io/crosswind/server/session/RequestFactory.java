@@ -28,8 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Analyzes a client's query, checks its grants, and builds the request that a coordinator runs. */
 final class RequestFactory {
-  /** Undefined table, undefined column, and a source that has not been imported yet. */
-  private static final Set<String> UNKNOWN_NAME_STATES = Set.of("42P01", "42703", "57P03");
+  /**
+   * The errors that an outdated catalog can cause: an undefined table, column, type or function, a
+   * type that does not fit, a missing key, an invalid literal such as a new enum label, and a
+   * source that has not been imported yet.
+   */
+  private static final Set<String> STALE_CATALOG_STATES =
+      Set.of(
+          "42P01", "42703", "42704", "42883", "42804", "42809", "42846", "42803", "22P02", "22003",
+          "57P03");
 
   private static final int SHARED_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
@@ -99,7 +106,7 @@ final class RequestFactory {
     try {
       return analysis.get();
     } catch (QueryException failure) {
-      if (!UNKNOWN_NAME_STATES.contains(failure.getError().sqlState())) {
+      if (!STALE_CATALOG_STATES.contains(failure.getError().sqlState())) {
         throw failure;
       }
       queryService.refreshSchema(sql);

@@ -1,8 +1,7 @@
 package io.crosswind.server.source;
 
-import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.SourceTable;
 import java.util.List;
-import java.util.Optional;
 
 /** Reads what the catalog needs to know about one server. Each method costs one round trip. */
 public interface SchemaReader {
@@ -16,12 +15,10 @@ public interface SchemaReader {
   /** Returns a value that is equal on two servers if their rules for {@code zone} are. */
   String readTimeZoneDigest(String zone);
 
-  /**
-   * Scans {@code table} for a row whose {@code column} is none of {@code values}, and returns that
-   * row's value as an SQL literal.
-   */
-  Optional<String> findUndeclaredValue(
-      TableName table, String column, List<String> values, String timeZone);
+  TableInspector inspectTable(SourceTable table);
+
+  /** Returns one sentence for each privilege or setting that keeps the server from being read. */
+  List<String> listErrors();
 
   /** Returns one sentence for each privilege or setting that an operator should know about. */
   List<String> listWarnings();

@@ -13,7 +13,8 @@ public final class SourceErrors {
    * Prefixes the message with the source and replica. Errors that the query's own data causes
    * (classes 21 and 22) keep PostgreSQL's text.
    */
-  public static QueryError nameSource(ServerConfig server, QueryError error) {
+  public static QueryError nameSource(ServerConfig server, QueryError sourceError) {
+    QueryError error = PartitionGuard.translateError(sourceError);
     boolean isDataError =
         error.sqlState().matches("2[12].*") && error.kind() == QueryError.Kind.PERMANENT;
     String message =

@@ -2,15 +2,20 @@ package io.crosswind.server.source;
 
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The readable tables of one source database, with type and collation names as they are there.
  *
  * @param types the user-defined types that {@code tables} use, directly or not
  * @param collations the user-defined collations that {@code tables} and {@code types} may use
+ * @param hasStandardMoney whether {@code money} has the scale and the text that it has on a node
+ * @param childTables the tables whose rows are also those of a readable parent table
  */
 public record SourceSchema(
     int majorVersion,
@@ -18,9 +23,12 @@ public record SourceSchema(
     DatabaseLocale locale,
     List<SourceTable> tables,
     List<Type> types,
-    List<Collation> collations) {
+    List<Collation> collations,
+    ServerEnvironment environment,
+    boolean hasStandardMoney,
+    List<TableName> childTables) {
 
-  /** An {@code OPAQUE} type, such as one of an extension, is known only by its text. */
+  /** An {@code OPAQUE} type is a base type, or a range with its own functions. */
   public enum TypeKind {
     ENUM,
     DOMAIN,
@@ -32,16 +40,25 @@ public record SourceSchema(
   /**
    * A user-defined type.
    *
-   * @param name quoted and qualified
+   * @param name quoted, and qualified unless it is in {@code pg_catalog}
    * @param labels the values of an enum, in order
    * @param members the attributes of a composite, the base type of a domain or a range's subtype
+   * @param constraints the CONSTRAINT clauses of a domain that every stored value and NULL satisfy
+   *     on any server
+   * @param hasOmittedConstraint whether a domain has any other constraint
+   * @param extension the extension that the type belongs to
+   * @param hasJsonCast whether {@code to_json} calls a cast instead of quoting the value's text
    */
   public record Type(
       String name,
       TableName unquotedName,
       TypeKind kind,
       List<String> labels,
-      List<Column> members) {}
+      List<Column> members,
+      List<String> constraints,
+      boolean hasOmittedConstraint,
+      @Nullable String extension,
+      boolean hasJsonCast) {}
 
   /**
    * A user-defined collation.
@@ -50,4 +67,8 @@ public record SourceSchema(
    */
   public record Collation(
       String name, TableName unquotedName, DatabaseLocale locale, boolean isDeterministic) {}
+
+  public Optional<SourceTable> findTable(TableName name) {
+    return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+  }
 }

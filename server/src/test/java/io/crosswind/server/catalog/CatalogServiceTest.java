@@ -4,6 +4,7 @@ import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
@@ -23,13 +24,13 @@ import io.crosswind.server.source.FakeMembership;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,11 +166,28 @@ class CatalogServiceTest {
     service.refreshSource("b");
     assertThat(service.getCatalog().tables().get(ORDERS).columns()).hasSize(4);
     assertThat(service.getCatalog().schemaVersion()).isNotEqualTo(version);
-    server.executeScript("b", "ALTER TABLE orders ALTER id TYPE bigint");
+    server.executeScript("b", "ALTER TABLE orders ALTER id TYPE text");
     service.refreshSource("b");
     assertThat(service.getCatalog().unavailableTables().get(ORDERS).message())
         .isEqualTo(
-            "column \"id\" of table \"orders\" is bigint at source \"b\" but integer at source \"a\"");
+            "column \"id\" of table \"orders\" is text at source \"b\" but integer at source \"a\"; convert it with the key columns");
+  }
+
+  @Test
+  void onlyAReaderLearnsWhyATableIsUnavailable() throws IOException {
+    server.executeScript("b", "ALTER TABLE orders ALTER id TYPE text");
+    Catalog catalog = startNodes(createConfig("b", TABLES)).getCatalog();
+    try (LocalDatabase database =
+        LocalDatabase.start(
+            new LocalDatabase.Options(directory.resolve("local"), null, 1, 1 << 20, "UTC"))) {
+      database.installCatalog(catalog, Map.of());
+      database.setGrants(user -> _ -> user.equals("ana"));
+      SessionSettings settings = SessionSettings.createDefault("UTC");
+      assertThatThrownBy(() -> database.analyzeQuery("TABLE orders", List.of(), settings, "ana"))
+          .hasMessageContaining("is text at source");
+      assertThatThrownBy(() -> database.analyzeQuery("TABLE orders", List.of(), settings, "nog"))
+          .hasMessage("permission denied for table public.orders");
+    }
   }
 
   @Test
@@ -195,20 +213,61 @@ class CatalogServiceTest {
   }
 
   @Test
-  void undeclaredPartitionValueMakesTheTableUnavailable() throws IOException {
+  void declaredValuesCountOnlyWhileAConstraintProvesThem() throws IOException {
     server.executeScript("b", "INSERT INTO orders (region) VALUES ('eu')");
     ClusterConfig config = createConfig("b", TABLES);
     CatalogService service = startNodes(config);
-    waitUntil(() -> service.getCatalog().unavailableTables().containsKey(ORDERS));
-    String message = service.getCatalog().unavailableTables().get(ORDERS).message();
-    assertThat(message).startsWith("source \"b\": table \"orders\" has a row with region = 'eu'");
-    assertThat(checkSources(config, false)).contains(message);
+    Supplier<List<String>> values =
+        () -> {
+          service.refreshSource("b");
+          return service.getCatalog().tables().get(ORDERS).partitions().getLast().values();
+        };
+    assertThat(values.get()).isEmpty();
+    assertThat(checkSources(config, false))
+        .startsWith("error: source \"b\": table \"orders\" has a row with \"region\" = 'eu'");
     server.executeScript("b", "DELETE FROM orders WHERE region = 'eu'");
-    assertThat(checkSources(config, true))
-        .contains("ok: table \"orders\"", "omits column \"extra\"");
-    waitUntil(() -> service.getCatalog().tables().containsKey(ORDERS));
-    assertThat(service.getCatalog().tables().get(ORDERS).partitions().getLast().values())
-        .containsExactly("us", "o'k");
+    String report = checkSources(config, true);
+    assertThat(report).contains("ok: table \"orders\"", "omits the columns [extra]");
+    String constraint =
+        report.lines().filter(line -> line.contains("'us'")).findFirst().orElseThrow();
+    server.executeScript("b", constraint.replace(";", " NOT VALID"));
+    assertThat(values.get()).isEmpty();
+    server.executeScript("b", constraint);
+    assertThat(values.get()).containsExactly("us", "o'k");
+    server.executeScript("b", "ALTER TABLE orders DROP CONSTRAINT orders_region_check1");
+    assertThat(values.get()).isEmpty();
+  }
+
+  @Test
+  void tableStaysBoundToItsSchemaWhenTheGatewayLosesItsDisk() throws Exception {
+    server.executeScript("a", "CREATE SCHEMA \"Other\"; ALTER TABLE orders SET SCHEMA \"Other\"");
+    startNodes(createConfig("b", TABLES));
+    closeResources();
+    server.executeScript("a", "CREATE TABLE public.orders (LIKE \"Other\".orders)");
+    MoreFiles.deleteRecursively(directory.resolve("n0"));
+    ClusterConfig config = createConfig("b", TABLES);
+    CatalogService peer = startNode(config, "n1");
+    for (CatalogService service : List.of(startNode(config, "n0"), peer)) {
+      waitUntil(
+          () -> service.getCatalog().tables().containsKey(new TableName("a", "public.orders")));
+      assertThat(service.getCatalog().tables().get(ORDERS).partitions().getFirst().table().name())
+          .isEqualTo(new TableName("Other", "orders"));
+    }
+    server.executeScript("a", "DROP TABLE \"Other\".orders");
+    peer.refreshSource("a");
+    assertThat(peer.getCatalog().unavailableTables().get(ORDERS).message())
+        .contains("no table \"Other.orders\"", "[public] with the key schema");
+  }
+
+  @Test
+  void keepsTheBindingsOfAVersion1File() throws IOException {
+    server.executeScript(
+        "a", "CREATE SCHEMA \"Other\"; CREATE TABLE \"Other\".orders (LIKE orders)");
+    Files.writeString(
+        Files.createDirectories(directory.resolve("n0")).resolve("a.v1.json"),
+        "{\"schema\": {\"tables\": [{\"name\": {\"schema\": \"Other\", \"name\": \"orders\"}}]}}");
+    LogicalTable orders = startNodes(createConfig("b", TABLES)).getCatalog().tables().get(ORDERS);
+    assertThat(orders.partitions().getFirst().table().name().schema()).isEqualTo("Other");
   }
 
   @Test
@@ -286,11 +345,9 @@ class CatalogServiceTest {
   }
 
   private static String checkSources(ClusterConfig config, boolean isExpectedValid) {
-    var output = new StringWriter();
-    boolean isValid =
-        new SourceChecker(new PostgresDriver(_ -> null))
-            .checkSources(config, new PrintWriter(output));
-    assertThat(isValid).as(output.toString()).isEqualTo(isExpectedValid);
-    return output.toString();
+    var report = new CheckReport();
+    new SourceChecker(new PostgresDriver(_ -> null), config, report).checkSources();
+    assertThat(report.isValid()).as(report.formatReport()).isEqualTo(isExpectedValid);
+    return report.formatReport();
   }
 }

@@ -23,6 +23,7 @@ class GatewayPlannerTest {
                   false,
                   SourceUrl.parseUrl("postgresql://reader@db.example/db"),
                   null,
+                  null,
                   20))
           .toList();
   private static final Candidate FIRST = new Candidate("eu-1", "eu", true, Map.of(), Map.of());

@@ -17,9 +17,13 @@ public final class TestPostgres implements AutoCloseable {
   private final PostgresProcess process;
 
   public TestPostgres(Path directory) {
+    this(directory, PostgresInstallation.findBinaryDirectory());
+  }
+
+  public TestPostgres(Path directory, Path binaryDirectory) {
     process =
         PostgresProcess.start(
-            PostgresInstallation.findBinaryDirectory(),
+            binaryDirectory,
             directory,
             Map.of(
                 "listen_addresses",

@@ -81,6 +81,19 @@ record TestTable(
     String storedTable = quoteName(name + "_stored");
     String create = formatCreate(table, partition.columnOrder(), hasPrimaryKey);
     String fill = " WITH (autovacuum_enabled = false);\n" + formatInsert(table, partition);
+    // An unanalyzed partition has no constraint either, so it is never skipped.
+    if (partitionColumn != null
+        && !partition.declaredValues().isEmpty()
+        && partition.storage() != Storage.UNANALYZED) {
+      fill +=
+          "ALTER TABLE %1$s ALTER %2$s SET NOT NULL, ADD CHECK (%2$s IN (%3$s));\n"
+              .formatted(
+                  table,
+                  quoteName(partitionColumn),
+                  partition.declaredValues().stream()
+                      .map(ColumnType::quoteValue)
+                      .collect(joining(", ")));
+    }
     String analyze = "ANALYZE %s;\n".formatted(table);
     return switch (partition.storage()) {
       case UNANALYZED -> create + fill;

@@ -36,7 +36,7 @@ record VersionedTable(String source, String name, int rowCount) {
   String buildCreateSql() {
     return """
     CREATE TABLE %1$s (
-      branch text NOT NULL, id int PRIMARY KEY, owner_id int, amount bigint, version bigint,
+      branch text NOT NULL CHECK (branch = '%2$s'), id int PRIMARY KEY, owner_id int, amount bigint, version bigint,
       note text);
     INSERT INTO %1$s
       SELECT '%2$s', id, %4$s, 0, repeat(md5(id::text), 12) FROM generate_series(0, %3$d) AS id;

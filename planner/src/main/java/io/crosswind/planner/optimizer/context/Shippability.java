@@ -7,6 +7,7 @@ import io.crosswind.planner.schema.SemanticResolver.Volatility;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.schema.VersionIndependence;
 import io.crosswind.planner.sql.Expression;
@@ -114,12 +115,20 @@ public final class Shippability {
   private final QueryContext context;
   private final TimeZoneDependence timeZones;
   private final Set<String> sourcesWithOtherVersion = new HashSet<>();
+  private final Set<String> sourcesWithOtherSettings = new HashSet<>();
+  private final List<String> extensionTypes = new ArrayList<>();
   private final Set<String> sourcesWithOtherLocale = new HashSet<>();
 
   /** {@code tables} are the logical tables of the query. */
   public Shippability(QueryContext context, Set<TableName> tables) {
     this.context = context;
     timeZones = new TimeZoneDependence(context);
+    for (UserType type : context.request.catalog().userTypes()) {
+      if (type.extension() != null
+          || extensionTypes.stream().anyMatch(type.definition()::contains)) {
+        extensionTypes.add(type.name());
+      }
+    }
 
     for (TableName name : tables) {
       LogicalTable table = context.getTable(name);
@@ -129,6 +138,11 @@ public final class Shippability {
         SourceProfile profile = context.request.catalog().sources().get(partition.table().source());
         if (!context.request.catalog().hasSameMajorVersion(partition.table().source())) {
           sourcesWithOtherVersion.add(partition.table().source());
+        }
+        if (profile != null
+            && partition.table().traits().isView()
+            && !profile.environment().hasDefaultSettings()) {
+          sourcesWithOtherSettings.add(profile.name());
         }
         if (profile == null || !profile.hasLogicalLocale()) {
           sourcesWithOtherLocale.add(partition.table().source());
@@ -216,7 +230,11 @@ public final class Shippability {
     boolean hasOtherVersion =
         !sourcesWithOtherVersion.isEmpty()
             && sources.stream().anyMatch(sourcesWithOtherVersion::contains);
-    if ((hasOtherVersion && !isVersionIndependent(node))
+    if (hasExtensionOperand(node)
+        || (!sourcesWithOtherSettings.isEmpty()
+            && sources.stream().anyMatch(sourcesWithOtherSettings::contains)
+            && dependsOnRoleSettings(node))
+        || (hasOtherVersion && !isVersionIndependent(node))
         || (!sources.isEmpty() && !timeZones.isShippableNode(node, sources))) {
       return false;
     }
@@ -224,12 +242,36 @@ public final class Shippability {
       case Constant constant -> isShippableType(constant.type(), sources);
       case Cast cast -> isShippableType(cast.type(), sources);
       case Operator operator -> !operator.symbol().equals("@@");
-      case Call call -> isShippableCall(call);
+      case Call call -> !call.name().contains(".") && isShippableCall(call);
       case Template template ->
           template.texts().stream()
               .noneMatch(text -> text.length() > 3 && LOCAL_WORDS.matcher(text).find());
       case Parameter _ -> false;
       default -> true;
+    };
+  }
+
+  /** A source would resolve an operator without a schema, as in NULLIF, to that of text. */
+  private boolean hasExtensionOperand(Expression node) {
+    if (extensionTypes.isEmpty() || node instanceof NullTest) {
+      return false;
+    }
+    List<Expression> operands = new ArrayList<>();
+    Expressions.forEachOperand(node, operands::add);
+    return operands.stream()
+        .filter(Column.class::isInstance)
+        .anyMatch(column ->
+            extensionTypes.contains(context.types.getType(column).name().replace("[]", "")));
+  }
+
+  /** Parsing and formatting read the abbreviations and locales that a view's statement inherits. */
+  private boolean dependsOnRoleSettings(Expression node) {
+    return switch (node) {
+      case Cast(var operand, var _) ->
+          Types.isString(context.types.getType(operand).name().replace("[]", ""));
+      case Call call -> context.functions.getProperties(call).volatility() != Volatility.IMMUTABLE;
+      case Template _ -> true;
+      default -> false;
     };
   }
 

@@ -7,6 +7,7 @@ import io.crosswind.planner.optimizer.context.Types;
 import io.crosswind.planner.optimizer.step.CompositeKey;
 import io.crosswind.planner.optimizer.step.Step;
 import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.Expression;
@@ -19,8 +20,8 @@ import io.crosswind.planner.sql.Expression.Sublink;
 import io.crosswind.planner.sql.Expression.SublinkKind;
 import io.crosswind.planner.sql.Expression.Template;
 import io.crosswind.planner.sql.FromEntry;
+import io.crosswind.planner.sql.FromEntry.Table;
 import io.crosswind.planner.sql.Query.Select;
-import io.crosswind.planner.sql.SqlText;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -50,10 +51,10 @@ final class SourceStagePrinter extends StagePrinter {
   }
 
   @Override
-  protected String formatTableName(TableName name) {
-    TableName nameAtSource = context.getPartition(name, source).name();
-    tables.add(nameAtSource);
-    return SqlText.quoteTableName(nameAtSource);
+  protected String formatTable(Table table, String alias, String sampleClause) {
+    SourceTable partition = context.getPartition(table.name(), source);
+    tables.add(partition.name());
+    return partition.formatFromItem(alias, table.isOnly(), sampleClause);
   }
 
   @Override

@@ -253,7 +253,10 @@ final class QueryAttempt {
   }
 
   private QueryRequest reanalyzeQuery(QueryRequest request) {
-    execution.findChangedSource().ifPresent(services.catalogService()::refreshSource);
+    execution
+        .findChangedSource()
+        .ifPresent(source ->
+            services.catalogService().refreshChangedSource(source, request.query().tables()));
     return requestBuilder.buildRequest(request.origin());
   }
 

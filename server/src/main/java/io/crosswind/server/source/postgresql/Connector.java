@@ -9,9 +9,14 @@ import io.crosswind.server.config.SourceUrl;
 import io.crosswind.server.postgres.ConnectionOptions;
 import io.crosswind.server.postgres.Endpoint;
 import io.crosswind.server.postgres.PostgresConnection;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
@@ -29,19 +34,14 @@ record Connector(
   /** How often a busy backend checks that its client is still connected. */
   static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofMillis(100);
 
+  private static final int MAX_PASSWORD_FILE_BYTE_COUNT = 1 << 16;
   private static final String SILENCE_MILLIS = Long.toString(SILENCE_TIMEOUT.toMillis());
 
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
           // Override whatever the role or the database sets, so that SQL means the same everywhere.
-          Map.entry("search_path", "pg_catalog"),
-          Map.entry("standard_conforming_strings", "on"),
-          Map.entry("array_nulls", "on"),
-          Map.entry("transform_null_equals", "off"),
+          // RoleSettings has the parameters whose original values views need.
           Map.entry("quote_all_identifiers", "off"),
-          Map.entry("lc_monetary", "C"),
-          Map.entry("lc_numeric", "C"),
-          Map.entry("lc_time", "C"),
           Map.entry("TimeZone", "UTC"),
           Map.entry("DateStyle", "ISO, MDY"),
           Map.entry("IntervalStyle", "postgres"),
@@ -100,15 +100,28 @@ record Connector(
             rootCertificate == null || rootCertificate.equals("system")
                 ? null
                 : Path.of(rootCertificate));
+    PostgresConnection connection;
     try {
-      return PostgresConnection.open(
-          new ConnectionOptions(endpoint, url.database(), url.user(), readPassword(), parameters));
+      connection =
+          PostgresConnection.open(
+              new ConnectionOptions(
+                  endpoint, url.database(), url.user(), readPassword(), parameters));
     } catch (QueryException failure) {
+      if (failure.getError().message().contains("unsupported startup parameter")) {
+        throw RoleSettings.createPoolerError(failure.getError().message());
+      }
       if (failure.getError().sqlState().equals(SqlState.UNDEFINED_OBJECT)) {
         throw new QueryException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "PostgreSQL 14 or later is required: " + failure.getMessage());
       }
+      throw failure;
+    }
+    try {
+      RoleSettings.fixSettings(connection);
+      return connection;
+    } catch (QueryException failure) {
+      connection.close();
       throw failure;
     }
   }
@@ -129,6 +142,9 @@ record Connector(
   }
 
   private @Nullable String readPassword() {
+    if (server.passwordFile() != null) {
+      return readPasswordFile(server.passwordFile());
+    }
     String variable = server.passwordEnv();
     if (variable == null) {
       return null;
@@ -140,5 +156,25 @@ record Connector(
           "the environment variable %s (password_env) is not set".formatted(variable));
     }
     return password;
+  }
+
+  /** Reads the file for each connection, so that a new password needs no restart. */
+  private static String readPasswordFile(Path file) {
+    List<String> lines;
+    try (InputStream input = Files.newInputStream(file)) {
+      String text =
+          new String(input.readNBytes(MAX_PASSWORD_FILE_BYTE_COUNT), StandardCharsets.UTF_8);
+      lines = text.replace("\uFEFF", "").lines().filter(line -> !line.isBlank()).toList();
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.INVALID_PASSWORD,
+          "cannot read password_file %s: %s".formatted(file, failure.getClass().getSimpleName()));
+    }
+    if (lines.size() != 1 || lines.getFirst().indexOf('\0') >= 0) {
+      throw new QueryException(
+          SqlState.INVALID_PASSWORD,
+          "password_file %s must have exactly one line of UTF-8 text".formatted(file));
+    }
+    return lines.getFirst();
   }
 }

@@ -3,9 +3,9 @@ package io.crosswind.server.source.postgresql;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
@@ -13,18 +13,16 @@ import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceSchema;
+import io.crosswind.server.source.TableInspector;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Collectors;
 
 /** Runs the {@link SchemaQueries} on one connection. */
 record PostgresSchemaReader(
     PostgresConnection connection, ServerConfig server, CancellationToken cancellation)
     implements SchemaReader {
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final int MAX_REPORTED_VALUE_LENGTH = 100;
 
   @Override
   public SchemaDigest readDigest() {
@@ -42,6 +40,7 @@ record PostgresSchemaReader(
             Command.of(SchemaQueries.TABLES, server.source()),
             Command.of(SchemaQueries.TYPES),
             Command.of(SchemaQueries.COLLATIONS),
+            Command.of(SchemaQueries.CHILD_TABLES),
             Command.of("COMMIT"));
     CommandResult.Row database = results.get(1).getFirstRow();
     return new SourceSchema(
@@ -50,30 +49,21 @@ record PostgresSchemaReader(
         parseJson(database.getString(2), DatabaseLocale.class),
         parseRows(results.get(2), SourceTable.class),
         parseRows(results.get(3), SourceSchema.Type.class),
-        parseRows(results.get(4), SourceSchema.Collation.class));
+        parseRows(results.get(4), SourceSchema.Collation.class),
+        parseJson(database.getString(3), ServerEnvironment.class),
+        database.getBoolean(4),
+        parseRows(results.get(5), TableName.class));
   }
 
-  /** With constraint exclusion, a matching CHECK constraint answers without a scan. */
   @Override
-  public Optional<String> findUndeclaredValue(
-      TableName table, String column, List<String> values, String timeZone) {
-    String sql =
-        "SELECT quote_nullable(left(%1$s::text, %2$d)) FROM %3$s WHERE %1$s IS NULL OR %1$s NOT IN (%4$s) LIMIT 1"
-            .formatted(
-                SqlText.quoteIdentifier(column),
-                MAX_REPORTED_VALUE_LENGTH,
-                SqlText.quoteTableName(table),
-                values.stream().map(SqlText::quoteLiteral).collect(Collectors.joining(", ")));
-    Command settings =
-        Command.of(
-            """
-            SELECT set_config('TimeZone', $1, true), set_config('constraint_exclusion', 'on', true),
-                   set_config('statement_timeout', '6h', true)\
-            """,
-            timeZone);
-    return executeCommands(settings, Command.of(sql)).getLast().getRows().stream()
-        .map(row -> row.getString(0))
-        .findFirst();
+  public TableInspector inspectTable(SourceTable table) {
+    return new PostgresTableInspector(
+        connection, table.name(), table.traits().isView(), cancellation);
+  }
+
+  @Override
+  public List<String> listErrors() {
+    return readStrings(Command.of(RoleChecks.ERRORS, Boolean.toString(server.isReplica())));
   }
 
   @Override
@@ -88,11 +78,10 @@ record PostgresSchemaReader(
 
   @Override
   public List<String> listWarnings() {
-    Command command =
-        Command.of(
-            SchemaQueries.WARNINGS,
-            Boolean.toString(server.isReplica()),
-            Integer.toString(server.maxConnections()));
+    return readStrings(Command.of(RoleChecks.WARNINGS, Integer.toString(server.maxConnections())));
+  }
+
+  private List<String> readStrings(Command command) {
     return executeCommands(command).getFirst().getRows().stream()
         .map(row -> row.getString(0))
         .toList();

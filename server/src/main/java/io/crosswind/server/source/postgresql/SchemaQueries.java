@@ -3,13 +3,14 @@ package io.crosswind.server.source.postgresql;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.server.postgres.CollationVersions;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceSchema;
 
 /** The catalog queries of an import. Each returns JSON objects in the shape of a record. */
 final class SchemaQueries {
   /** The readable tables and views, as {@code c}, with their schemas, as {@code n}. */
-  private static final String READABLE_TABLES =
+  static final String READABLE_TABLES =
       """
        FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE c.relkind IN ('r', 'p', 'v', 'm', 'f') AND c.oid >= 16384 AND c.relpersistence <> 't'
@@ -28,7 +29,7 @@ final class SchemaQueries {
 
   /** The row counts and page counts of the relations that {@code c} reads. */
   private static final String SIZE =
-      TableState.MEMBERS_SQL
+      DefinitionHash.MEMBERS_SQL
           + """
           SELECT CASE c.relkind WHEN 'v' THEN max(row_count) ELSE sum(row_count) END AS row_count,
                  sum(page_count) AS page_count,
@@ -81,7 +82,7 @@ final class SchemaQueries {
    * function are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}.
    */
   private static final String TRAITS =
-      TableState.MEMBERS_SQL
+      DefinitionHash.MEMBERS_SQL
           + """
           , tree (text) AS (
             SELECT ev_action::text FROM member JOIN pg_rewrite ON ev_class = id
@@ -116,8 +117,13 @@ final class SchemaQueries {
       SELECT json_build_object('source', $1::text,
         'name', json_build_object('schema', c.nspname, 'name', c.relname),
         'definitionHash', %1$s,
-        'columns', ARRAY(SELECT %2$s FROM pg_attribute a
-          WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum),
+        'columns', ARRAY(SELECT %2$s FROM (
+            SELECT attname, attnum, atttypid, atttypmod, attcollation,
+              attnotnull AND c.relkind <> 'f' AND %3$s AND NOT EXISTS (
+                SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'n'
+                  AND NOT convalidated AND conkey = ARRAY[attnum]) AS attnotnull
+            FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) AS a
+          ORDER BY a.attnum),
         'primaryKey', ARRAY(
           SELECT (SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = key)
           FROM pg_constraint, unnest(conkey) WITH ORDINALITY AS k (key, position)
@@ -148,13 +154,29 @@ final class SchemaQueries {
       ORDER BY c.nspname, c.relname\
       """
           .formatted(
-              TableState.DEFINITION_HASH_SQL,
-              COLUMN,
-              KEYS_HOLD,
-              STATISTICS,
-              READABLE_TABLES,
-              SIZE,
-              TRAITS);
+              DefinitionHash.SQL, COLUMN, KEYS_HOLD, STATISTICS, READABLE_TABLES, SIZE, TRAITS);
+
+  /**
+   * The constraints of the domain {@code t}. A node checks them again whenever it loads values,
+   * including the NULLs of an outer join, so it gets only those that are validated, immutable, free
+   * of user-defined objects and strict. Version 15 prints the field of EXTRACT without quotes.
+   */
+  private static final String DOMAIN_CHECKS =
+      """
+      SELECT array_agg(clause ORDER BY conname) FILTER (WHERE is_portable) AS clauses,
+        bool_or(NOT is_portable) AS has_omitted
+      FROM (
+        SELECT conname, format('CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid)) AS clause,
+          convalidated AND pg_get_constraintdef(k.oid) !~ 'EXTRACT[(]'
+          AND conbin::text !~ '[{](NULLTEST|BOOLEANTEST|DISTINCTEXPR|CASEEXPR|COALESCEEXPR|MINMAXEXPR|COERCEVIAIO|SQLVALUEFUNCTION) '
+          AND NOT EXISTS (SELECT FROM pg_depend
+            WHERE classid = 'pg_constraint'::regclass AND objid = k.oid AND refobjid <> t.oid)
+          AND NOT EXISTS (SELECT FROM pg_proc WHERE (provolatile <> 'i' OR NOT proisstrict)
+            AND oid = ANY (ARRAY(SELECT match[1]::oid
+              FROM regexp_matches(conbin::text, ' :(?:op)?funcid ([0-9]+)', 'g') AS match)))
+          AS is_portable
+        FROM pg_constraint k WHERE contypid = t.oid AND contype = 'c') AS constraints\
+      """;
 
   /** One {@link SourceSchema.Type} for each user-defined type that the tables use. */
   static final String TYPES =
@@ -182,12 +204,19 @@ final class SchemaQueries {
         'labels', ARRAY(
           SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
         'members', ARRAY(SELECT %2$s FROM (SELECT *, false AS attnotnull FROM part) AS a
-          WHERE a.id = t.oid ORDER BY a.attnum))
-      FROM used JOIN pg_type t ON t.oid = used.id JOIN pg_namespace n ON n.oid = t.typnamespace
+          WHERE a.id = t.oid ORDER BY a.attnum),
+        'constraints', coalesce(checks.clauses, '{}'),
+        'hasOmittedConstraint', t.typnotnull OR coalesce(checks.has_omitted, false),
+        'extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+          WHERE classid = 'pg_type'::regclass AND objid = t.oid AND deptype = 'e'),
+        'hasJsonCast', EXISTS (
+          SELECT FROM pg_cast WHERE castsource = t.oid AND casttarget = 'json'::regtype))
+      FROM used JOIN pg_type t ON t.oid = used.id JOIN pg_namespace n ON n.oid = t.typnamespace,
+        LATERAL (%3$s) AS checks
       WHERE NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid)
       ORDER BY n.nspname, t.typname\
       """
-          .formatted(READABLE_TABLES, COLUMN);
+          .formatted(READABLE_TABLES, COLUMN, DOMAIN_CHECKS);
 
   /** One {@link SourceSchema.Collation} for each. The locale's column depends on the version. */
   static final String COLLATIONS =
@@ -198,65 +227,64 @@ final class SchemaQueries {
         'locale', json_build_object(
           'collate', coalesce(collcollate, 'C'), 'ctype', coalesce(collctype, 'C'),
           'icuLocale', CASE collprovider WHEN 'i' THEN coalesce(
-            to_json(k) ->> 'colllocale', to_json(k) ->> 'colliculocale', collcollate) END))
+            to_json(k) ->> 'colllocale', to_json(k) ->> 'colliculocale', collcollate) END,
+          'icuRules', to_json(k) ->> 'collicurules',
+          'builtinLocale', CASE collprovider WHEN 'b' THEN nullif(to_json(k) ->> 'colllocale', 'C') END))
       FROM pg_collation k JOIN pg_namespace n ON n.oid = collnamespace
       WHERE k.oid >= 16384 ORDER BY n.nspname, collname\
       """;
 
-  /** The major version, the encoding and the {@link DatabaseLocale}. */
+  /** The {@link TableName} of each partition or child of a readable table. */
+  static final String CHILD_TABLES =
+      """
+      SELECT json_build_object('schema', nspname, 'name', relname)
+      FROM pg_class child JOIN pg_namespace ON pg_namespace.oid = relnamespace
+      WHERE child.oid IN (SELECT inhrelid FROM pg_inherits WHERE inhparent IN (SELECT c.oid %s))
+      ORDER BY nspname, relname\
+      """
+          .formatted(READABLE_TABLES);
+
+  /**
+   * The major version, the encoding, the {@link DatabaseLocale}, the {@link ServerEnvironment} and
+   * whether money is standard.
+   */
   static final String DATABASE =
       """
       SELECT current_setting('server_version_num')::int / 10000, getdatabaseencoding(),
         json_build_object(
-          'collate', CASE d ->> 'datlocprovider' WHEN 'b' THEN 'C' ELSE datcollate END,
-          'ctype', CASE d ->> 'datlocprovider' WHEN 'b' THEN d ->> 'datlocale' ELSE datctype END,
+          'collate', CASE WHEN builtin IS NULL THEN datcollate ELSE 'C' END,
+          'ctype', CASE WHEN builtin IS NULL THEN datctype WHEN builtin = 'C' THEN 'C'
+            ELSE 'C.UTF-8' END,
           'icuLocale', CASE d ->> 'datlocprovider'
-            WHEN 'i' THEN coalesce(d ->> 'datlocale', d ->> 'daticulocale') END)
-      FROM pg_database, to_json(pg_database) AS d WHERE datname = current_database()\
-      """;
+            WHEN 'i' THEN coalesce(d ->> 'datlocale', d ->> 'daticulocale') END,
+          'icuRules', d ->> 'daticurules', 'builtinLocale', nullif(builtin, 'C')),
+        json_build_object('libcVersion', %s, 'icuVersion', %s,
+          'extensionSchemas', (
+            SELECT coalesce(json_object_agg(extname, extnamespace::regnamespace ORDER BY extname), '{}')
+            FROM pg_extension WHERE has_schema_privilege(extnamespace, 'USAGE')),
+          'hasDefaultSettings', (
+            SELECT bool_and(reset_val ~* '^(Default|C|POSIX|en_US)($|[.])') FROM pg_settings
+            WHERE name IN ('timezone_abbreviations', 'lc_time', 'lc_numeric'))),
+        %s = '-$1,234,567.89'
+      FROM pg_database, to_json(pg_database) AS d, LATERAL (
+        SELECT CASE d ->> 'datlocprovider' WHEN 'b' THEN d ->> 'datlocale' END AS builtin) AS b
+      WHERE datname = current_database()\
+      """
+          .formatted(
+              CollationVersions.LIBC_SQL,
+              CollationVersions.ICU_SQL,
+              DefinitionHash.MONEY_SAMPLE_SQL);
 
   /** The two parts of a {@link SchemaReader.SchemaDigest}. */
   static final String DIGEST =
       """
       SELECT concat(sum(%s # hashtextextended(concat(n.nspname, '.', c.relname, ARRAY(
-          SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0)),
-          (SELECT sum(xmin::text::bigint) FROM pg_enum)),
+          SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0))),
         concat(sum(c.relpages), ' ', sum(c.reltuples::float8), ' ',
           sum(pg_stat_get_analyze_count(c.oid) + pg_stat_get_autoanalyze_count(c.oid)))
       %s\
       """
-          .formatted(TableState.DEFINITION_HASH_SQL, READABLE_TABLES);
-
-  /** One sentence for each finding. */
-  static final String WARNINGS =
-      """
-      SELECT 'the role is a superuser; a role with only SELECT is enough'
-      WHERE current_setting('is_superuser')::boolean
-      UNION ALL
-      SELECT 'the role may write to ' || count(*) || ' tables; SELECT is enough' %1$s
-        AND has_table_privilege(c.oid, 'INSERT, UPDATE, DELETE, TRUNCATE')
-      HAVING count(*) > 0
-      UNION ALL
-      SELECT 'the role lacks SELECT or USAGE for ' || count(*) || ' tables, such as '
-        || min(oid::regclass::text)
-      FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND oid >= 16384
-        AND relpersistence <> 't' AND oid NOT IN (SELECT c.oid %1$s)
-      HAVING count(*) > 0
-      UNION ALL
-      SELECT count(*) || ' tables have no statistics, such as ' || min(c.oid::regclass::text)
-        || '; run ANALYZE' %1$s AND c.relkind = 'r' AND c.reltuples < 0
-      HAVING count(*) > 0
-      UNION ALL
-      SELECT 'hot_standby_feedback is off, so vacuum on the primary can end long queries'
-      WHERE pg_is_in_recovery() AND NOT current_setting('hot_standby_feedback')::boolean
-      UNION ALL
-      SELECT 'it is configured as a replica, but is not in recovery'
-      WHERE $1::boolean AND NOT pg_is_in_recovery()
-      UNION ALL
-      SELECT 'the role''s connection limit is ' || rolconnlimit || ', below max_connections'
-      FROM pg_roles WHERE rolname = session_user AND rolconnlimit BETWEEN 0 AND $2::int - 1\
-      """
-          .formatted(READABLE_TABLES);
+          .formatted(DefinitionHash.SQL, READABLE_TABLES);
 
   private SchemaQueries() {}
 }

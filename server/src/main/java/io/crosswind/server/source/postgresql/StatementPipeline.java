@@ -174,7 +174,7 @@ final class StatementPipeline {
             .withPortal(PORTAL_NAME)
             .withOutput(this::acceptBatch);
     parameters.forEach(select::withParameter);
-    commands.add(select);
+    commands.addAll(RoleSettings.wrapSelect(statement, select));
     commands.add(
         Command.of(DURATION_SQL)
             .withCaching()

@@ -15,44 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param isDirect see {@link TableAccess#DIRECT}
  */
 record TableState(long definitionHash, long storageHash, boolean isDirect) {
-  /** The definition hash of the {@code pg_class} row {@code c}. */
-  static final String DEFINITION_HASH_SQL =
-      """
-      hashtextextended(concat(c.relkind, c.relkind = 'r' AND c.relhassubclass, ARRAY(
-        SELECT ROW(a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull,
-          CASE WHEN a.attcollation > 100 THEN a.attcollation::regcollation END,
-          a.attnum = ANY (ARRAY(
-            SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')),
-          CASE WHEN a.atttypid >= 16384 THEN ARRAY(
-            SELECT enumlabel FROM pg_enum WHERE enumtypid = a.atttypid ORDER BY enumsortorder) END)
-        FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
-        ORDER BY a.attnum)), 0)\
-      """;
-
-  /**
-   * Defines {@code member}: the {@code pg_class} row {@code c}, its partitions and children, and
-   * the relations that views among them read. {@code link} is the version of the linking row.
-   */
-  static final String MEMBERS_SQL =
-      """
-      WITH RECURSIVE member (id, link) AS (
-        SELECT c.oid, ''
-        UNION
-        SELECT next.* FROM member, LATERAL (
-          SELECT inhrelid, xmin::text FROM pg_inherits WHERE inhparent = member.id
-          UNION ALL
-          SELECT d.refobjid, r.xmin::text FROM pg_rewrite r
-          JOIN pg_depend d ON d.classid = 'pg_rewrite'::regclass AND d.objid = r.oid
-            AND d.refclassid = 'pg_class'::regclass
-          WHERE r.ev_class = member.id AND r.rulename = '_RETURN'
-            AND (SELECT relkind FROM pg_class WHERE oid = member.id) = 'v') AS next)
-      """;
-
   private static final String SQL =
       "SELECT "
-          + DEFINITION_HASH_SQL
+          + DefinitionHash.SQL
           + " AS d, CASE WHEN c.relkind <> 'v' AND NOT c.relhassubclass THEN hashtextextended(concat(c.oid, '::', c.relfilenode), 0) ELSE ("
-          + MEMBERS_SQL
+          + DefinitionHash.MEMBERS_SQL
           + """
           SELECT hashtextextended(string_agg(
             concat(id, ':', link, ':', (SELECT relfilenode FROM pg_class WHERE oid = id)),

@@ -1,0 +1,123 @@
+package io.crosswind.server.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.source.SchemaReader;
+import io.crosswind.server.source.SourceDriver;
+import io.crosswind.server.source.SourceErrors;
+import io.crosswind.server.source.SourceSchema;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/** Connects to configured servers directly, without a cluster. */
+record SourceInspections(SourceDriver driver, ClusterConfig config) {
+  private static final int MAX_CONCURRENT_SERVER_COUNT = 32;
+
+  /** Larger tables are not scanned to compare their rows. */
+  private static final double MAX_HASHED_ROW_COUNT = 1e6;
+
+  /** Runs {@code action} for each server at once, and returns the results by server name. */
+  <T> Map<String, T> mapServers(List<ServerConfig> servers, Function<ServerConfig, T> action) {
+    Map<String, T> results = new LinkedHashMap<>();
+    servers.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_SERVER_COUNT,
+                server -> Map.entry(server.name(), action.apply(server))))
+        .forEach(result -> results.put(result.getKey(), result.getValue()));
+    return results;
+  }
+
+  List<ServerConfig> listPrimaries() {
+    return config.sources().stream().map(source -> source.servers().getFirst()).toList();
+  }
+
+  /** Throws an error that names the source. */
+  <T> T inspectServer(ServerConfig server, Function<SchemaReader, T> action) {
+    try {
+      return driver.inspectServer(server, config.security(), action);
+    } catch (QueryException failure) {
+      throw new QueryException(SourceErrors.nameSource(server, failure.getError()), failure);
+    }
+  }
+
+  /** Returns the state that a new cluster would have. */
+  SourceState importState(SchemaReader reader, String server) {
+    SourceSchema schema = reader.importSchema();
+    TableBindings bindings =
+        TableBindings.EMPTY.bindTables(
+            Lists.transform(schema.tables(), SourceTable::name), Set.of(), 0);
+    List<PartitionCheck> checks = new ArrayList<>();
+    PartitionDeclaration.mapDeclarations(config, server, schema, bindings)
+        .forEach((declaration, table) ->
+            declaration
+                .checkAtSource(reader.inspectTable(table), config.postgres().timeZone())
+                .ifPresent(checks::add));
+    return SourceState.create(schema, bindings, checks, null);
+  }
+
+  /**
+   * Returns, for each of {@code groups} whose tables are small and stored, the number of distinct
+   * nonempty contents among them; an empty table counts as distinct from all others.
+   */
+  Map<String, Integer> countDistinctContents(Map<String, List<SourceTable>> groups) {
+    Map<String, List<SourceTable>> comparable =
+        Maps.filterValues(
+            groups,
+            tables ->
+                tables.size() > 1
+                    && tables.stream()
+                        .allMatch(table ->
+                            table.rowCount() <= MAX_HASHED_ROW_COUNT
+                                && !table.traits().isView()
+                                && !table.traits().readsForeignTable()));
+    Map<String, Set<String>> hashes = new ConcurrentHashMap<>();
+    Map<String, List<Map.Entry<String, SourceTable>>> work =
+        comparable.entrySet().stream()
+            .flatMap(
+                group -> group.getValue().stream().map(table -> Map.entry(group.getKey(), table)))
+            .collect(Collectors.groupingBy(entry -> entry.getValue().source()));
+    mapServers(
+        listPrimaries().stream().filter(server -> work.containsKey(server.name())).toList(),
+        server ->
+            inspectServer(
+                server,
+                reader -> {
+                  for (Map.Entry<String, SourceTable> entry :
+                      requireNonNull(work.get(server.name()))) {
+                    hashes
+                        .computeIfAbsent(entry.getKey(), _ -> ConcurrentHashMap.newKeySet())
+                        .add(hashRows(reader, entry.getValue()).orElse("empty " + server.name()));
+                  }
+                  return true;
+                }));
+    return Maps.transformValues(hashes, Set::size);
+  }
+
+  private static Optional<String> hashRows(SchemaReader reader, SourceTable table) {
+    return reader
+        .inspectTable(table)
+        .hashRows(
+            table.columns().stream()
+                .map(Column::name)
+                .map(name ->
+                    table.mapping().expressions().getOrDefault(name, SqlText.quoteIdentifier(name)))
+                .toList());
+  }
+}

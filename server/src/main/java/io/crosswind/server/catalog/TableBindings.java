@@ -1,0 +1,87 @@
+package io.crosswind.server.catalog;
+
+import com.google.common.collect.Maps;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.source.SourceSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Which of a source's tables each name without a schema stands for. A name keeps the table that it
+ * first stood for, so a new table of that name in another schema changes nothing.
+ *
+ * @param bindings by alias, which is a table's name or {@code SCHEMA.TABLE}
+ */
+public record TableBindings(Map<String, Binding> bindings) {
+  static final TableBindings EMPTY = new TableBindings(Map.of());
+
+  /** {@code boundMillis} is wall-clock time, and decides only between nodes that disagree. */
+  public record Binding(TableName table, long boundMillis) {}
+
+  /**
+   * Gives an alias to each table that has none: its own name if that is free and the table is in
+   * schema {@code public} or alone with the name, and otherwise {@code SCHEMA.TABLE}. A binding is
+   * dropped once no schema has a table of its name, unless its alias is in {@code configuredNames}.
+   */
+  TableBindings bindTables(List<TableName> tables, Set<String> configuredNames, long nowMillis) {
+    Map<String, Long> nameCounts =
+        tables.stream().collect(Collectors.groupingBy(TableName::name, Collectors.counting()));
+    Map<String, Binding> updated = new TreeMap<>(bindings);
+    updated
+        .entrySet()
+        .removeIf(entry ->
+            !nameCounts.containsKey(entry.getValue().table().name())
+                && !configuredNames.contains(entry.getKey()));
+    for (TableName table : tables) {
+      var binding = new Binding(table, nowMillis);
+      if (table.schema().equals("public") || nameCounts.getOrDefault(table.name(), 0L) == 1) {
+        updated.putIfAbsent(table.name(), binding);
+      }
+      Binding plain = updated.get(table.name());
+      if (plain == null || !plain.table().equals(table)) {
+        updated.putIfAbsent(table.schema() + "." + table.name(), binding);
+      }
+    }
+    return new TableBindings(updated);
+  }
+
+  /** Returns the union, with the earlier binding of each alias that both have. */
+  TableBindings mergeBindings(TableBindings other) {
+    Map<String, Binding> merged = new TreeMap<>(bindings);
+    other.bindings.forEach((alias, binding) ->
+        merged.merge(
+            alias,
+            binding,
+            (own, theirs) ->
+                !own.table().equals(theirs.table()) && theirs.boundMillis() < own.boundMillis()
+                    ? theirs
+                    : own));
+    return new TableBindings(merged);
+  }
+
+  /** Returns the name at the source of a partition's table, which need not exist. */
+  Optional<TableName> findTableName(TableConfig.Partition partition) {
+    return partition.schema() != null
+        ? Optional.of(new TableName(partition.schema(), partition.table()))
+        : Optional.ofNullable(bindings.get(partition.table())).map(Binding::table);
+  }
+
+  /** Returns the existing tables by alias. */
+  Map<String, SourceTable> mapAliases(SourceSchema schema) {
+    Map<TableName, SourceTable> tables = Maps.uniqueIndex(schema.tables(), SourceTable::name);
+    Map<String, SourceTable> aliases = new TreeMap<>();
+    bindings.forEach((alias, binding) -> {
+      SourceTable table = tables.get(binding.table());
+      if (table != null) {
+        aliases.put(alias, table);
+      }
+    });
+    return aliases;
+  }
+}

@@ -1,0 +1,328 @@
+package io.crosswind.server.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Utf8;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.ColumnStatistics;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableMapping;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.source.PartitionGuard;
+import io.crosswind.server.source.SourceDriver;
+import io.crosswind.server.source.SourceSchema;
+import io.crosswind.server.source.TableInspector;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Proposes the configured tables for sources that have none yet. */
+public final class TableDiscovery {
+  private static final String PUBLIC_SCHEMA = "public";
+  private static final int MAX_VALUE_COUNT = 20;
+  private static final int MAX_NAME_BYTE_COUNT = 63;
+
+  private final SourceInspections inspections;
+  private final Map<String, SourceState> states;
+  private final Map<String, SourceSchema> schemas;
+  private final TypeMerger types;
+  private final List<String> notes = new ArrayList<>();
+
+  /** The tables that work with the sources as they are, and what the operator should review. */
+  public record Proposal(List<TableConfig> tables, List<String> notes) {}
+
+  private TableDiscovery(SourceInspections inspections) {
+    this.inspections = inspections;
+    states =
+        inspections.mapServers(
+            inspections.listPrimaries(),
+            server ->
+                inspections.inspectServer(
+                    server, reader -> inspections.importState(reader, server.name())));
+    schemas = Maps.transformValues(states, state -> requireNonNull(state.schema()));
+    types = new TypeMerger(schemas, Set.of());
+  }
+
+  /** Throws if a source cannot be read. */
+  public static Proposal proposeTables(SourceDriver driver, ClusterConfig config) {
+    return new TableDiscovery(new SourceInspections(driver, config)).createProposal();
+  }
+
+  private Proposal createProposal() {
+    Map<String, List<SourceTable>> groups = groupTables();
+    Map<String, TableConfig> tables = new LinkedHashMap<>();
+    Map<String, List<SourceTable>> mappedGroups = new HashMap<>();
+    groups.forEach((name, group) -> {
+      tables.put(name, mapColumns(name, group));
+      mappedGroups.put(name, keepCommonColumns(group));
+    });
+    Map<String, Integer> contentCounts = inspections.countDistinctContents(mappedGroups);
+    tables.replaceAll((name, table) -> {
+      if (contentCounts.getOrDefault(name, 0) == 1) {
+        notes.add(
+            "\"%s\" has the same rows in each of its sources, and is listed as copies."
+                .formatted(name));
+        return new TableConfig(
+            name, null, false, table.optionalColumns(), true, table.partitions());
+      }
+      return table.partitions().size() == 1
+          ? table
+          : declareValues(table, requireNonNull(groups.get(name)));
+    });
+    return new Proposal(List.copyOf(tables.values()), notes);
+  }
+
+  /**
+   * Groups tables by name. Where a source has the name in several schemas, the schema that most
+   * sources use gets it, and the others become {@code SCHEMA_TABLE}.
+   */
+  private Map<String, List<SourceTable>> groupTables() {
+    List<SourceTable> tables =
+        schemas.values().stream()
+            .flatMap(schema ->
+                schema.tables().stream()
+                    .filter(table -> !schema.childTables().contains(table.name())))
+            .toList();
+    Map<TableName, Long> sourceCounts =
+        tables.stream().collect(Collectors.groupingBy(SourceTable::name, Collectors.counting()));
+    Comparator<SourceTable> preference =
+        Comparator.<SourceTable>comparingLong(table -> -sourceCounts.getOrDefault(table.name(), 0L))
+            .thenComparing(table -> !table.name().schema().equals(PUBLIC_SCHEMA));
+    Set<String> plainNames =
+        tables.stream().map(table -> table.name().name()).collect(Collectors.toSet());
+    Set<TableName> takenNames = new HashSet<>();
+    Map<String, List<SourceTable>> groups = new TreeMap<>();
+    for (SourceTable table : tables.stream().sorted(preference).toList()) {
+      String name = table.name().name();
+      if (!takenNames.add(new TableName(table.source(), name))) {
+        name = table.name().schema() + "_" + name;
+        if (plainNames.contains(name)
+            || Utf8.encodedLength(name) > MAX_NAME_BYTE_COUNT
+            || !takenNames.add(new TableName(table.source(), name))) {
+          notes.add(
+              "%s of source \"%s\" has no free name, and is not listed."
+                  .formatted(SqlText.quoteTableName(table.name()), table.source()));
+          continue;
+        }
+      }
+      groups.computeIfAbsent(name, _ -> new ArrayList<>()).add(table);
+    }
+    List<String> sourceOrder = List.copyOf(schemas.keySet());
+    groups
+        .values()
+        .forEach(group ->
+            group.sort(Comparator.comparingInt(table -> sourceOrder.indexOf(table.source()))));
+    return groups;
+  }
+
+  /** Makes each column that some sources lack optional, and each without a common type text. */
+  private TableConfig mapColumns(String name, List<SourceTable> group) {
+    Map<String, List<ValueType>> columnTypes = new LinkedHashMap<>();
+    for (SourceTable table : group) {
+      StoredPartition.create(table, Map.of(), Map.of(), null, types.getSourceTypes(table.source()))
+          .listColumns()
+          .forEach(column ->
+              columnTypes
+                  .computeIfAbsent(column.name(), _ -> new ArrayList<>())
+                  .add(column.type()));
+    }
+    List<String> optionalColumns =
+        List.copyOf(Maps.filterValues(columnTypes, found -> found.size() < group.size()).keySet());
+    if (!optionalColumns.isEmpty()) {
+      notes.add(
+          "\"%s\": the columns %s are NULL in the sources that lack them. Map a renamed one with the key columns."
+              .formatted(name, optionalColumns));
+    }
+    Set<String> textColumns =
+        Maps.filterValues(columnTypes, found -> !hasCommonType(found)).keySet();
+    if (!textColumns.isEmpty()) {
+      notes.add(
+          "\"%s\": the columns %s have no common type, and are mapped to text."
+              .formatted(name, textColumns));
+    }
+    List<TableConfig.Partition> partitions = new ArrayList<>();
+    for (SourceTable table : group) {
+      Map<String, String> columns = new LinkedHashMap<>();
+      for (Column column : table.columns()) {
+        if (textColumns.contains(column.name()) && !column.type().equals(ValueType.of("text"))) {
+          columns.put(
+              column.name(), SqlText.quoteIdentifier(column.name()) + "::text COLLATE \"default\"");
+        }
+      }
+      boolean isAmbiguous =
+          requireNonNull(schemas.get(table.source())).tables().stream()
+                  .filter(other -> other.name().name().equals(table.name().name()))
+                  .count()
+              > 1;
+      String schema = table.name().schema();
+      partitions.add(
+          new TableConfig.Partition(
+              table.source(),
+              isAmbiguous || !schema.equals(PUBLIC_SCHEMA) ? schema : null,
+              table.name().name(),
+              columns,
+              List.of()));
+    }
+    return new TableConfig(name, null, false, optionalColumns, false, partitions);
+  }
+
+  private boolean hasCommonType(List<ValueType> columnTypes) {
+    Optional<ValueType> common = Optional.of(columnTypes.getFirst());
+    for (ValueType type : columnTypes) {
+      common = common.flatMap(known -> new TypeWidening(types).findCommonType(known, type));
+    }
+    return common.isPresent();
+  }
+
+  /** Returns the tables with the columns that all of them have, in one order. */
+  private static List<SourceTable> keepCommonColumns(List<SourceTable> group) {
+    List<Column> columns =
+        group.getFirst().columns().stream()
+            .filter(column ->
+                group.stream()
+                    .allMatch(table ->
+                        table.columns().stream().map(Column::name).anyMatch(column.name()::equals)))
+            .toList();
+    return group.stream()
+        .map(table ->
+            new SourceTable(
+                table.source(),
+                table.name(),
+                columns,
+                List.of(),
+                List.of(),
+                table.isHeap(),
+                table.rowCount(),
+                table.pageCount(),
+                Map.of(),
+                table.definitionHash(),
+                0,
+                table.traits(),
+                TableMapping.IDENTITY,
+                Map.of()))
+        .toList();
+  }
+
+  /**
+   * Declares a partition column whose values the sources' constraints prove to be disjoint. If only
+   * statistics suggest one, prints the constraints instead: a declared value that is wrong would
+   * fail queries.
+   */
+  private TableConfig declareValues(TableConfig table, List<SourceTable> group) {
+    Map<String, SourceTable> bySource = Maps.uniqueIndex(group, SourceTable::source);
+    Map<String, Map<String, List<String>>> proven =
+        inspections.mapServers(
+            inspections.listPrimaries().stream()
+                .filter(server -> bySource.containsKey(server.name()))
+                .toList(),
+            server ->
+                inspections.inspectServer(
+                    server,
+                    reader ->
+                        listProvenValues(
+                            reader.inspectTable(requireNonNull(bySource.get(server.name()))))));
+    Map<String, List<List<String>>> candidates = new LinkedHashMap<>();
+    for (Column column : keepCommonColumns(group).getFirst().columns()) {
+      List<List<String>> values =
+          group.stream()
+              .map(each ->
+                  requireNonNull(proven.get(each.source()))
+                      .getOrDefault(column.name(), listObservedValues(each, column.name())))
+              .toList();
+      List<String> allValues = values.stream().flatMap(List::stream).toList();
+      if (values.contains(List.of()) || Set.copyOf(allValues).size() < allValues.size()) {
+        continue;
+      }
+      if (proven.values().stream().allMatch(columns -> columns.containsKey(column.name()))) {
+        return new TableConfig(
+            table.name(),
+            column.name(),
+            false,
+            table.optionalColumns(),
+            false,
+            Streams.zip(
+                    table.partitions().stream(),
+                    values.stream(),
+                    (partition, declared) ->
+                        new TableConfig.Partition(
+                            partition.source(),
+                            partition.schema(),
+                            partition.table(),
+                            partition.columns(),
+                            declared))
+                .toList());
+      }
+      candidates.put(column.name(), values);
+    }
+    candidates.entrySet().stream()
+        .min(
+            Comparator.comparingInt(
+                candidate -> candidate.getValue().stream().mapToInt(List::size).sum()))
+        .ifPresent(candidate ->
+            notes.add(
+                formatSuggestion(table.name(), group, candidate.getKey(), candidate.getValue())));
+    return table;
+  }
+
+  private Map<String, List<String>> listProvenValues(TableInspector inspector) {
+    Map<String, List<String>> values = inspector.listConstraintValues();
+    values
+        .entrySet()
+        .removeIf(column -> {
+          try {
+            return !inspector.hasProvenValues(
+                SqlText.quoteIdentifier(column.getKey()),
+                column.getValue(),
+                inspections.config().postgres().timeZone());
+          } catch (QueryException _) {
+            // The constants, such as a pattern or a length, are not values of the column.
+            return true;
+          }
+        });
+    return values;
+  }
+
+  /** Returns the column's values if the statistics list all of them. */
+  private static List<String> listObservedValues(SourceTable table, String column) {
+    ColumnStatistics statistics = table.columnStatistics().get(column);
+    return statistics != null
+            && statistics.nullFraction() == 0
+            && statistics.distinctCount()
+                <= Math.min(MAX_VALUE_COUNT, statistics.mostCommonValues().size())
+        ? statistics.mostCommonValues().stream().sorted().toList()
+        : List.of();
+  }
+
+  private static String formatSuggestion(
+      String name, List<SourceTable> group, String column, List<List<String>> values) {
+    var text =
+        new StringBuilder(
+            ("\"%s\" appears to be partitioned by \"%s\". To let queries skip partitions, add these"
+                    + " constraints and run init again, or declare partition_column and values:")
+                .formatted(name, column));
+    for (int index = 0; index < group.size(); index++) {
+      text.append(
+          "\n  %s  -- at %s"
+              .formatted(
+                  PartitionGuard.formatConstraint(
+                      group.get(index).name(), SqlText.quoteIdentifier(column), values.get(index)),
+                  group.get(index).source()));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,94 @@
+package io.crosswind.server.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.server.catalog.CheckReport;
+import io.crosswind.server.catalog.SourceChecker;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.config.SecurityConfig;
+import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.security.UsersFile;
+import io.crosswind.server.source.postgresql.PostgresDriver;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Finds what would stop a node on this machine, or one of its tables or views. */
+final class ClusterChecker {
+  private static final long MAX_TEMP_BYTES = 1 << 20;
+
+  private ClusterChecker() {}
+
+  static CheckReport checkCluster(ClusterConfig config) throws IOException {
+    var report = new CheckReport();
+    checkSecurityFiles(config.security(), report);
+    Catalog catalog =
+        new SourceChecker(new PostgresDriver(System::getenv), config, report).checkSources();
+    Path directory = Files.createTempDirectory("crosswind-check");
+    // Under root, PostgreSQL runs as another user.
+    directory.toFile().setExecutable(true, false);
+    var options =
+        new LocalDatabase.Options(
+            directory.resolve("postgres"),
+            config.postgres().binDirectory(),
+            1,
+            MAX_TEMP_BYTES,
+            config.postgres().timeZone());
+    try (LocalDatabase database = LocalDatabase.start(options)) {
+      Map<String, String> views = new LinkedHashMap<>();
+      config.views().forEach(view -> views.put(view.name(), view.sql()));
+      database.installCatalog(catalog, views);
+      database.listMissingRelations().forEach(error -> report.addError(error.message()));
+      compareVersions(catalog, database.getCatalog(), report);
+    } catch (QueryException | IllegalStateException | UncheckedIOException failure) {
+      report.addError(String.valueOf(failure.getMessage()));
+    } finally {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    return report;
+  }
+
+  private static void compareVersions(Catalog imported, Catalog installed, CheckReport report) {
+    int localVersion = requireNonNull(installed.localProfile()).majorVersion();
+    imported
+        .sources()
+        .forEach((name, source) -> {
+          if (source.majorVersion() > localVersion) {
+            report.addError(
+                ("source \"%s\" is PostgreSQL %d, but the private PostgreSQL is %d; install version %2$d"
+                        + " or later on every node, or name it in postgres.bin_dir")
+                    .formatted(name, source.majorVersion(), localVersion));
+          }
+          if (source.hasLogicalLocale() && !installed.hasSameCollation(name, null)) {
+            report.addWarning(
+                "source \"%s\": its collation has another version than this machine's, so text is sorted and ranged at the nodes"
+                    .formatted(name));
+          }
+        });
+  }
+
+  /** A machine holds only its own node's key, so keys are not checked. */
+  private static void checkSecurityFiles(SecurityConfig security, CheckReport report) {
+    Path certificates = security.certificateDirectory();
+    if (certificates != null && !Files.isReadable(certificates.resolve("ca.crt"))) {
+      report.addError(
+          "cannot read %s; run crosswind create-certificates"
+              .formatted(certificates.resolve("ca.crt")));
+    }
+    if (security.usersFile() != null) {
+      try {
+        UsersFile.checkFile(security.usersFile());
+      } catch (ConfigException failure) {
+        report.addError(String.valueOf(failure.getMessage()));
+      }
+    }
+  }
+}

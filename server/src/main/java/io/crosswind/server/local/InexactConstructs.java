@@ -1,0 +1,89 @@
+package io.crosswind.server.local;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.postgres.ArrayLiterals;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * What the private PostgreSQL can analyze, but would not evaluate as a source does.
+ *
+ * @param domainNames by OID, the domains that lack one of their constraints here
+ * @param localeFunctionOids the functions that classify characters, if the logical locale is one
+ *     that this server can only sort by
+ */
+record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunctionOids) {
+  /** Only a cast to a domain has the field {@code coercionformat}. */
+  private static final Pattern DOMAIN_CAST_PATTERN =
+      Pattern.compile(
+          " :resulttype (\\d+) :resulttypmod -?\\d+ :resultcollid \\d+ :coercionformat ");
+
+  private static final String DOMAINS_SQL =
+      """
+      WITH RECURSIVE inexact (id) AS (
+        SELECT to_regtype(name)::oid FROM unnest($1::text[]) AS name
+        UNION SELECT oid FROM pg_type JOIN inexact ON typbasetype = id)
+      SELECT id, format_type(id, NULL) FROM inexact WHERE id IS NOT NULL\
+      """;
+
+  private static final String LOCALE_FUNCTIONS_SQL =
+      """
+      SELECT oid FROM pg_proc WHERE proargtypes[0] IN (19, 25, 1042) AND (
+        proname ~ '^(lower|upper|initcap|casefold)$|icn?like|regex' OR prosrc = 'textregexsubstr')\
+      """;
+
+  static InexactConstructs read(LocalServer server, Catalog catalog) {
+    List<String> names =
+        catalog.userTypes().stream()
+            .filter(UserType::hasOmittedConstraint)
+            .map(UserType::name)
+            .toList();
+    Map<Long, String> domainNames = new HashMap<>();
+    server
+        .executeAsOwner(DOMAINS_SQL, ArrayLiterals.encodeStrings(names))
+        .getRows()
+        .forEach(row -> domainNames.put(row.getLong(0), row.getString(1)));
+    Set<Long> functionOids = new HashSet<>();
+    if (!server.hasExactLocale()) {
+      server
+          .executeAsOwner(LOCALE_FUNCTIONS_SQL)
+          .getRows()
+          .forEach(row -> functionOids.add(row.getLong(0)));
+    }
+    return new InexactConstructs(domainNames, functionOids);
+  }
+
+  /** Throws if {@code tree} has one of the constructs. */
+  void checkTree(QueryTree tree) {
+    if (!domainNames.isEmpty()) {
+      for (Matcher cast = DOMAIN_CAST_PATTERN.matcher(tree.nodeText()); cast.find(); ) {
+        String name = domainNames.get(Long.parseLong(cast.group(1)));
+        if (name != null) {
+          throw new QueryException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              ("cannot cast to domain %s, because only its source can check one of its constraints;"
+                      + " cast to its base type")
+                  .formatted(name));
+        }
+      }
+    }
+    if (!localeFunctionOids.isEmpty()
+        && Stream.of("funcid", "opfuncid")
+            .anyMatch(field -> !Collections.disjoint(tree.listValues(field), localeFunctionOids))) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "case conversion and regular expressions in the sources' built-in locale need a newer"
+              + " PostgreSQL on this node; install the sources' version, or set postgres.locale");
+    }
+  }
+}

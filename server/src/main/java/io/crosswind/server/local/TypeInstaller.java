@@ -1,0 +1,158 @@
+package io.crosswind.server.local;
+
+import static io.crosswind.planner.sql.SqlText.quoteLiteral;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.UserType;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates a catalog's collations, extensions and types. Clients cache type OIDs, so a type keeps
+ * its OID unless it, or a type that it consists of, is redefined; an enum always keeps it. Not
+ * thread-safe.
+ */
+final class TypeInstaller {
+  private static final Logger logger = LoggerFactory.getLogger(TypeInstaller.class);
+  private static final Pattern QUALIFIED_NAME =
+      Pattern.compile("(%1$s)\\.%1$s".formatted(CanonicalText.IDENTIFIER));
+  private static final String COLLATION_PREFIX = "CREATE COLLATION ";
+
+  private final LocalServer server;
+
+  /** By kind and name, such as {@code TYPE public.state}, in dependency order. */
+  private final Map<String, UserType> installed = new LinkedHashMap<>();
+
+  private final Map<String, QueryError> failures = new HashMap<>();
+
+  TypeInstaller(LocalServer server) {
+    this.server = server;
+  }
+
+  /** Returns whether {@link #installTypes} has nothing to create, alter or drop. */
+  boolean isCurrent(Catalog catalog) {
+    return Maps.transformValues(installed, UserType::definition)
+        .equals(Maps.transformValues(mapObjects(catalog), UserType::definition));
+  }
+
+  /** Returns the names of the objects that {@link #installTypes} will drop. */
+  Set<String> listObsoleteNames(Catalog catalog) {
+    Map<String, UserType> expected = mapObjects(catalog);
+    Set<String> names = new HashSet<>();
+    installed.forEach((key, object) -> {
+      UserType successor = expected.get(key);
+      boolean isKept =
+          successor != null
+              && (successor.definition().equals(object.definition())
+                  || (!successor.labels().isEmpty() && !object.labels().isEmpty()));
+      if (!isKept || (object.labels().isEmpty() && mentionsAny(object.definition(), names))) {
+        names.add(object.name());
+      }
+    });
+    return names;
+  }
+
+  /** Tables that use one of {@link #listObsoleteNames} must have been dropped. */
+  void installTypes(Catalog catalog) {
+    Set<String> obsoleteNames = listObsoleteNames(catalog);
+    for (String key : List.copyOf(installed.keySet()).reversed()) {
+      UserType object = requireNonNull(installed.get(key));
+      if (obsoleteNames.contains(object.name())) {
+        installed.remove(key);
+        if (object.extension() == null) {
+          server.executeAsOwner("DROP %s CASCADE".formatted(key.replaceFirst(" ", " IF EXISTS ")));
+        }
+      }
+    }
+    failures.clear();
+    mapObjects(catalog)
+        .forEach((key, object) -> {
+          UserType previous = installed.get(key);
+          try {
+            if (previous == null) {
+              server.executeScriptAsOwner(
+                  defineSchema(findName(object.name()).group(1)) + object.definition());
+            } else if (!previous.labels().equals(object.labels())) {
+              server.executeScriptAsOwner(formatLabelChange(previous, object));
+            }
+            installed.put(key, object);
+          } catch (QueryException failure) {
+            logger.warn("cannot create {}: {}", object.name(), failure.getMessage());
+            failures.put(
+                object.name(), findFailure(object.definition()).orElse(failure.getError()));
+          }
+        });
+  }
+
+  /** Returns why a type or collation that {@code definition} uses could not be created. */
+  Optional<QueryError> findFailure(String definition) {
+    return failures.entrySet().stream()
+        .filter(failure -> mentionsAny(definition, Set.of(failure.getKey())))
+        .map(Map.Entry::getValue)
+        .findFirst();
+  }
+
+  static boolean mentionsAny(String definition, Set<String> names) {
+    return names.stream()
+        .filter(definition::contains)
+        .anyMatch(name ->
+            Pattern.compile(" " + Pattern.quote(name) + "(?![\\w$])").matcher(definition).find());
+  }
+
+  static String defineSchema(String quotedName) {
+    return "CREATE SCHEMA IF NOT EXISTS %1$s; GRANT USAGE ON SCHEMA %1$s TO PUBLIC;"
+        .formatted(quotedName);
+  }
+
+  /** No row here has the type, so labels that were renamed or removed can be deleted. */
+  private static String formatLabelChange(UserType previous, UserType next) {
+    List<String> labels = next.labels();
+    List<String> kept = labels.stream().filter(previous.labels()::contains).toList();
+    var script = new StringBuilder();
+    if (!kept.equals(previous.labels())) {
+      script.append(
+          "DELETE FROM pg_enum WHERE enumtypid = %s::regtype;"
+              .formatted(quoteLiteral(next.name())));
+      kept = List.of();
+    }
+    for (int index = 0; index < labels.size(); index++) {
+      if (!kept.contains(labels.get(index))) {
+        String position =
+            index > 0
+                ? " AFTER " + quoteLiteral(labels.get(index - 1))
+                : kept.isEmpty() ? "" : " BEFORE " + quoteLiteral(kept.getFirst());
+        script.append(
+            "ALTER TYPE %s ADD VALUE %s%s;"
+                .formatted(next.name(), quoteLiteral(labels.get(index)), position));
+      }
+    }
+    return script.toString();
+  }
+
+  private static Map<String, UserType> mapObjects(Catalog catalog) {
+    Map<String, UserType> objects = new LinkedHashMap<>();
+    for (String definition : catalog.collationDefinitions()) {
+      String name = findName(definition.substring(COLLATION_PREFIX.length())).group();
+      objects.put("COLLATION " + name, new UserType(name, definition, Map.of()));
+    }
+    catalog.userTypes().forEach(type -> objects.put("TYPE " + type.name(), type));
+    return objects;
+  }
+
+  private static MatchResult findName(String text) {
+    return QUALIFIED_NAME.matcher(text).results().findFirst().orElseThrow();
+  }
+}

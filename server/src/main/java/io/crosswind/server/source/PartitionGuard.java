@@ -1,0 +1,77 @@
+package io.crosswind.server.source;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.sql.SqlText;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The SQL that holds a partition to its declared values, at the source or in each statement. */
+public final class PartitionGuard {
+  /** PostgreSQL proves nothing from a longer list. */
+  private static final int MAX_LIST_LENGTH = 100;
+
+  private static final String MARKER = "crosswind guard ";
+  private static final Pattern FAILURE_PATTERN = Pattern.compile(MARKER + "(\\p{XDigit}+);");
+
+  private PartitionGuard() {}
+
+  /**
+   * Returns a condition that is false, never NULL, unless {@code expression} is in {@code values}.
+   */
+  public static String formatCondition(String expression, List<String> values) {
+    return Lists.partition(values, MAX_LIST_LENGTH).stream()
+        .map(part ->
+            part.stream()
+                .map(SqlText::quoteLiteral)
+                .collect(joining(", ", expression + " IN (", ")")))
+        .collect(joining(" OR ", expression + " IS NOT NULL AND (", ")"));
+  }
+
+  /** Returns the statement that gives the proof. */
+  public static String formatConstraint(TableName table, String expression, List<String> values) {
+    return "ALTER TABLE %s ADD CHECK (%s);"
+        .formatted(SqlText.quoteTableName(table), formatCondition(expression, values));
+  }
+
+  /**
+   * Returns a {@link TableMapping#guard}. Plain SQL raises an error only through an invalid cast.
+   * The operand depends on the row so that planning does not evaluate it, but omits the row's
+   * value, which the user may not be allowed to see. IS NOT NULL leaves the source's estimates
+   * unchanged.
+   */
+  public static String formatGuard(
+      String logicalTable, String column, String expression, List<String> values) {
+    String message =
+        "table \"%s\" has a row whose \"%s\" is not among the partition's declared values"
+            .formatted(logicalTable, column);
+    return ("CASE WHEN %s THEN true ELSE pg_catalog.concat('%s%s;', pg_catalog.num_nulls(%s))"
+            + "::pg_catalog.bool END IS NOT NULL")
+        .formatted(
+            formatCondition(expression, values),
+            MARKER,
+            HexFormat.of().formatHex(message.getBytes(StandardCharsets.UTF_8)),
+            expression);
+  }
+
+  /** Returns the check violation that {@code error} stands for, or else {@code error}. */
+  static QueryError translateError(QueryError error) {
+    Matcher failure = FAILURE_PATTERN.matcher(error.message());
+    if (!error.sqlState().equals("22P02")
+        || !failure.find()
+        || failure.group(1).length() % 2 != 0) {
+      return error;
+    }
+    return QueryError.of(
+        SqlState.CHECK_VIOLATION,
+        new String(HexFormat.of().parseHex(failure.group(1)), StandardCharsets.UTF_8)
+            + "; crosswind check prints the value");
+  }
+}

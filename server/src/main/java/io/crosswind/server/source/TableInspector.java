@@ -1,0 +1,38 @@
+package io.crosswind.server.source;
+
+import io.crosswind.planner.schema.ValueType;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Answers questions about one source table. Expressions are SQL over its unqualified columns. */
+public interface TableInspector {
+  /** Returns the table's current definition hash, or 0 if the table does not exist. */
+  long readDefinitionHash();
+
+  /**
+   * Returns the type of {@code expression}. Throws unless it depends on its row alone: it must have
+   * no subquery, no aggregate, and no function that is volatile, user-defined or reads the clock.
+   */
+  ValueType describeExpression(String expression);
+
+  /**
+   * Returns whether the source's constraints imply that {@code expression} is in {@code values}.
+   */
+  boolean hasProvenValues(String expression, List<String> values, String timeZone);
+
+  /**
+   * Scans for a row whose {@code expression} is none of {@code values}, and returns that row's
+   * value as an SQL literal.
+   */
+  Optional<String> findUndeclaredValue(String expression, List<String> values, String timeZone);
+
+  /** Returns the constants of the CHECK constraints that mention one column, by column. */
+  Map<String, List<String>> listConstraintValues();
+
+  /**
+   * Scans the table, and returns a value that is equal for equal multisets of rows; empty if the
+   * table has no row.
+   */
+  Optional<String> hashRows(List<String> expressions);
+}

@@ -1,0 +1,92 @@
+package io.crosswind.server.source.postgresql;
+
+/**
+ * The hash of everything that a plan assumes about a table. It is equal on a primary and its
+ * replicas, and reads only catalog rows, so it takes no lock on the table.
+ */
+final class DefinitionHash {
+  /** A sample of {@code money}, whose scale and text depend on {@code lc_monetary}. */
+  static final String MONEY_SAMPLE_SQL = "(-1234567.891)::money::text";
+
+  /**
+   * Defines {@code member}: the {@code pg_class} row {@code c}, its partitions and children, and
+   * the relations that views among them read. {@code link} is the version of the linking row.
+   */
+  static final String MEMBERS_SQL =
+      """
+      WITH RECURSIVE member (id, link) AS (
+        SELECT c.oid, ''
+        UNION
+        SELECT next.* FROM member, LATERAL (
+          SELECT inhrelid, xmin::text FROM pg_inherits WHERE inhparent = member.id
+          UNION ALL
+          SELECT d.refobjid, r.xmin::text FROM pg_rewrite r
+          JOIN pg_depend d ON d.classid = 'pg_rewrite'::regclass AND d.objid = r.oid
+            AND d.refclassid = 'pg_class'::regclass
+          WHERE r.ev_class = member.id AND r.rulename = '_RETURN'
+            AND (SELECT relkind FROM pg_class WHERE oid = member.id) = 'v') AS next)
+      """;
+
+  /** The user-defined types of the columns, and the types that those consist of. */
+  private static final String TYPES_SQL =
+      """
+      WITH RECURSIVE used (id) AS (
+        SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384
+        UNION
+        SELECT part FROM used, LATERAL (
+          SELECT unnest(ARRAY[typelem, typbasetype]
+            || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
+            || ARRAY(SELECT rngsubtype FROM pg_range WHERE rngtypid = used.id)) AS part
+          FROM pg_type WHERE oid = used.id) AS parts
+        WHERE part >= 16384)
+      SELECT (SELECT concat(format_type(oid, NULL), typnotnull,
+          ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = used.id ORDER BY enumsortorder),
+          ARRAY(SELECT ROW(attname, atttypid, atttypmod, attcollation) FROM pg_attribute
+            WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum),
+          ARRAY(SELECT ROW(k.oid, convalidated) FROM pg_constraint k
+            WHERE conrelid = 0 AND contypid = used.id ORDER BY conname))
+        FROM pg_type WHERE oid = used.id)
+      FROM used ORDER BY id\
+      """;
+
+  /**
+   * What the traits and the proof of partition values depend on. A new partition changes it only if
+   * the partition has its own constraint, or is the first one without.
+   */
+  private static final String MEMBER_DEFINITIONS_SQL =
+      MEMBERS_SQL
+          + """
+          SELECT DISTINCT (SELECT concat(relkind, relrowsecurity,
+              ARRAY(SELECT ROW(oid, convalidated) FROM pg_constraint
+                WHERE conrelid = member.id AND contype = 'c' AND conislocal ORDER BY conname),
+              ARRAY(SELECT xmin::text FROM pg_policy WHERE polrelid = member.id ORDER BY polname),
+              (SELECT concat(r.xmin, ARRAY(
+                  SELECT (SELECT xmin::text FROM pg_proc WHERE oid = refobjid) FROM pg_depend
+                  WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid
+                    AND refclassid = 'pg_proc'::regclass ORDER BY refobjid))
+                FROM pg_rewrite r WHERE ev_class = member.id AND rulename = '_RETURN'))
+            FROM pg_class WHERE oid = member.id) COLLATE "C"
+          FROM member ORDER BY 1\
+          """;
+
+  /** The hash of the {@code pg_class} row {@code c}. */
+  static final String SQL =
+      """
+      hashtextextended(concat(c.relkind, c.relkind = 'r' AND c.relhassubclass, ARRAY(
+          SELECT ROW(attname, atttypid, atttypmod, attnotnull, attcollation,
+            CASE WHEN attcollation > 100 THEN attcollation::regcollation END,
+            CASE WHEN atttypid IN (790, 791) THEN %s END)
+          FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+          ORDER BY attnum),
+        ARRAY(SELECT ROW(contype, conkey, convalidated, CASE contype WHEN 'c' THEN oid END)
+          FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('p', 'c', 'n')
+          ORDER BY contypid, conname),
+        ARRAY(SELECT ROW(indkey, indimmediate, indpred IS NULL) FROM pg_index
+          WHERE indrelid = c.oid AND indisunique AND indisvalid ORDER BY indkey),
+        ARRAY(%s),
+        CASE WHEN c.relkind = 'v' OR c.relhassubclass OR c.relrowsecurity THEN ARRAY(%s) END), 0)\
+      """
+          .formatted(MONEY_SAMPLE_SQL, TYPES_SQL, MEMBER_DEFINITIONS_SQL);
+
+  private DefinitionHash() {}
+}

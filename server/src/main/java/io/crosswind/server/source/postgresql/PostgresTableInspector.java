@@ -1,0 +1,235 @@
+package io.crosswind.server.source.postgresql;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.sql.SqlText;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.source.PartitionGuard;
+import io.crosswind.server.source.TableInspector;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Inspects one table on one connection. */
+record PostgresTableInspector(
+    PostgresConnection connection, TableName table, boolean isView, CancellationToken cancellation)
+    implements TableInspector {
+  private static final int MAX_REPORTED_VALUE_LENGTH = 100;
+  private static final Set<String> REFUSED_KEYWORDS =
+      Set.of(
+          "select",
+          "table",
+          "over",
+          "current_date",
+          "current_time",
+          "current_timestamp",
+          "localtime",
+          "localtimestamp");
+
+  /** A quoted constant, or an integer, in the text of a constraint. */
+  private static final Pattern CONSTANT_PATTERN =
+      Pattern.compile("\"[^\"]*\"|::[\\w ]+\\([\\d,]+\\)|'((?:[^']|'')*+)'|\\b(\\d+)\\b");
+
+  private static final String REFUSED_FUNCTION_SQL =
+      """
+      SELECT proname FROM pg_proc
+      WHERE CASE WHEN oid < 16384 THEN proname = ANY ($1::name[]) AND (provolatile = 'v'
+          OR prokind <> 'f' OR proretset OR proname ~ '^now$|^(transaction|statement)_timestamp$')
+        ELSE proname = ANY ($2::name[]) AND provolatile <> 'i' END
+      LIMIT 1\
+      """;
+
+  /** A partitioned table without partitions has no rows, whatever its constraints. */
+  private static final String EMPTY_PARENT_SQL =
+      "SELECT FROM pg_class c WHERE c.oid = $1::regclass AND EXISTS ("
+          + DefinitionHash.MEMBERS_SQL
+          + """
+          SELECT FROM member JOIN pg_class m ON m.oid = id WHERE m.relkind = 'p'
+            AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = id))\
+          """;
+
+  @Override
+  public long readDefinitionHash() {
+    TableState state = TableState.parseResult(executeCommands(TableState.createCommand(table)));
+    return state == null ? 0 : state.definitionHash();
+  }
+
+  @Override
+  public ValueType describeExpression(String expression) {
+    checkRowExpression(expression);
+    String select = "SELECT %s FROM %s".formatted(expression, SqlText.quoteTableName(table));
+    String typeSql =
+        """
+        SELECT t.oid,
+          CASE WHEN t.typcollation <> 0 THEN (
+            SELECT collnamespace::regnamespace || '.' || quote_ident(collname) FROM pg_collation
+            WHERE oid = pg_collation_for(value)::regcollation AND oid <> 100) END
+        FROM (SELECT) AS one LEFT JOIN (%s LIMIT 0) AS mapped (value) ON true
+          JOIN pg_type t ON t.oid = pg_typeof(value)\
+        """
+            .formatted(select);
+    int modifier =
+        executeCommands(createPathCommand(), Command.describeStatement(select))
+            .fields()
+            .getFirst()
+            .typeModifier();
+    CommandResult.Row row = executeCommands(createPathCommand(), Command.of(typeSql)).getFirstRow();
+    Command name =
+        Command.of(
+            "SELECT format_type($1, CASE WHEN $1::oid < 16384 THEN $2::int END)",
+            row.getString(0),
+            Integer.toString(modifier));
+    return new ValueType(
+        executeCommands(name).getFirstRow().getString(0), row.getNullableString(1));
+  }
+
+  /**
+   * PostgreSQL's constraint exclusion is the prover. Partition bounds do not count, because
+   * attaching a partition is routine.
+   */
+  @Override
+  public boolean hasProvenValues(String expression, List<String> values, String timeZone) {
+    String tableName = SqlText.quoteTableName(table);
+    return isRefuted("NOT (" + PartitionGuard.formatCondition(expression, values) + ")", timeZone)
+        && executeCommands(Command.of(EMPTY_PARENT_SQL, tableName)).batches().isEmpty();
+  }
+
+  @Override
+  public Optional<String> findUndeclaredValue(
+      String expression, List<String> values, String timeZone) {
+    String sql =
+        "SELECT quote_nullable(left((%s)::text, %d)) FROM %s WHERE NOT (%s) LIMIT 1"
+            .formatted(
+                expression,
+                MAX_REPORTED_VALUE_LENGTH,
+                SqlText.quoteTableName(table),
+                PartitionGuard.formatCondition(expression, values));
+    return scanTable(sql, timeZone);
+  }
+
+  @Override
+  public Map<String, List<String>> listConstraintValues() {
+    String sql =
+        """
+        SELECT attname, pg_get_constraintdef(k.oid)
+        FROM pg_constraint k JOIN pg_attribute ON attrelid = conrelid AND conkey = ARRAY[attnum]
+        WHERE conrelid = $1::regclass AND contype = 'c' AND convalidated ORDER BY attnum, conname\
+        """;
+    Map<String, List<String>> values = new LinkedHashMap<>();
+    for (CommandResult.Row row :
+        executeCommands(Command.of(sql, SqlText.quoteTableName(table))).getRows()) {
+      List<String> constants =
+          CONSTANT_PATTERN
+              .matcher(row.getString(1))
+              .results()
+              .map(match ->
+                  match.group(1) == null ? match.group(2) : match.group(1).replace("''", "'"))
+              .filter(Objects::nonNull)
+              .distinct()
+              .toList();
+      if (!constants.isEmpty()) {
+        values.putIfAbsent(row.getString(0), constants);
+      }
+    }
+    return values;
+  }
+
+  @Override
+  public Optional<String> hashRows(List<String> expressions) {
+    return scanTable(
+        """
+        SELECT sum(('x' || left(md5(ROW(%s)::text), 15))::bit(60)::bigint) FROM %s
+        HAVING count(*) > 0\
+        """
+            .formatted(String.join(", ", expressions), SqlText.quoteTableName(table)),
+        "UTC");
+  }
+
+  private boolean isRefuted(String condition, String timeZone) {
+    Command settings =
+        Command.of(
+            """
+            SELECT set_config('TimeZone', $1, true), set_config('constraint_exclusion', 'on', true),
+              set_config('enable_partition_pruning', 'off', true)\
+            """,
+            timeZone);
+    Command explain =
+        Command.of(
+            "EXPLAIN (COSTS OFF) SELECT FROM %s WHERE %s"
+                .formatted(SqlText.quoteTableName(table), condition));
+    List<String> plan =
+        executeCommands(settings, createPathCommand(), explain).getRows().stream()
+            .map(row -> row.getString(0).strip())
+            .toList();
+    return plan.getFirst().equals("Result") && plan.getLast().equals("One-Time Filter: false");
+  }
+
+  private Optional<String> scanTable(String sql, String timeZone) {
+    Command settings =
+        Command.of(
+            "SELECT set_config('TimeZone', $1, true), set_config('statement_timeout', '6h', true)",
+            timeZone);
+    return executeCommands(settings, createPathCommand(), Command.of(sql)).getRows().stream()
+        .map(row -> row.getString(0))
+        .findFirst();
+  }
+
+  private void checkRowExpression(String expression) {
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(expression);
+    List<String> calledNames = new ArrayList<>();
+    List<String> qualifiedNames = new ArrayList<>();
+    for (int index = 1; index < tokens.size(); index++) {
+      SqlToken token = tokens.get(index - 1);
+      if (REFUSED_KEYWORDS.stream().anyMatch(token::matches)) {
+        throw createRefusal(token.value());
+      }
+      if (token.isIdentifier() && tokens.get(index).matches("(")) {
+        calledNames.add(token.value());
+        if (index > 1 && tokens.get(index - 2).matches(".")) {
+          qualifiedNames.add(token.value());
+        }
+      }
+    }
+    Command lookup =
+        Command.of(
+            REFUSED_FUNCTION_SQL,
+            ArrayLiterals.encodeStrings(calledNames),
+            ArrayLiterals.encodeStrings(qualifiedNames));
+    List<CommandResult.Row> refused = executeCommands(lookup).getRows();
+    if (!refused.isEmpty()) {
+      throw createRefusal(refused.getFirst().getString(0));
+    }
+  }
+
+  /** Returns the command that selects the path under which a statement reads the table. */
+  private Command createPathCommand() {
+    return Command.of(
+        "SELECT set_config('search_path', $1, true), set_config('lock_timeout', '1s', true)",
+        isView ? null : "pg_catalog");
+  }
+
+  private static QueryException createRefusal(String word) {
+    return new QueryException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "it must depend on its row alone, but uses %s; put that in a view at the source"
+            .formatted(word));
+  }
+
+  /** Runs the commands in one transaction, and returns the last one's result. */
+  private CommandResult executeCommands(Command... commands) {
+    return connection.executePipeline(List.of(commands), cancellation).getLast();
+  }
+}

@@ -1,0 +1,162 @@
+package io.crosswind.server.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigLoader;
+import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.source.postgresql.PostgresDriver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs {@code crosswind init} and {@code crosswind check} on two databases that have grown apart.
+ */
+class InitAndCheckTest {
+  private static TestPostgres server;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startServer(@TempDir Path serverDirectory) {
+    server = new TestPostgres(serverDirectory);
+    String common =
+        """
+        CREATE TABLE carriers AS SELECT generate_series(1, 4) AS id;
+        CREATE TABLE empty (id int);
+        CREATE TABLE events (id int, branch text) PARTITION BY RANGE (id);
+        CREATE TABLE events_rest PARTITION OF events DEFAULT;
+        INSERT INTO events SELECT i, current_database() FROM generate_series(1, 100) i;
+        """;
+    server.executeScript("postgres", "CREATE DATABASE eu");
+    server.executeScript("postgres", "CREATE DATABASE us");
+    server.executeScript(
+        "eu",
+        common
+            + """
+            CREATE SCHEMA sales; CREATE SCHEMA archive;
+            CREATE TABLE sales.orders (id int, region varchar(5) NOT NULL CHECK (region IN ('de', 'no')), zip int, vat numeric);
+            INSERT INTO sales.orders VALUES (1, 'de', 10115, 0.19);
+            CREATE TABLE archive.carriers (id int);
+            CREATE TABLE secrets AS SELECT 1 AS id; ALTER TABLE secrets ENABLE ROW LEVEL SECURITY; ANALYZE\
+            """);
+    server.executeScript(
+        "us",
+        common
+            + """
+            CREATE TABLE orders (id bigint, region text NOT NULL CHECK (region = 'us'), zip text);
+            INSERT INTO orders VALUES (2, 'us', '02134'); ANALYZE\
+            """);
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void initWritesAFileThatWorks() throws IOException {
+    String url = "postgresql://reader@127.0.0.1:%d/".formatted(server.getPort());
+    String output = runCommand(directory, "init", url + "eu", url + "us");
+    assertThat(output)
+        .contains(
+            "ALTER TABLE \"public\".\"events\" ADD CHECK (\"branch\" IS NOT NULL AND (\"branch\" IN ('eu')));  -- at eu");
+    ClusterConfig config = ConfigLoader.loadConfig(directory.resolve("crosswind.yaml"));
+    Map<String, TableConfig> tables = Maps.uniqueIndex(config.tables(), TableConfig::name);
+    assertThat(tables.keySet())
+        .containsExactly("archive_carriers", "carriers", "empty", "events", "orders", "secrets");
+    assertThat(Maps.filterValues(tables, TableConfig::isCopied).keySet())
+        .containsExactly("carriers");
+    assertThat(tables.get("orders").partitions())
+        .extracting(TableConfig.Partition::values)
+        .containsExactly(List.of("de", "no"), List.of("us"));
+    assertThat(runCommand(directory, "check"))
+        .contains(
+            "warning: source \"eu\": row-level security may hide rows",
+            "ok: table \"orders\": 4 columns in 2 sources")
+        .doesNotContain("no constraint proves")
+        .endsWith(": valid\n");
+    String text = Files.readString(directory.resolve("crosswind.yaml"));
+    TestNode.openDirectory(directory);
+    try (var node =
+        new TestNode(
+            directory, server, List.of("eu", "us"), text.substring(text.indexOf("tables:")))) {
+      node.awaitTable("eu.orders");
+      node.awaitTable("us.orders");
+      assertThat(node.query("SELECT *, (SELECT count(*) FROM carriers) FROM orders ORDER BY id"))
+          .isEqualTo("1|de|10115|0.19|4; 2|us|02134|null|4");
+    }
+  }
+
+  @Test
+  void checkLeadsWithWhatWouldStopANodeOrATable() throws IOException {
+    server.executeScript("us", "REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC");
+    try {
+      writeConfiguration(
+          """
+          views: [{name: broken, sql: SELEC nope FROM nothing}]
+          security: {users_file: missing.yaml}
+          """);
+      List<String> lines = runCommand(directory, "check").lines().toList();
+      assertThat(lines.subList(0, 3))
+          .satisfiesExactly(
+              line -> assertThat(line).startsWith("error: ").endsWith("missing.yaml: no such file"),
+              line ->
+                  assertThat(line)
+                      .startsWith(
+                          "error: source \"us\": the role needs: GRANT EXECUTE ON FUNCTION pg_terminate_backend"),
+              line ->
+                  assertThat(line)
+                      .startsWith("error: relation public.broken is unavailable: syntax error"));
+      assertThat(lines.getLast()).isEqualTo("exit code 1");
+    } finally {
+      server.executeScript("us", "GRANT EXECUTE ON FUNCTION pg_terminate_backend TO PUBLIC");
+    }
+  }
+
+  @Test
+  void checkWarnsOfRepeatedRowsAndAmbiguousNames() throws IOException {
+    ClusterConfig config =
+        writeConfiguration(
+            """
+            tables:
+              - {name: carriers, partitions: [{source: eu}, {source: us}]}
+              - {name: events, copies: [{source: eu}, {source: us}]}
+            """);
+    var report = new CheckReport();
+    new SourceChecker(new PostgresDriver(_ -> null), config, report).checkSources();
+    assertThat(report.formatReport())
+        .contains(
+            "each row appears 2 times",
+            "its copies have different rows",
+            "the schemas [archive, public] all have it");
+  }
+
+  /** Returns the output of {@code crosswind}, followed by a non-zero exit code. */
+  static String runCommand(Path directory, String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), "io.crosswind.server.cli.Main"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--config", directory.resolve("crosswind.yaml").toString()));
+    return TestCluster.runProcess(new ProcessBuilder(command), "");
+  }
+
+  private ClusterConfig writeConfiguration(String sections) throws IOException {
+    return TestConfigs.createConfig(
+        directory, 1, TestNode.formatSources(server, List.of("eu", "us")) + sections);
+  }
+}

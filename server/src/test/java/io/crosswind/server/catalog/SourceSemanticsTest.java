@@ -1,0 +1,399 @@
+package io.crosswind.server.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Queries one node in front of sources that differ and change. Each test has its own tables. */
+class SourceSemanticsTest {
+  private static TestPostgres server;
+  private static TestNode node;
+  private final SoftAssertions assertions = new SoftAssertions();
+
+  @BeforeAll
+  static void startNode(@TempDir Path directory) throws IOException {
+    server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"));
+    for (String database : List.of("a", "b", "c", "ascii ENCODING SQL_ASCII LOCALE 'C'")) {
+      server.executeScript("postgres", "CREATE DATABASE " + database + " TEMPLATE template0");
+    }
+    server.executeScript("a", "CREATE EXTENSION citext");
+    server.executeScript(
+        "b",
+        "CREATE SCHEMA ext; CREATE EXTENSION hstore SCHEMA ext; CREATE EXTENSION citext SCHEMA ext");
+    server.executeScript(
+        "c",
+        """
+        ALTER ROLE reader IN DATABASE c SET timezone_abbreviations = 'India';
+        ALTER DATABASE c SET search_path = app, public; CREATE SCHEMA app;
+        CREATE TABLE other AS SELECT generate_series(1, 3) AS id\
+        """);
+    node = new TestNode(directory.resolve("node"), server, List.of("a", "b", "c", "ascii"), "");
+  }
+
+  @AfterAll
+  static void stopNode() {
+    node.close();
+    server.close();
+  }
+
+  @AfterEach
+  void checkAssertions() {
+    assertions.assertAll();
+  }
+
+  @Test
+  void viewsAndPoliciesRunUnderTheRolesSearchPath() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TABLE accounts (id int, email citext); INSERT INTO accounts VALUES (1, 'Ann@x.org'), (2, 'b');
+        CREATE FUNCTION is_ann(e citext) RETURNS boolean LANGUAGE sql AS $$ SELECT e = 'ann@x.org' $$;
+        CREATE FUNCTION is_vip(e citext) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN e = 'B'; END $$;
+        CREATE VIEW anns AS SELECT id FROM accounts WHERE is_ann(email);
+        CREATE VIEW vips AS SELECT id FROM accounts WHERE is_vip(email);
+        CREATE TABLE secured AS TABLE accounts; ALTER TABLE secured ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY only_ann ON secured USING (is_ann(email))\
+        """);
+    server.executeScript(
+        "c",
+        """
+        CREATE TABLE rates AS SELECT 2::numeric AS rate;
+        CREATE FUNCTION get_rate() RETURNS numeric LANGUAGE sql STABLE AS $$ SELECT rate FROM rates $$;
+        CREATE VIEW prices AS SELECT 10 * get_rate() AS price\
+        """);
+    node.awaitTable("a.secured");
+    node.awaitTable("c.prices");
+    expectRows("TABLE a.anns", "1");
+    expectRows("TABLE a.vips", "2");
+    expectRows("SELECT id FROM a.secured", "1");
+    expectRows("TABLE c.prices", "20");
+  }
+
+  @Test
+  void objectsOnTheRolesPathNeverReplaceBuiltInOnes() {
+    server.executeScript(
+        "c",
+        """
+        CREATE FUNCTION cardinality(int[]) RETURNS int LANGUAGE sql AS 'SELECT -1';
+        CREATE FUNCTION round(float8, int) RETURNS int LANGUAGE sql AS 'SELECT -1';
+        CREATE TABLE lists AS SELECT ARRAY[1, 2] AS items, 1.25 AS n; CREATE VIEW list_view AS TABLE lists\
+        """);
+    node.awaitTable("c.list_view");
+    expectRows("SELECT cardinality(items) FROM c.lists", "2");
+    expectRows("SELECT round(n, 1) FROM c.list_view", "1.3");
+    assertions
+        .assertThat(node.query("SELECT cardinality(items) FROM c.list_view"))
+        .matches("2|0A000 .*overrides");
+  }
+
+  @Test
+  void timeZoneAbbreviationsOfTheRoleApplyInsideViewsOnly() {
+    server.executeScript(
+        "c",
+        """
+        CREATE TABLE calls AS SELECT '2024-01-01 12:00 IST'::text AS s;
+        CREATE VIEW parsed_calls AS SELECT s, s::timestamptz AS at FROM calls\
+        """);
+    node.awaitTable("c.parsed_calls");
+    expectRows("SELECT count(*) FROM c.calls WHERE s::timestamptz = '2024-01-01 12:00 IST'", "1");
+    expectRows("SELECT s::timestamptz - at FROM c.parsed_calls", "03:30:00");
+  }
+
+  @Test
+  void detectsChangesInsideTypesAndCollations() {
+    server.executeScript(
+        "b",
+        """
+        CREATE TYPE pair AS (x int, y int); CREATE TYPE nest AS (p pair[]);
+        CREATE DOMAIN price AS numeric(10, 0);
+        CREATE COLLATION sorting (provider = icu, locale = 'und');
+        CREATE TABLE pairs (id int, p pair); INSERT INTO pairs VALUES (1, (10, 20));
+        CREATE TABLE nests AS SELECT 1 AS id, ROW(ARRAY[(10, 20)::pair])::nest AS n;
+        CREATE TABLE offers (id int, p price); INSERT INTO offers VALUES (1, 2);
+        CREATE TABLE words (id int, w text COLLATE sorting); INSERT INTO words VALUES (1, '10'), (2, '9')\
+        """);
+    node.awaitTable("b.words");
+    server.executeScript("b", "ALTER TYPE pair DROP ATTRIBUTE x, ADD ATTRIBUTE z int");
+    expectRows("SELECT (n).p[1].y FROM b.nests JOIN c.other USING (id)", "20");
+    expectRows("SELECT (p).y FROM b.pairs JOIN c.other USING (id)", "20");
+    server.executeScript(
+        "b",
+        """
+        ALTER TABLE offers ALTER p TYPE numeric; DROP DOMAIN price; CREATE DOMAIN price AS numeric(10, 2);
+        ALTER TABLE offers ALTER p TYPE price; UPDATE offers SET p = 2.49\
+        """);
+    expectRows("SELECT p FROM b.offers JOIN c.other USING (id)", "2.49");
+    server.executeScript(
+        "b",
+        """
+        ALTER TABLE words ALTER w TYPE text; DROP COLLATION sorting;
+        CREATE COLLATION sorting (provider = icu, locale = 'und-u-kn');
+        ALTER TABLE words ALTER w TYPE text COLLATE sorting\
+        """);
+    expectRows("SELECT w FROM b.words JOIN c.other USING (id) ORDER BY w", "9; 10");
+  }
+
+  @Test
+  void extensionTypesHaveTheirOperators() throws IOException, SQLException {
+    server.executeScript(
+        "a",
+        "CREATE TABLE emails (id int, e citext, f citext); INSERT INTO emails VALUES (1, 'Ann', 'ANN'), (2, 'bob', 'x')");
+    server.executeScript(
+        "b",
+        """
+        CREATE EXTENSION ltree; CREATE EXTENSION cube SCHEMA pg_catalog; CREATE EXTENSION lo SCHEMA pg_catalog;
+        CREATE TABLE emails (id int, e ext.citext, f ext.citext); INSERT INTO emails VALUES (3, 'aNN', 'y');
+        CREATE TABLE things (id int, attrs ext.hstore, path ltree, box cube, blob lo);
+        INSERT INTO things VALUES (1, 'k=>v', 'a.b', '(1, 2)', 7)\
+        """);
+    node.awaitTable("a.emails");
+    node.awaitTable("b.things");
+    node.configure(
+        "emails",
+        """
+        tables: [{name: emails, partitions: [{source: a}, {source: b}]}]
+        views: [{name: same, sql: 'SELECT id FROM emails WHERE e IS NOT DISTINCT FROM f'}]
+        """);
+    expectRows(
+        "SELECT to_jsonb(t) -> 'attrs', attrs -> 'k', attrs['k'], akeys(attrs) FROM b.things t",
+        "{\"k\": \"v\"}|v|v|{k}");
+    expectRows("SELECT path || 'c'::text, cube_dim(box), blob FROM b.things", "a.b.c|2|7");
+    expectRows("SELECT id FROM emails WHERE e = 'ANN' ORDER BY id", "1; 3");
+    expectRows(
+        "SELECT id FROM emails WHERE e LIKE 'an%' AND e IN ('ann', 'z') ORDER BY id", "1; 3");
+    expectRows("SELECT id FROM emails WHERE e IS NOT DISTINCT FROM f", "1");
+    expectRows("SELECT id FROM a.emails WHERE nullif(e, f) IS NULL", "1");
+    expectRows("SELECT CASE e WHEN 'BOB' THEN 1 END FROM a.emails WHERE id = 2", "1");
+    expectRows("TABLE same", "1");
+    expectRows("SELECT lower(e), count(*) FROM emails GROUP BY e ORDER BY e", "ann|2; bob|1");
+    expectRows("SELECT count(DISTINCT e), max(e) FROM emails", "2|bob");
+    expectRows("SELECT x.id, y.id FROM a.emails x JOIN b.emails y USING (e)", "1|3");
+    expectRows("SELECT id FROM a.emails WHERE e IN (SELECT e FROM b.emails)", "1");
+    expectRows("SELECT count(*) FROM (SELECT e FROM a.emails UNION SELECT e FROM b.emails) u", "2");
+    String oid = node.query("SELECT 'citext'::regtype::oid");
+    try (Connection connection = node.connect("prepareThreshold=-1&binaryTransferEnable=" + oid);
+        ResultSet rows = connection.prepareStatement("SELECT e FROM b.emails").executeQuery()) {
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getBytes(1)).asString().isEqualTo("aNN");
+    }
+  }
+
+  @Test
+  void otherBaseTypesNeverBehaveAsText() {
+    server.executeScript(
+        "b",
+        """
+        CREATE EXTENSION intarray;
+        CREATE FUNCTION to_document(query_int) RETURNS json LANGUAGE sql AS $$ SELECT '{}'::json $$;
+        CREATE CAST (query_int AS json) WITH FUNCTION to_document;
+        CREATE TABLE filters AS SELECT 1 AS id, '1&2'::query_int AS q\
+        """);
+    node.awaitTable("b.filters");
+    expectRows("SELECT q, q::text || 'x' FROM b.filters JOIN c.other USING (id)", "1 & 2|1 & 2x");
+    expectError("SELECT q || 'x'::text FROM b.filters", "42883", "without a cast to text");
+    assertions
+        .assertThat(node.query("SELECT to_json(q), o.id FROM b.filters, c.other o LIMIT 1"))
+        .matches("(?s)\\{}.*|42883 .*");
+  }
+
+  @Test
+  void sqlAsciiIsPaddedByCharacters() {
+    String script =
+        "CREATE TABLE labels AS SELECT i AS id, ('é' || i % 10)::char(4) AS c FROM generate_series(1, 20000) i; ANALYZE labels";
+    for (String source : List.of("a", "ascii")) {
+      server.executeScript(source, script);
+      node.awaitTable(source + ".labels");
+    }
+    expectRows("SELECT count(*) FROM a.labels JOIN ascii.labels y USING (id, c)", "20000");
+    expectRows("SELECT c FROM ascii.labels WHERE id = 1", "é1  ");
+  }
+
+  @Test
+  void castsCheckADomainsConstraints() {
+    server.executeScript(
+        "b",
+        """
+        CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE DOMAIN required AS int NOT NULL;
+        CREATE DOMAIN legacy AS int; CREATE DOMAIN derived AS required;
+        CREATE TABLE amounts (id int, n positive, r derived, l legacy); INSERT INTO amounts VALUES (1, 1, 1, -1);
+        ALTER DOMAIN legacy ADD CHECK (VALUE > 0) NOT VALID\
+        """);
+    node.awaitTable("b.amounts");
+    expectError("SELECT (id - 2)::positive FROM c.other", "23514", "positive_check");
+    expectRows("SELECT id::positive FROM c.other ORDER BY 1", "1; 2; 3");
+    expectError("SELECT nullif(id, 1)::derived FROM c.other", "0A000", "public.derived");
+    expectError("SELECT (-id)::legacy FROM c.other", "0A000", "public.legacy");
+    expectRows(
+        "SELECT n, r, l FROM c.other LEFT JOIN b.amounts USING (id) WHERE id < 3 ORDER BY id",
+        "1|1|-1; null|null|null");
+  }
+
+  @Test
+  void partitionNeverPassesARowOutsideItsValues() throws IOException {
+    server.executeScript("a", "CREATE TABLE sales AS SELECT 1 AS id, 1 AS branch");
+    server.executeScript("b", "CREATE TABLE sales AS SELECT 2 AS id, 2 AS branch");
+    String table =
+        "tables: [{name: sales, trust_values: %s, partition_column: branch, partitions: [{source: a, values: [1]}, {source: b, values: [2]}]}]\n";
+    node.configure("sales", table.formatted(false));
+    expectRows("SELECT id FROM sales WHERE branch = 2", "2");
+    server.executeScript("a", "INSERT INTO sales VALUES (3, 2), (4, NULL), (5, 987654)");
+    for (String sql :
+        List.of(
+            "SELECT id FROM sales WHERE branch = 2",
+            "SELECT branch, count(*) FROM sales GROUP BY 1",
+            "SELECT count(*) FROM sales WHERE id = 4")) {
+      expectError(sql, "23514", "source \"a\": table \"sales\" has a row whose \"branch\"");
+    }
+    assertions.assertThat(node.query("TABLE sales")).doesNotContain("987654");
+    expectRows("SELECT id FROM sales WHERE id < 3 ORDER BY id", "1; 2");
+    node.configure("sales", table.formatted(true));
+    expectRows("SELECT id FROM sales WHERE branch = 2", "2");
+    expectError("SELECT branch, count(*) FROM sales GROUP BY 1", "23514", "source \"a\"");
+  }
+
+  @Test
+  void keyWithProvenPartitionColumnIsTheTablesKey() throws IOException {
+    String script =
+        "CREATE TABLE staff (id int, branch int CHECK (branch = %1$d), name text, PRIMARY KEY (branch, id)); INSERT INTO staff VALUES (1, %1$d, 'n%1$d')";
+    server.executeScript("a", script.formatted(1));
+    server.executeScript("b", script.formatted(2));
+    node.configure(
+        "staff",
+        "tables: [{name: staff, partition_column: branch, partitions: [{source: a, values: [1]}, {source: b, values: [2]}]}]\n");
+    expectRows("SELECT name FROM staff GROUP BY branch, id ORDER BY name", "n1; n2");
+  }
+
+  @Test
+  void migrationGoesRegionByRegion() throws IOException, SQLException {
+    String script =
+        """
+        CREATE TYPE state AS ENUM ('open', 'closed');
+        CREATE TABLE tickets (id int PRIMARY KEY, title varchar(30), s state, n int, r real);
+        INSERT INTO tickets VALUES (%d, 't', 'open', 2147483647, 0.5)\
+        """;
+    server.executeScript("a", script.formatted(1));
+    server.executeScript("b", script.formatted(2));
+    node.configure(
+        "tickets", "tables: [{name: tickets, partitions: [{source: a}, {source: b}]}]\n");
+    String oid = node.query("SELECT 'state'::regtype::oid");
+    try (Connection connection = node.connect("prepareThreshold=1");
+        java.sql.PreparedStatement prepared =
+            connection.prepareStatement("SELECT s FROM tickets WHERE id = 1")) {
+      assertThat(TestCluster.readRows(prepared.executeQuery())).containsExactly("open");
+      for (String source : List.of("b", "a")) {
+        server.executeScript(source, "ALTER TYPE state ADD VALUE 'held' BEFORE 'closed'");
+        server.executeScript(
+            source,
+            "ALTER TABLE tickets ALTER id TYPE bigint, ALTER title TYPE text, ALTER n TYPE bigint, ALTER r TYPE float8");
+        server.executeScript("b", "UPDATE tickets SET s = 'held'");
+        expectRows("SELECT id FROM tickets WHERE s <> 'held'", "1");
+        expectRows(
+            "SELECT max(s), sum(n + 1), pg_typeof(min(n)), sum(r) FROM tickets WHERE title = 't'",
+            "held|4294967296|bigint|1");
+        expectRows("SELECT s FROM tickets JOIN c.other USING (id) ORDER BY s DESC", "held; open");
+        assertThat(TestCluster.readRows(prepared.executeQuery())).containsExactly("open");
+        expectRows(
+            "SELECT 'state'::regtype::oid, enum_range(NULL::state)", oid + "|{open,held,closed}");
+      }
+    }
+  }
+
+  @Test
+  void changeAtEveryPartitionCostsNoError() throws IOException {
+    List<String> sources = List.of("a", "b", "c");
+    sources.forEach(
+        source -> server.executeScript(source, "CREATE TABLE counters AS SELECT '1'::text AS n"));
+    node.configure(
+        "counters",
+        "tables: [{name: counters, partitions: [{source: a}, {source: b}, {source: c}]}]\n");
+    sources.forEach(source ->
+        server.executeScript(source, "ALTER TABLE counters ALTER n TYPE int USING n::int"));
+    expectRows("SELECT max(n) FROM counters", "1");
+  }
+
+  @Test
+  void partitionsMapTheirSchemaTableAndColumns() throws IOException {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE size AS ENUM ('s', 'm');
+        CREATE TABLE parcels (id bigint PRIMARY KEY, kg numeric, size size, note text, code text COLLATE "C");
+        INSERT INTO parcels SELECT i, 1.5, 's', 'x', 'c' FROM generate_series(1, 30000) i; ANALYZE parcels;
+        COMMENT ON TABLE parcels IS 'It''s a \\ table'; COMMENT ON COLUMN parcels.kg IS 'Weight'\
+        """);
+    server.executeScript(
+        "b",
+        """
+        CREATE SCHEMA "Lager"; CREATE TYPE "Lager".groesse AS ENUM ('s', 'm', 'l');
+        CREATE TABLE "Lager".pakete ("Nr" int PRIMARY KEY, gramm int, size "Lager".groesse);
+        INSERT INTO "Lager".pakete SELECT -i, 500, 'l' FROM generate_series(1, 30000) i; ANALYZE "Lager".pakete\
+        """);
+    String table =
+        """
+        tables:
+          - name: parcels
+            partition_column: region
+            optional_columns: [note]
+            partitions:
+              - {source: a, values: [us], columns: {region: "'us'"}}
+              - source: b
+                schema: Lager
+                table: pakete
+                values: [de]
+                columns: {id: '"Nr"', kg: "%s", region: "'de'", code: NULL}
+        """;
+    node.configure("parcels", table.formatted("round(gramm / 1000.0, 1) -- kg"));
+    expectRows(
+        "SELECT * FROM parcels WHERE id IN (1, -1) ORDER BY id",
+        "-1|0.5|l|null|null|de; 1|1.5|s|x|c|us");
+    expectRows(
+        "SELECT region, sum(kg), count(note), max(size) FROM parcels GROUP BY 1 ORDER BY 1",
+        "de|15000.0|0|l; us|45000.0|30000|s");
+    expectRows(
+        "SELECT p FROM parcels p JOIN c.other o ON p.id = -o.id WHERE o.id = 2", "(-2,0.5,l,,,de)");
+    expectRows("SELECT count(*) FROM parcels TABLESAMPLE SYSTEM (100) WHERE size = 'l'", "30000");
+    assertions
+        .assertThat(node.query("EXPLAIN SELECT id FROM parcels WHERE region = 'de'"))
+        .contains("pakete")
+        .doesNotContain("server a");
+    expectRows(
+        "SELECT obj_description(oid), col_description(oid, 2), reltuples FROM pg_class WHERE oid = 'parcels'::regclass",
+        "It's a \\ table|Weight|60000");
+    for (String expression : List.of("random()", "(SELECT 1)", "sum(gramm)", "missing")) {
+      node.configure("parcels", table.formatted(expression));
+      assertions
+          .assertThat(node.query("TABLE parcels"))
+          .contains("source \"b\": cannot apply the expression of column \"kg\"");
+    }
+  }
+
+  @Test
+  void copiedTableHasEachRowOnce() throws IOException {
+    for (String source : List.of("a", "b")) {
+      server.executeScript(source, "CREATE TABLE carriers AS SELECT generate_series(1, 4) AS id");
+    }
+    node.configure("carriers", "tables: [{name: carriers, copies: [{source: a}, {source: b}]}]\n");
+    expectRows("SELECT count(*) FROM carriers", "4");
+  }
+
+  private void expectRows(String sql, String expectedRows) {
+    assertions.assertThat(node.query(sql)).as(sql).isEqualTo(expectedRows);
+  }
+
+  private void expectError(String sql, String expectedState, String expectedText) {
+    assertions.assertThat(node.query(sql)).as(sql).startsWith(expectedState).contains(expectedText);
+  }
+}

@@ -1,0 +1,82 @@
+package io.crosswind.server.catalog;
+
+import static java.util.stream.Collectors.joining;
+
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigLoader;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.node.Node;
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+
+/** One node in this JVM. Each source is a database of the same name on one server. */
+final class TestNode implements AutoCloseable {
+  private final Path file;
+  private final String baseConfiguration;
+  private final Node node;
+  private final int sqlPort;
+
+  TestNode(Path directory, TestPostgres server, List<String> sources, String sections)
+      throws IOException {
+    file = Files.createDirectories(directory).resolve("crosswind.yaml");
+    ClusterConfig config =
+        TestConfigs.createConfig(directory, 1, formatSources(server, sources) + sections);
+    baseConfiguration = Files.readString(file);
+    sqlPort = config.getNode("n0").sqlPort();
+    node = Node.start(config, "n0", Files.createDirectories(directory.resolve("data")));
+    TestPostgres.waitUntil(() -> query("SELECT 1").equals("1"));
+  }
+
+  /** Returns a directory that PostgreSQL's own user can enter. */
+  static Path openDirectory(Path directory) {
+    directory.toFile().setExecutable(true, false);
+    return directory;
+  }
+
+  static String formatSources(TestPostgres server, List<String> sources) {
+    return sources.stream()
+        .map(name ->
+            "{name: %s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/%1$s'}"
+                .formatted(name, server.getPort()))
+        .collect(joining(", ", "sources: [", "]\n"));
+  }
+
+  /** Applies {@code sections} in place of those of the last call, and waits for {@code table}. */
+  void configure(String table, String sections) throws IOException {
+    node.updateConfig(
+        ConfigLoader.loadConfig(Files.writeString(file, baseConfiguration + sections)));
+    awaitTable(table);
+  }
+
+  /** Waits until the catalog has the table, or a reason why it cannot be used. */
+  void awaitTable(String table) {
+    TestPostgres.waitUntil(
+        () -> !query("EXPLAIN TABLE " + table).matches("(?s)(42P01|57P03|53000) .*"));
+  }
+
+  Connection connect(String options) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/crosswind?user=ana&%s".formatted(sqlPort, options));
+  }
+
+  /** Returns the rows, separated by semicolons, or the SQLSTATE and message of the error. */
+  String query(String sql) {
+    try (Connection connection = connect("preferQueryMode=simple")) {
+      return String.join("; ", TestCluster.queryRows(connection, sql));
+    } catch (SQLException failure) {
+      return failure.getSQLState() + " " + failure.getMessage();
+    }
+  }
+
+  @Override
+  public void close() {
+    node.close();
+  }
+}
