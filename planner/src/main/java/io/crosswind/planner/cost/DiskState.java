@@ -70,9 +70,12 @@ public record DiskState(
         reads.access() == PageReads.Access.INDEX
             ? (1 - cachedShare) * cache.indexMissFactor()
             : 1 - cachedShare * cachedShare;
-    return missRatio
-        * (reads.sequentialPageCount() * sequentialPageSeconds
-            + reads.randomPageCount() * randomPageSeconds);
+    return missRatio * predictUncachedSeconds(reads);
+  }
+
+  public double predictUncachedSeconds(PageReads reads) {
+    return reads.sequentialPageCount() * sequentialPageSeconds
+        + reads.randomPageCount() * randomPageSeconds;
   }
 
   /**

@@ -33,7 +33,7 @@ record ScanCost(
             : scans.slowdown();
     double idleSeconds = load.computeIdleSeconds(work);
     double chunkCount =
-        Math.clamp(idleSeconds / Operation.Chunking.CHUNK_SECONDS, 1, scans.maxChunkCount());
+        Math.clamp(idleSeconds / Operation.Chunking.MIN_CHUNK_SECONDS, 1, scans.maxChunkCount());
     double cpuSlowdown =
         load.withoutScans().computeSlowdown(Math.min(chunkCount, load.slotCount()), 0) / chunkCount;
     List<Double> competingCpuSeconds = new ArrayList<>();

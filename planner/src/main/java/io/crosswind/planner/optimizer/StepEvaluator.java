@@ -281,8 +281,8 @@ final class StepEvaluator {
         shape = FragmentGraph.mixHashes(shape, known[column.fragmentId()].shape());
       }
     }
-    RowEstimate estimate =
-        estimator.estimateQuery(fragment.body(), new StepInputs(context, inputs, keys), 1);
+    var stepInputs = new StepInputs(context, inputs, keys);
+    RowEstimate estimate = estimator.estimateQuery(fragment.body(), stepInputs, 1);
     double seconds =
         PlanEmitter.isPassThrough(context, fragment)
             ? 0
@@ -292,7 +292,11 @@ final class StepEvaluator {
                 + WorkFormulas.estimateOutputSeconds(
                     estimate.rowCount(), estimate.columns().size());
     Work prior =
-        new Work(estimate.rowCount(), estimate.rowCount() * estimate.getRowWidth(), seconds);
+        new Work(
+            estimate.rowCount(),
+            estimate.rowCount() * estimate.getRowWidth(),
+            seconds,
+            List.copyOf(stepInputs.pageReads()));
     Step step =
         new Step(key, shape, vertex, inputs, keys, estimate, prior, prior, List.of(), 0, null);
     if (fragment.isAtSources()) {
@@ -374,9 +378,8 @@ final class StepEvaluator {
             rowCount,
             learned.byteCount() * rowCount / learnedRowCount,
             observations.findIdleSeconds(
-                step,
-                prior.idleSeconds() + surplusSeconds,
-                learned.idleSeconds() + surplusSeconds)));
+                step, prior.idleSeconds() + surplusSeconds, learned.idleSeconds() + surplusSeconds),
+            prior.pageReads()));
   }
 
   private static double getPartitionFactor(FragmentGraph.Vertex vertex) {
@@ -483,7 +486,7 @@ final class StepEvaluator {
     if (site instanceof Site.Server
         && inputByteCount + step.expected().byteCount() > StepTransfers.MESSAGE_BYTES) {
       // The path from a gateway to its servers may be a WAN link too.
-      Work withoutRows = new Work(0, 0, step.expected().idleSeconds());
+      Work withoutRows = new Work(0, 0, step.expected().idleSeconds(), step.expected().pageReads());
       linkCost +=
           StepTransfers.LINK_WEIGHT
               * serverCount

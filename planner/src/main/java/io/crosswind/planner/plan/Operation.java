@@ -65,6 +65,9 @@ public sealed interface Operation {
     /** The CPU time of a chunk that the gateway aims for. */
     public static final double CHUNK_SECONDS = 0.25;
 
+    /** A chunk of less CPU time is mostly the overhead of its statement. */
+    public static final double MIN_CHUNK_SECONDS = 0.05;
+
     /** 256 MiB, which must stay cached until every scan of the table has used it. */
     public static final long MAX_CHUNK_PAGE_COUNT = 32_768;
 

@@ -135,7 +135,7 @@ public final class AdmissionController {
         throw refuseQuery(user, sql, wait, maxWaitSeconds);
       }
     }
-    return createReservation(user, plan, model.getCoordinatorNode());
+    return createReservation(user, plan);
   }
 
   private QueryException refuseQuery(
@@ -175,13 +175,11 @@ public final class AdmissionController {
 
   /** Charges a query that is already acknowledged, and therefore never refuses it. */
   public Reservation reserveQuery(String user, Plan plan) {
-    return createReservation(user, plan, telemetry.getCostModel().getCoordinatorNode());
+    return createReservation(user, plan);
   }
 
-  private Reservation createReservation(String user, Plan plan, String coordinatorNode) {
-    var reservation =
-        new Reservation(
-            telemetry, ledger, user, coordinatorNode, coordinatorLoad::recordCompletion);
+  private Reservation createReservation(String user, Plan plan) {
+    var reservation = new Reservation(telemetry, ledger, user, coordinatorLoad::recordCompletion);
     reservation.updatePlan(plan);
     return reservation;
   }

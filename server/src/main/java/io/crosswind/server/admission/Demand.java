@@ -2,6 +2,7 @@ package io.crosswind.server.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
@@ -22,7 +23,7 @@ record Demand(long stageId, Resource resource, double amount) {
   /** Smaller transfers overtake the queue of a link. */
   private static final double MIN_QUEUED_BYTE_COUNT = 30_000;
 
-  static List<Demand> listDemands(Plan plan, String coordinatorNode) {
+  static List<Demand> listDemands(Plan plan, CostModel model) {
     Map<Long, Stage> stages = new HashMap<>();
     List<Demand> demands = new ArrayList<>();
     for (Stage stage : plan.stages()) {
@@ -31,12 +32,12 @@ record Demand(long stageId, Resource resource, double amount) {
           new Demand(
               stage.id(),
               new Resource.SiteResource(stage.site().withGeneration(0)),
-              stage.work().expected().idleSeconds()));
+              model.getLoad(stage.site()).computeSlotSeconds(stage.work().expected())));
       for (Input input : stage.inputs()) {
         addTransfers(demands, stages, input, stage.id(), stage.site().node());
       }
     }
-    addTransfers(demands, stages, plan.result(), RESULT_ID, coordinatorNode);
+    addTransfers(demands, stages, plan.result(), RESULT_ID, model.getCoordinatorNode());
     return demands;
   }
 

@@ -16,23 +16,19 @@ public final class Reservation implements AutoCloseable {
   private final Telemetry telemetry;
   private final UserLedger ledger;
   private final String user;
-  private final String coordinatorNode;
+
   private final Runnable onClose;
   private final Map<Long, List<Demand>> demandsByStage = new HashMap<>();
   private final Map<Long, Telemetry.StageReservation> stageReservations = new HashMap<>();
   private final Set<Long> releasedStageIds = new HashSet<>();
   private boolean isClosed;
 
-  Reservation(
-      Telemetry telemetry,
-      UserLedger ledger,
-      String user,
-      String coordinatorNode,
-      Runnable onClose) {
+  Reservation(Telemetry telemetry, UserLedger ledger, String user, Runnable onClose) {
+
     this.telemetry = telemetry;
     this.ledger = ledger;
     this.user = user;
-    this.coordinatorNode = coordinatorNode;
+
     this.onClose = onClose;
     ledger.addQueries(user, 1);
   }
@@ -43,7 +39,7 @@ public final class Reservation implements AutoCloseable {
       return;
     }
     Map<Long, List<Demand>> planned =
-        Demand.listDemands(plan, coordinatorNode).stream()
+        Demand.listDemands(plan, telemetry.getCostModel()).stream()
             .filter(demand -> !releasedStageIds.contains(demand.stageId()))
             .collect(Collectors.groupingBy(Demand::stageId));
     for (long stageId : List.copyOf(demandsByStage.keySet())) {

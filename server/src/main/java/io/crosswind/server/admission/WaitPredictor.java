@@ -36,7 +36,7 @@ record WaitPredictor(
    */
   List<Wait> listWaits(Plan plan) {
     Map<Resource, Double> amounts = new HashMap<>();
-    for (Demand demand : Demand.listDemands(plan, model.getCoordinatorNode())) {
+    for (Demand demand : Demand.listDemands(plan, model)) {
       amounts.merge(demand.resource(), demand.amount(), Math::max);
     }
     return amounts.entrySet().stream()

@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** One server for as long as this node is its gateway: reconnects, and tracks replica lag. */
 final class OwnedServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(OwnedServer.class);
+  private static final String SYSTEM_USER = "";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
@@ -46,6 +48,7 @@ final class OwnedServer implements AutoCloseable {
   private final SlotScheduler scheduler = new SlotScheduler(System::nanoTime);
 
   private final CancellationToken shutdown = new CancellationToken();
+  private final ServerDisk disk;
 
   /** Pending during the first attempt after a loss; failed while further attempts go on. */
   private volatile CompletableFuture<ServerSession> session = new CompletableFuture<>();
@@ -70,12 +73,14 @@ final class OwnedServer implements AutoCloseable {
     this.epoch = epoch;
 
     this.connector = connector;
+    disk = new ServerDisk(config.name(), this::readStorage, shutdown);
     this.primaryPositionReader = primaryPositionReader;
     this.maxLagSeconds = maxLagSeconds;
   }
 
   void start() {
     Thread.startVirtualThread(this::maintainSession);
+    disk.start();
     if (config.isReplica()) {
       Thread.startVirtualThread(this::trackLag);
     }
@@ -87,6 +92,27 @@ final class OwnedServer implements AutoCloseable {
 
   long getEpoch() {
     return epoch;
+  }
+
+  ServerDisk getDisk() {
+    return disk;
+  }
+
+  double getRoundTripSeconds() {
+    return findSession().map(ServerSession::getRoundTripSeconds).orElse(0.0);
+  }
+
+  /** Waits for a slot for work that belongs to no query. */
+  <T> T runInSlot(
+      double idleSeconds, Function<ServerSession, T> action, CancellationToken cancellation) {
+    try (var slot = scheduler.requestSlot(SYSTEM_USER, idleSeconds, 1, System.nanoTime())) {
+      cancellation.await(slot.granted);
+      return action.apply(awaitSession(cancellation));
+    }
+  }
+
+  private <T> T readStorage(Function<StorageReader, T> action) {
+    return runInSlot(0, opened -> opened.readStorage(action, shutdown), shutdown);
   }
 
   SlotScheduler getScheduler() {
@@ -174,7 +200,8 @@ final class OwnedServer implements AutoCloseable {
         scheduler.getQueuedCount(),
         scheduler.getDrainSlowdown(),
         getLagSeconds(),
-        findSession().map(ServerSession::getSaturatedTransfer).orElse(SaturatedTransfer.NONE));
+        findSession().map(ServerSession::getSaturatedTransfer).orElse(SaturatedTransfer.NONE),
+        disk.getSchedule().getState());
   }
 
   @Override
@@ -223,8 +250,13 @@ final class OwnedServer implements AutoCloseable {
     } while (!isAttemptRequested && System.nanoTime() - startNanos < delay.toNanos());
   }
 
-  private void publishSession(ServerSession opened) {
+  private void updateLimits(ServerSession opened) {
     scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());
+    disk.getSchedule().updateServer(scheduler.getSlotLimit(), opened.getRoundTripSeconds());
+  }
+
+  private void publishSession(ServerSession opened) {
+    updateLimits(opened);
     sessionStartNanos = System.nanoTime();
     session.complete(opened);
     session = CompletableFuture.completedFuture(opened);
@@ -235,7 +267,7 @@ final class OwnedServer implements AutoCloseable {
   private void superviseSession(ServerSession opened) {
     while (opened.findFailure().isEmpty()) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());
+      updateLimits(opened);
     }
     lag.reset();
     lastRoundTripSeconds = opened.getRoundTripSeconds();

@@ -1,5 +1,7 @@
 package io.crosswind.server.source;
 
+import io.crosswind.planner.cost.DiskState;
+
 /**
  * The state of a server at its gateway.
  *
@@ -16,4 +18,5 @@ public record ServerActivity(
     int queuedCount,
     double drainSlowdown,
     double replicaLagSeconds,
-    SaturatedTransfer saturatedTransfer) {}
+    SaturatedTransfer saturatedTransfer,
+    DiskState disk) {}

@@ -42,6 +42,9 @@ public interface ServerSession extends AutoCloseable {
   /** Runs {@code action} on a connection that counts as one running statement. */
   <T> T readSchema(Function<SchemaReader, T> action, CancellationToken cancellation);
 
+  /** Like {@link #readSchema}. */
+  <T> T readStorage(Function<StorageReader, T> action, CancellationToken cancellation);
+
   ProbeSample probeLoad(int clockReadCount, int paddingByteCount);
 
   LogPosition readLogPosition();

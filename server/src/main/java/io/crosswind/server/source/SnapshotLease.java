@@ -1,9 +1,8 @@
 package io.crosswind.server.source;
 
-import com.google.common.base.Preconditions;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.HerdRemedy;
@@ -11,15 +10,13 @@ import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.scheduling.QueuedWork;
 import io.crosswind.server.scheduling.SlotScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -67,15 +64,25 @@ public final class SnapshotLease implements AutoCloseable {
       Consumer<Batch> output,
       CancellationToken cancellation) {
     OwnedServer server = serverFinder.get();
-    addQueuedWork(statement);
-    double roundTripSeconds =
-        server.findSession().map(ServerSession::getRoundTripSeconds).orElse(0.0);
+    Operation.Chunking chunking = statement.chunking();
+    addQueuedWork(
+        statement,
+        chunking == null
+            ? server.getDisk().predictIdleSeconds(statement)
+            : Operation.Chunking.CHUNK_SECONDS);
+    if (chunking != null) {
+      return new ChunkedScan(server, statement, chunking, listener)
+          .executeChunks(openParallelStatements(server, listener, output, cancellation));
+    }
+
     List<SourceStatement> parts =
         StatementSplitter.splitStatement(
-            statement, roundTripSeconds, server.getScheduler().getFreeConnectionCount());
+            statement,
+            server.getRoundTripSeconds(),
+            server.getScheduler().getFreeConnectionCount());
     return parts.size() == 1
         ? executePart(server, statement, listener, output, cancellation)
-        : executeParts(server, parts, listener, output, cancellation);
+        : executeParts(parts, openParallelStatements(server, listener, output, cancellation));
   }
 
   /** Queues later statements as those of a query that arrived {@code ageNanos} before the lease. */
@@ -121,55 +128,27 @@ public final class SnapshotLease implements AutoCloseable {
     isClosed = true;
   }
 
-  /** The first failure cancels the other parts. The timing is that of the slowest part. */
-  private SourceTiming executeParts(
+  private synchronized ParallelStatements openParallelStatements(
       OwnedServer server,
-      List<SourceStatement> parts,
       StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
-    synchronized (this) {
-      isSingleStatement &= snapshot != null;
-    }
-    var partsToken = new CancellationToken();
-    var hasStarted = new AtomicBoolean();
-    StatementListener firstPartListener =
-        new StatementListener() {
-          @Override
-          public void markRunning() {
-            if (!hasStarted.getAndSet(true)) {
-              listener.markRunning();
-            }
-          }
+    isSingleStatement &= snapshot != null;
+    return new ParallelStatements(
+        (part, partListener, partOutput, token) ->
+            executePart(server, part, partListener, partOutput, token),
+        listener,
+        output,
+        cancellation);
+  }
 
-          @Override
-          public void recordSample(boolean isWaitingForPath) {
-            listener.recordSample(isWaitingForPath);
-          }
-        };
-    Consumer<Batch> serialOutput =
-        batch -> {
-          synchronized (hasStarted) {
-            output.accept(batch);
-          }
-        };
-    Queue<SourceTiming> timings = new ConcurrentLinkedQueue<>();
-    try (var _ =
-            cancellation.onCancel(
-                () -> partsToken.cancel(cancellation.findReason().orElseThrow()));
-        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (SourceStatement part : parts) {
-        executor.execute(() -> {
-          try {
-            timings.add(executePart(server, part, firstPartListener, serialOutput, partsToken));
-          } catch (RuntimeException failure) {
-            partsToken.cancel(QueryError.fromThrowable(failure));
-          }
-        });
-      }
+  /** Returns the timing of the slowest part. */
+  private static SourceTiming executeParts(
+      List<SourceStatement> parts, ParallelStatements statements) {
+    List<SourceTiming> timings = new ArrayList<>();
+    try (statements) {
+      parts.forEach(part -> statements.startStatement(part, timings::add));
     }
-    partsToken.throwIfCancelled();
-    Preconditions.checkState(timings.size() == parts.size(), "a part of the statement was lost");
     return Collections.max(
         timings,
         Comparator.comparingDouble(timing -> timing.queueSeconds() + timing.executionSeconds()));
@@ -213,7 +192,8 @@ public final class SnapshotLease implements AutoCloseable {
       StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
-    try (var slot = awaitSlot(server, statement, cancellation)) {
+    try (var slot = awaitSlot(server, statement, cancellation);
+        var _ = server.getDisk().registerStatement(statement, server.getRoundTripSeconds())) {
       ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
       listener.markRunning();
       SourceTiming timing = current.executeStatement(statement, listener, output, cancellation);
@@ -235,7 +215,7 @@ public final class SnapshotLease implements AutoCloseable {
               .getScheduler()
               .requestSlot(
                   statement.user(),
-                  statement.expectedIdleSeconds(),
+                  server.getDisk().predictIdleSeconds(statement),
                   server.awaitSessionForQuery(cancellation).getConnectionShare(statement),
                   queryStartNanos);
       try {
@@ -258,8 +238,8 @@ public final class SnapshotLease implements AutoCloseable {
     return isBound;
   }
 
-  private synchronized void addQueuedWork(SourceStatement statement) {
-    double idleSeconds = statement.expectedIdleSeconds();
+  private synchronized void addQueuedWork(SourceStatement statement, double statementSeconds) {
+    double idleSeconds = statementSeconds;
     double byteCount = statement.expectedByteCount();
     if (queuedWork == null) {
       firstQueuedNanos = System.nanoTime();

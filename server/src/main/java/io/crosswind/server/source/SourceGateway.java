@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 /** Keeps a session with each server whose gateway is this node, and runs all work for them. */
 public final class SourceGateway implements AutoCloseable {
   private static final Duration LOG_POSITION_TIMEOUT = Duration.ofSeconds(2);
-  private static final String CATALOG_USER = "";
 
   private final Membership membership;
   private final Exchange exchange;
@@ -73,13 +72,9 @@ public final class SourceGateway implements AutoCloseable {
     OwnedServer server = getServer(serverName);
     return nameSourceInErrors(
         server,
-        () -> {
-          try (var slot =
-              server.getScheduler().requestSlot(CATALOG_USER, idleSeconds, 1, System.nanoTime())) {
-            cancellation.await(slot.granted);
-            return server.awaitSession(cancellation).readSchema(action, cancellation);
-          }
-        });
+        () ->
+            server.runInSlot(
+                idleSeconds, session -> session.readSchema(action, cancellation), cancellation));
   }
 
   /** Returns the indexes of the {@code candidates} that should move to the server. */

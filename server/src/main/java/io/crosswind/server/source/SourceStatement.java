@@ -1,9 +1,12 @@
 package io.crosswind.server.source;
 
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SELECT for a source server.
@@ -11,7 +14,9 @@ import java.util.List;
  * @param tables every table and view that {@code sql} names
  * @param inputs each column of each input, in order, is one array parameter
  * @param splittableInput see {@link io.crosswind.planner.plan.Operation.SourceSql}
- * @param expectedIdleSeconds the expected execution time on an idle server, which orders the queue
+ * @param expectedIdleSeconds the expected CPU time
+ * @param chunking null unless the statement runs once for each range of a table
+ * @param range the two last parameters of one chunk; otherwise empty
  */
 public record SourceStatement(
     String sql,
@@ -23,7 +28,91 @@ public record SourceStatement(
     String queryId,
     double expectedIdleSeconds,
     double expectedByteCount,
-    long timeoutMillis) {
+    long timeoutMillis,
+    List<PageReads> pageReads,
+    Operation.@Nullable Chunking chunking,
+    List<String> range) {
+  /** Creates a statement that is not chunked, and whose page reads are unknown. */
+  public SourceStatement(
+      String sql,
+      List<TableVersion> tables,
+      List<Input> inputs,
+      int splittableInput,
+      SessionSettings settings,
+      String user,
+      String queryId,
+      double expectedIdleSeconds,
+      double expectedByteCount,
+      long timeoutMillis) {
+    this(
+        sql,
+        tables,
+        inputs,
+        splittableInput,
+        settings,
+        user,
+        queryId,
+        expectedIdleSeconds,
+        expectedByteCount,
+        timeoutMillis,
+        List.of(),
+        null,
+        List.of());
+  }
+
+  public SourceStatement withPages(
+      List<PageReads> newPageReads, Operation.@Nullable Chunking newChunking) {
+    return new SourceStatement(
+        sql,
+        tables,
+        inputs,
+        splittableInput,
+        settings,
+        user,
+        queryId,
+        expectedIdleSeconds,
+        expectedByteCount,
+        timeoutMillis,
+        newPageReads,
+        newChunking,
+        range);
+  }
+
+  /** Returns one of {@code partCount} statements, which gets {@code partInputs}. */
+  SourceStatement createPart(List<Input> partInputs, int partCount) {
+    return new SourceStatement(
+        sql,
+        tables,
+        partInputs,
+        -1,
+        settings,
+        user,
+        queryId,
+        expectedIdleSeconds / partCount,
+        expectedByteCount / partCount,
+        timeoutMillis,
+        pageReads.stream().map(reads -> reads.scalePages(1.0 / partCount)).toList(),
+        null,
+        range);
+  }
+
+  /** Returns the statement for the row addresses from {@code start} up to {@code end}. */
+  SourceStatement createChunk(String start, String end, double chunkSeconds) {
+    return new SourceStatement(
+        sql,
+        tables,
+        inputs,
+        -1,
+        settings,
+        user,
+        queryId,
+        chunkSeconds,
+        0,
+        timeoutMillis,
+        List.of(),
+        null,
+        List.of(start, end));
+  }
 
   /** The complete rows of one input. */
   public record Input(List<Batch> batches, int columnCount) {}

@@ -1,5 +1,7 @@
 package io.crosswind.server.source;
 
+import io.crosswind.planner.plan.StageProgress;
+
 /** Follows one statement through its gateway. */
 @FunctionalInterface
 public interface StatementListener {
@@ -13,4 +15,7 @@ public interface StatementListener {
    *     rows that the gateway has not received
    */
   default void recordSample(boolean isWaitingForPath) {}
+
+  /** Called after each chunk of a chunked scan. */
+  default void recordScanProgress(StageProgress.ScanProgress progress) {}
 }

@@ -42,18 +42,7 @@ public final class StatementSplitter {
         partitionKeys(keys, partCount, 0).stream().filter(part -> !part.isEmpty()).toList()) {
       List<SourceStatement.Input> inputs = new ArrayList<>(statement.inputs());
       inputs.set(statement.splittableInput(), new SourceStatement.Input(partKeys, 1));
-      parts.add(
-          new SourceStatement(
-              statement.sql(),
-              statement.tables(),
-              inputs,
-              -1,
-              statement.settings(),
-              statement.user(),
-              statement.queryId(),
-              statement.expectedIdleSeconds() / partCount,
-              statement.expectedByteCount() / partCount,
-              statement.timeoutMillis()));
+      parts.add(statement.createPart(inputs, partCount));
     }
     return parts.isEmpty() ? List.of(statement) : parts;
   }

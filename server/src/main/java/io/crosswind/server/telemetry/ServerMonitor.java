@@ -49,9 +49,9 @@ final class ServerMonitor {
       double attainedSeconds;
       synchronized (this) {
         site.recordProgress(MonotonicClock.readSeconds(), tracked, progress);
-        attainedSeconds = site.getAttainedService(tracked);
+        attainedSeconds = site.getAttainedCpuSeconds(tracked, progress);
       }
-      if (progress.state() == StageProgress.State.FINISHED) {
+      if (progress.state() == StageProgress.State.FINISHED && progress.scan() == null) {
         if (LOG.isDebugEnabled()) {
           LOG.debug(
               "a stage at {} attained {} idle seconds; {}; {}; {}",
@@ -93,6 +93,7 @@ final class ServerMonitor {
       double nowSeconds = MonotonicClock.readSeconds();
       path.setUp(server, activity.isReachable());
       recordSaturatedTransfer(activity.saturatedTransfer());
+      site.setDisk(nowSeconds, activity.disk());
       site.checkStages(nowSeconds);
       if (!isProbing && activity.isReachable()) {
         LoadProber.ProbeKind kind =

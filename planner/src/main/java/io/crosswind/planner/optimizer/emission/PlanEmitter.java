@@ -227,62 +227,32 @@ public final class PlanEmitter {
         .toList();
   }
 
-  /**
-   * Returns the chunks of a long scan; empty if one statement does all of it. A reduction is
-   * optional, so chunks that an earlier plan finished without one stay, and only the rest is
-   * reduced.
-   */
+  /** Returns the stage of a long scan; empty if one statement does all of it. */
   private List<Long> emitChunks(Step step, Site.Server server, List<Input> inputs, double size) {
-    boolean isLongScan = parallelism.usesPageRanges(step, server);
-    Map<Operation, Stage> deliveredScans =
-        step.keys().isEmpty() ? Map.of() : observations.listDeliveredScans(server);
-    if (!isLongScan && deliveredScans.isEmpty()) {
+    ScanChunks.Scan scan =
+        parallelism.usesPageRanges(step, server)
+            ? ScanChunks.findScan(context, step, server.source())
+            : null;
+    if (scan == null) {
       return List.of();
     }
-    List<Expression> ranges = ScanChunks.listRangeConditions(context, step, server.source());
-    List<Long> stageIds = new ArrayList<>();
-    List<Expression> remainingRanges = new ArrayList<>();
-    for (Expression range : ranges) {
-      Stage delivered =
-          deliveredScans.isEmpty()
-              ? null
-              : deliveredScans.get(printChunk(step.withoutKeys(), server, range));
-      if (delivered == null) {
-        remainingRanges.add(range);
-      } else {
-        stageIds.add(
-            addStage(
-                Stage.create(
-                    server,
-                    delivered.operation(),
-                    List.of(),
-                    delivered.columnCount(),
-                    delivered.work())));
-      }
-    }
-    if (isLongScan) {
-      remainingRanges.forEach(range ->
-          stageIds.add(
-              addStage(
-                  server, printChunk(step, server, range), inputs, step, size / ranges.size())));
-    } else if (!stageIds.isEmpty() && !remainingRanges.isEmpty()) {
-      stageIds.add(
-          addStage(
-              server,
-              printChunk(step, server, new Expression.Or(remainingRanges)),
-              inputs,
-              step,
-              size * remainingRanges.size() / ranges.size()));
-    }
-    return stageIds;
-  }
-
-  private Operation printChunk(Step step, Site.Server server, Expression range) {
-    SourceStagePrinter printer =
-        new SourceStagePrinter(context, shippability, step, server.source());
-    return new Operation.SourceSql(
-        printer.printQuery(ScanChunks.restrictBody(step.getFragment(), range)),
-        List.copyOf(printer.tables));
+    var printer = new SourceStagePrinter(context, shippability, step, server.source());
+    String sql =
+        printer.printQuery(
+            scan.restrictBody(
+                step.getFragment(), inputs.stream().mapToInt(input -> input.types().size()).sum()));
+    Step chunked =
+        step.withWork(
+            step.rows(),
+            scan.markChunked(step.prior(), size),
+            scan.markChunked(step.expected(), size));
+    return List.of(
+        addStage(
+            server,
+            new Operation.SourceSql(sql, List.copyOf(printer.tables)).withChunking(scan.chunking()),
+            inputs,
+            chunked,
+            size));
   }
 
   /** Returns the size of a source's partitions, relative to those that the estimate is for. */
@@ -416,6 +386,7 @@ public final class PlanEmitter {
             work.rowCount() * factor,
             work.byteCount() * factor,
             Math.min(
-                work.idleSeconds(), WorkFormulas.STATEMENT_SECONDS + work.idleSeconds() * factor));
+                work.idleSeconds(), WorkFormulas.STATEMENT_SECONDS + work.idleSeconds() * factor),
+            work.pageReads().stream().map(reads -> reads.scalePages(factor)).toList());
   }
 }

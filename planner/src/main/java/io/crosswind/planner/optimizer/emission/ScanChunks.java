@@ -6,11 +6,13 @@ import io.crosswind.planner.optimizer.context.Rewrite;
 import io.crosswind.planner.optimizer.fragment.Fragment;
 import io.crosswind.planner.optimizer.step.Step;
 import io.crosswind.planner.optimizer.step.TableModel;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Column;
-import io.crosswind.planner.sql.Expression.Constant;
 import io.crosswind.planner.sql.Expression.Operator;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
@@ -18,25 +20,15 @@ import io.crosswind.planner.sql.FromEntry.FragmentReference;
 import io.crosswind.planner.sql.FromEntry.Table;
 import io.crosswind.planner.sql.Query;
 import io.crosswind.planner.sql.Query.Select;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a source's part of a fragment into ranges of row addresses, which run as separate stages
- * under one snapshot.
- *
- * <p>The ranges partition every address, whatever the statistics say, and the fragment distributes
- * over UNION ALL of its one table, so the chunks together return the fragment's rows. The ranges
- * depend on the table alone, so that plans with different reductions share them.
+ * Lets the gateway run a source's part of a fragment in ranges of row addresses. The fragment
+ * distributes over UNION ALL of its one table, so the chunks together return the fragment's rows.
  */
 final class ScanChunks {
-  /** 64 MiB, which an idle server scans in 0.1 to 1 s. */
-  private static final long MIN_CHUNK_PAGE_COUNT = 8_192;
-
-  private static final int MAX_CHUNK_COUNT = 32;
-  private static final int MAX_FRAGMENT_STAGE_COUNT = 256;
+  private static final int MIN_CHUNK_COUNT = 32;
 
   /** Shorter stages lose more to the exported snapshot than they can gain. */
   private static final double MIN_SCAN_SECONDS = 0.3;
@@ -49,37 +41,52 @@ final class ScanChunks {
 
   private ScanChunks() {}
 
-  /** Returns one condition for each chunk; empty if the step cannot be split at {@code source}. */
-  static List<Expression> listRangeConditions(QueryContext context, Step step, String source) {
+  record Scan(String alias, SourceTable partition, Operation.Chunking chunking) {
+    Query restrictBody(Fragment fragment, int parameterCount) {
+      Select select = (Select) fragment.body();
+      Column address = new Column(alias, "ctid");
+      return select.withWhere(
+          Expressions.concat(
+              select.where(),
+              List.of(
+                  new Operator(
+                      ">=",
+                      address,
+                      Expression.Template.ofText("$" + (parameterCount + 1) + "::tid")),
+                  new Operator(
+                      "<",
+                      address,
+                      Expression.Template.ofText("$" + (parameterCount + 2) + "::tid")))));
+    }
+
+    /** {@code work} will be scaled by {@code size}. */
+    WorkEstimate.Work markChunked(WorkEstimate.Work work, double size) {
+      return work.withPageReads(List.of(PageReads.ofScan(partition, true).scalePages(1 / size)));
+    }
+  }
+
+  /** Returns null if the step cannot be split at {@code source}. */
+  static @Nullable Scan findScan(QueryContext context, Step step, String source) {
     FromEntry entry =
         context.isEnabled(Rewrite.CHUNKING)
             ? findChunkableEntry(context, step.getFragment())
             : null;
     if (entry == null || !(entry.relation() instanceof Table table)) {
-      return List.of();
+      return null;
     }
     SourceTable partition = context.getPartition(table.name(), source);
     SourceProfile profile = context.request.catalog().sources().get(source);
     if (!partition.isHeap() || profile == null || profile.majorVersion() < MIN_MAJOR_VERSION) {
-      return List.of();
+      return null;
     }
-    List<String> boundaries =
-        context.isRandom()
-            ? listTestBoundaries(context)
-            : listBoundaries(partition, step.getFragment().sources().size());
-    Column address = new Column(entry.alias(), "ctid");
-    List<Expression> conditions = new ArrayList<>();
-    for (int index = 0; index <= boundaries.size() && !boundaries.isEmpty(); index++) {
-      List<Expression> bounds = new ArrayList<>();
-      if (index > 0) {
-        bounds.add(new Operator(">=", address, new Constant(boundaries.get(index - 1), "tid")));
-      }
-      if (index < boundaries.size()) {
-        bounds.add(new Operator("<", address, new Constant(boundaries.get(index), "tid")));
-      }
-      conditions.add(Expressions.combineConjuncts(bounds));
-    }
-    return conditions;
+    return new Scan(
+        entry.alias(),
+        partition,
+        new Operation.Chunking(
+            partition.name(),
+            partition.pageCount(),
+            (int) computeMaxChunkCount(step),
+            context.isRandom() ? listTestBoundaries(context) : List.of()));
   }
 
   /**
@@ -98,39 +105,29 @@ final class ScanChunks {
         && model.accessSeconds >= scanSeconds
         && !model.hasClusteredRange()
         && !hasIndexedKeyFilter(step, model)
-        && estimateRepeatedSeconds(step, model)
-            <= MAX_REPEATED_WORK_FRACTION * step.prior().idleSeconds();
+        && computeMaxChunkCount(step)
+            >= Math.min(MIN_CHUNK_COUNT, Math.max(2, model.table.pageCount() / 8_192));
   }
 
   /** Each chunk parses and hashes all parameters, and returns its own row for each group. */
-  private static double estimateRepeatedSeconds(Step step, TableModel model) {
-    int chunkCount = Math.max(1, countChunks(model.table, step.getFragment().sources().size()));
-    double parameterSeconds = 0;
+  private static double computeMaxChunkCount(Step step) {
+    double seconds = WorkFormulas.STATEMENT_SECONDS;
     for (Step input : step.inputs().values()) {
-      parameterSeconds +=
-          estimateParameterSeconds(input.rows().rowCount(), input.rows().columns().size());
+      seconds += estimateParameterSeconds(input.rows().rowCount(), input.rows().columns().size());
     }
     for (Step.Keys keys : step.listSentKeys()) {
-      parameterSeconds += estimateParameterSeconds(keys.getValues().distinctCount(), 1);
+      seconds += estimateParameterSeconds(keys.getValues().distinctCount(), 1);
     }
     double groupCount = step.getFragment().isPartialAggregate() ? step.prior().rowCount() : 0;
-    double repeatedGroupCount =
-        Math.max(
-            0, Math.min(groupCount * chunkCount, model.rowCount * model.selectivity) - groupCount);
-    return (chunkCount - 1) * parameterSeconds
-        + WorkFormulas.estimateAggregateSeconds(0, repeatedGroupCount, 0)
-        + WorkFormulas.estimateOutputSeconds(repeatedGroupCount, step.rows().columns().size());
+    seconds +=
+        WorkFormulas.estimateAggregateSeconds(0, groupCount, 0)
+            + WorkFormulas.estimateOutputSeconds(groupCount, step.rows().columns().size());
+    return 1 + MAX_REPEATED_WORK_FRACTION * step.prior().idleSeconds() / seconds;
   }
 
   private static double estimateParameterSeconds(double rowCount, int columnCount) {
     return WorkFormulas.estimateInputSeconds(rowCount, columnCount)
         + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0);
-  }
-
-  /** Returns the body of a fragment for which {@link #listRangeConditions} is not empty. */
-  static Query restrictBody(Fragment fragment, Expression condition) {
-    Select select = (Select) fragment.body();
-    return select.withWhere(Expressions.concat(select.where(), List.of(condition)));
   }
 
   private static boolean hasIndexedKeyFilter(Step step, TableModel model) {
@@ -162,20 +159,6 @@ final class ScanChunks {
             && table.sample() == null
         ? entries.getFirst()
         : null;
-  }
-
-  private static List<String> listBoundaries(SourceTable partition, int sourceCount) {
-    int chunkCount = countChunks(partition, sourceCount);
-    return IntStream.range(1, chunkCount)
-        .mapToObj(index -> "(" + partition.pageCount() * index / chunkCount + ",0)")
-        .toList();
-  }
-
-  private static int countChunks(SourceTable partition, int sourceCount) {
-    return (int)
-        Math.min(
-            partition.pageCount() / MIN_CHUNK_PAGE_COUNT,
-            Math.clamp(MAX_FRAGMENT_STAGE_COUNT / sourceCount, 1, MAX_CHUNK_COUNT));
   }
 
   /** Random plans split inside the first page, so that the smallest tables have chunks. */

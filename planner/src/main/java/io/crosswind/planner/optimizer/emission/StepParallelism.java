@@ -45,12 +45,9 @@ public final class StepParallelism {
     if (stages.isEmpty() || context.isRandom()) {
       return ScanChunks.isLongScan(context, step);
     }
-    return stages.size() > 1
-        ? stages.stream()
-            .noneMatch(stage ->
-                stage.stage().operation() instanceof Operation.SourceSql sql
-                    && sql.keyPart() != null)
-        : ScanChunks.isLongScan(context, step) && isSplitFaster(step, server, MAX_KEY_PART_COUNT);
+    return stages.stream()
+        .anyMatch(stage ->
+            stage.stage().operation() instanceof Operation.SourceSql sql && sql.chunking() != null);
   }
 
   /** Returns the parts of {@code whole}, or only {@code whole}. */

@@ -3,6 +3,7 @@ package io.crosswind.planner.optimizer.step;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.optimizer.rewrite.Blocks;
 import io.crosswind.planner.optimizer.step.RowEstimate.ValueEstimate;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.sql.Expression;
 import io.crosswind.planner.sql.Expression.Call;
 import io.crosswind.planner.sql.Expression.Column;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates one block once, with a greedy join order and the best access path of each table. */
 final class BlockEstimator {
@@ -43,6 +45,7 @@ final class BlockEstimator {
     double keySelectivity = 1;
 
     double accessSeconds;
+    @Nullable PageReads reads;
     boolean isJoined;
 
     EntryState(BlockModel.Entry entry) {
@@ -91,6 +94,7 @@ final class BlockEstimator {
     if (table != null) {
       state.unfilteredRowCount = table.rowCount;
       state.accessSeconds = table.accessSeconds;
+      state.reads = table.accessReads;
     } else {
       RowEstimate estimate =
           estimator.estimateEntry(state.entry.definition(), inputs, outerRowCount);
@@ -136,11 +140,14 @@ final class BlockEstimator {
               + WorkFormulas.estimateJoinSeconds(keyCount, keyCount, 0);
       state.keySelectivity = selectivity;
       for (KeyFilter filter : composite.filters()) {
-        state.accessSeconds =
-            Math.min(
-                state.accessSeconds,
-                table.estimateCompositeLookupSeconds(
-                    filter.operand(), composite, keyCount, table.rowCount * selectivity));
+        double lookupSeconds =
+            table.estimateCompositeLookupSeconds(
+                filter.operand(), composite, keyCount, table.rowCount * selectivity);
+        if (lookupSeconds < state.accessSeconds) {
+          state.accessSeconds = lookupSeconds;
+          state.reads =
+              table.estimateLookupReads(filter.operand(), keyCount, table.rowCount * selectivity);
+        }
       }
     }
   }
@@ -156,11 +163,13 @@ final class BlockEstimator {
     double fraction = Math.min(1, keys.distinctCount() / domainSize);
     state.keyFractions.merge(operand, fraction, Math::min);
     if (table != null) {
-      state.accessSeconds =
-          Math.min(
-              state.accessSeconds,
-              table.estimateLookupSeconds(
-                  operand, keys.distinctCount(), table.rowCount * fraction));
+      double lookupSeconds =
+          table.estimateLookupSeconds(operand, keys.distinctCount(), table.rowCount * fraction);
+      if (lookupSeconds < state.accessSeconds) {
+        state.accessSeconds = lookupSeconds;
+        state.reads =
+            table.estimateLookupReads(operand, keys.distinctCount(), table.rowCount * fraction);
+      }
     }
   }
 
@@ -195,9 +204,27 @@ final class BlockEstimator {
         bestSeconds = joinSeconds;
       }
     }
+    recordReads(
+        bestIndex, !isFirst && bestSeconds == estimateIndexJoinSeconds(bestIndex), bestRowCount);
     states[bestIndex].isJoined = true;
     rowCount = Math.clamp(bestRowCount, 0.5, 1e15);
     seconds += bestSeconds;
+  }
+
+  private void recordReads(int index, boolean isIndexJoin, double joinedRowCount) {
+    TableModel table = states[index].entry.table();
+    PageReads reads = states[index].reads;
+    if (table != null && reads != null) {
+      inputs
+          .pageReads()
+          .add(
+              isIndexJoin
+                  ? table.estimateLookupReads(
+                      model.listEqualities(index).getFirst().operand(),
+                      rowCount,
+                      Math.max(rowCount, joinedRowCount))
+                  : reads);
+    }
   }
 
   /** The columns of a composite key are correlated, so together they have at most a side's rows. */

@@ -9,7 +9,6 @@ import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
-import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.plan.WorkEstimate.Work;
@@ -183,20 +182,6 @@ public final class Observations {
     return surplus != null && (surplus.isSurprise() || expectedRatio == 1)
         ? Math.max(expectedRatio, surplus.ratio())
         : expectedRatio;
-  }
-
-  /** Returns the stages without inputs at {@code site} whose rows have all reached a consumer. */
-  public Map<Operation, Stage> listDeliveredScans(Site site) {
-    Map<Operation, Stage> scans = new HashMap<>();
-    for (DispatchedStage dispatched : progress.stages().values()) {
-      Stage stage = dispatched.stage();
-      if (stage.inputs().isEmpty()
-          && stage.site().withGeneration(0).equals(site)
-          && !listDeliveredNodes(List.of(dispatched)).isEmpty()) {
-        scans.put(stage.operation(), stage);
-      }
-    }
-    return scans;
   }
 
   /** Returns the dispatched stages of a step at {@code site}. */

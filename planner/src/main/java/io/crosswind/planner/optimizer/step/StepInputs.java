@@ -2,7 +2,9 @@ package io.crosswind.planner.optimizer.step;
 
 import io.crosswind.planner.optimizer.context.QueryContext;
 import io.crosswind.planner.optimizer.step.RowEstimate.ValueEstimate;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.sql.Expression.KeyFilter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,7 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What a plan passes to a fragment: its inputs by fragment ID, and its keys by key source ID. */
 public record StepInputs(
-    QueryContext context, Map<Integer, Step> inputs, Map<Integer, Step.Keys> keys) {
+    QueryContext context,
+    Map<Integer, Step> inputs,
+    Map<Integer, Step.Keys> keys,
+    List<PageReads> pageReads) {
+  /** {@code pageReads} starts empty, and collects the access paths that the estimate chooses. */
+  public StepInputs(QueryContext context, Map<Integer, Step> inputs, Map<Integer, Step.Keys> keys) {
+    this(context, inputs, keys, new ArrayList<>());
+  }
+
   RowEstimate getFragment(int fragmentId) {
     return Objects.requireNonNull(inputs.get(fragmentId)).rows();
   }

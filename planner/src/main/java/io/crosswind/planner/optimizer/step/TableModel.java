@@ -7,6 +7,7 @@ import io.crosswind.planner.optimizer.context.QueryContext;
 import io.crosswind.planner.optimizer.rewrite.FilterPropagator;
 import io.crosswind.planner.optimizer.rewrite.KeyFilterFactory;
 import io.crosswind.planner.optimizer.step.RowEstimate.ValueEstimate;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
@@ -64,6 +65,8 @@ public final class TableModel {
   /** The time of the best access path without run-time keys. */
   public final double accessSeconds;
 
+  final PageReads accessReads;
+
   private final QueryContext context;
   private final @Nullable String partitionColumn;
   private final Map<Expression, List<Expression>> filtersByOperand = new HashMap<>();
@@ -93,14 +96,28 @@ public final class TableModel {
     }
     double seconds =
         WorkFormulas.estimateScanSeconds(rowCount, (double) table.pageCount(), filters.size());
+    PageReads reads = PageReads.ofScan(table, false);
     for (Map.Entry<Expression, List<Expression>> entry : filtersByOperand.entrySet()) {
       if (entry.getKey() instanceof Column column && findIndexPosition(column) >= 0) {
         double matchedRowCount =
             rowCount * SelectivityEstimator.estimateSelectivity(entry.getValue(), table);
-        seconds = Math.min(seconds, estimateLookupSeconds(column, 1, matchedRowCount));
+        double lookupSeconds = estimateLookupSeconds(column, 1, matchedRowCount);
+        if (lookupSeconds < seconds) {
+          seconds = lookupSeconds;
+          reads = estimateLookupReads(column, 1, matchedRowCount);
+        }
       }
     }
     accessSeconds = seconds;
+    accessReads = reads;
+  }
+
+  /** Many keys are assumed to be adjacent, as those of a period are. */
+  PageReads estimateLookupReads(Expression operand, double keyCount, double matchedRowCount) {
+    double correlation =
+        removeTextCast(operand) instanceof Column column ? getCorrelation(column) : 0;
+    return PageReads.ofIndexLookup(
+        table, keyCount, matchedRowCount, correlation, keyCount > 1000 ? 0 : 1);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.crosswind.server.source.StatementListener;
 import io.crosswind.server.telemetry.StageTracker;
 import java.util.EnumMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks a stage's state, and attributes its time to input wait, queue and execution. */
 final class StageClock implements StatementListener {
@@ -22,6 +23,7 @@ final class StageClock implements StatementListener {
   private int pathSampleCount;
   private double attainedSeconds;
   private double storageSeconds;
+  private StageProgress.@Nullable ScanProgress scan;
 
   private final Spool output;
   private final StageTracker tracker;
@@ -62,6 +64,11 @@ final class StageClock implements StatementListener {
   public synchronized void recordSample(boolean isWaitingForPath) {
     sampleCount++;
     pathSampleCount += isWaitingForPath ? 1 : 0;
+  }
+
+  @Override
+  public synchronized void recordScanProgress(StageProgress.ScanProgress progress) {
+    scan = progress;
   }
 
   /** The gateway knows which part of the running time was a wait for a connection or a snapshot. */
@@ -108,7 +115,7 @@ final class StageClock implements StatementListener {
             : networkSeconds,
         storageSeconds,
         attainedSeconds,
-        null);
+        scan);
   }
 
   private long getNanos(State measuredState) {

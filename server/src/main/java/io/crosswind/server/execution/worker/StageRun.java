@@ -206,16 +206,17 @@ final class StageRun {
     }
     SourceStatement statement =
         new SourceStatement(
-            sql.sql(),
-            tableVersions,
-            parameters,
-            sql.splittableInput(),
-            context.settings().toPortable(),
-            context.user(),
-            context.queryId(),
-            stage.work().expected().idleSeconds(),
-            stage.work().expected().byteCount(),
-            context.timeoutMillis());
+                sql.sql(),
+                tableVersions,
+                parameters,
+                sql.splittableInput(),
+                context.settings().toPortable(),
+                context.user(),
+                context.queryId(),
+                stage.work().expected().idleSeconds(),
+                stage.work().expected().byteCount(),
+                context.timeoutMillis())
+            .withPages(stage.work().expected().pageReads(), sql.chunking());
     clock.applyTiming(lease.execute(statement, clock, this::appendBatch, cancellation));
     Objects.requireNonNull(snapshot).recordReport();
   }

@@ -19,6 +19,7 @@ import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
+import io.crosswind.server.source.StorageReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -118,10 +119,22 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public <T> T readSchema(Function<SchemaReader, T> action, CancellationToken cancellation) {
+    return useWorker(
+        connection -> action.apply(new PostgresSchemaReader(connection, server, cancellation)),
+        cancellation);
+  }
+
+  @Override
+  public <T> T readStorage(Function<StorageReader, T> action, CancellationToken cancellation) {
+    return useWorker(
+        connection -> action.apply(new PostgresStorageReader(connection, cancellation)),
+        cancellation);
+  }
+
+  private <T> T useWorker(Function<PostgresConnection, T> action, CancellationToken cancellation) {
     try (WorkerLease worker = leaseWorker(false, cancellation)) {
       try {
-        return action.apply(
-            new PostgresSchemaReader(worker.takeConnection(), server, cancellation));
+        return action.apply(worker.takeConnection());
       } catch (QueryException failure) {
         worker.throwIfAborted();
         throw PostgresSnapshot.classifyFailure(failure);
@@ -202,6 +215,7 @@ final class PostgresSession implements ServerSession {
             .mapToLong(Batch::getByteCount)
             .sum();
     return roundTripSeconds > FAR_ROUND_TRIP_SECONDS
+        && statement.range().isEmpty()
         && statement.expectedIdleSeconds() < roundTripSeconds / Worker.MAX_PIPELINE_DEPTH
         && inputByteCount + statement.sql().length() < MAX_SHARING_BYTE_COUNT;
   }

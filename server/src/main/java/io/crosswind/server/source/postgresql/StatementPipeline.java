@@ -174,6 +174,9 @@ final class StatementPipeline {
             .withPortal(PORTAL_NAME)
             .withOutput(this::acceptBatch);
     parameters.forEach(select::withParameter);
+    statement
+        .range()
+        .forEach(address -> select.withParameter(address.getBytes(StandardCharsets.UTF_8)));
     commands.addAll(RoleSettings.wrapSelect(statement, select));
     commands.add(
         Command.of(DURATION_SQL)

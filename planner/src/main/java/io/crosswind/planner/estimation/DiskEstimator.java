@@ -1,0 +1,152 @@
+package io.crosswind.planner.estimation;
+
+import io.crosswind.planner.cost.DiskState;
+import io.crosswind.planner.schema.TableName;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Estimates one server's page rates and the cached share of its tables, from reads that are timed
+ * on the server's clock and compute nothing.
+ */
+public final class DiskEstimator {
+  /** No device answers faster, and a copy from the operating system's cache takes a tenth of it. */
+  private static final double MIN_MISS_SECONDS = 50e-6;
+
+  /** A busy core delays this fraction of the cached pages of a sample. */
+  private static final double MAX_FALSE_MISS_FRACTION = 0.07;
+
+  /** Volumes with a rate limit serve bursts, so reads are summed over this long. */
+  private static final double RATE_WINDOW_SECONDS = 0.4;
+
+  private static final double MAX_CURRENT_RATE_AGE_SECONDS = 3;
+  private static final int SAMPLE_COUNT = 9;
+
+  private record Table(long pageCount, double cachedShare) {}
+
+  private final Map<TableName, Table> tables = new HashMap<>();
+  private final SampleWindow randomPageSeconds = new SampleWindow(SAMPLE_COUNT);
+  private final SampleWindow idlePageSeconds = new SampleWindow(SAMPLE_COUNT);
+  private final SampleWindow currentPageSeconds = new SampleWindow(SAMPLE_COUNT);
+  private double windowSeconds;
+  private double windowPageCount;
+  private boolean isWindowIdle = true;
+  private double windowEndSeconds = Double.NEGATIVE_INFINITY;
+  private DiskState state = DiskState.UNMEASURED;
+
+  /**
+   * Records the time of each of some uniformly drawn pages of a table.
+   *
+   * @param isIdle whether Crosswind had no other work at the server
+   */
+  public void recordCacheSample(
+      TableName table, long pageCount, List<Double> pageSeconds, boolean isIdle) {
+    double[] missSeconds =
+        pageSeconds.stream()
+            .mapToDouble(Double::doubleValue)
+            .filter(seconds -> seconds > MIN_MISS_SECONDS)
+            .sorted()
+            .toArray();
+    double missFraction = (double) missSeconds.length / Math.max(1, pageSeconds.size());
+    double share = missFraction <= MAX_FALSE_MISS_FRACTION ? 1 : 1 - missFraction;
+    if (share < 1 && (isIdle || randomPageSeconds.getSampleCount() == 0)) {
+      randomPageSeconds.addSample(missSeconds[missSeconds.length / 2]);
+    }
+    Table old = tables.get(table);
+    // A difference within two standard deviations is noise, and a larger one is a change.
+    boolean isChange =
+        old == null
+            || share == 1
+            || Math.abs(share - old.cachedShare()) > 1 / Math.sqrt(pageSeconds.size());
+    tables.put(
+        table,
+        new Table(pageCount, old == null || isChange ? share : (share + old.cachedShare()) / 2));
+    updateState();
+  }
+
+  /** Forgets every table but {@code names}. */
+  public void retainTables(Collection<TableName> names) {
+    if (tables.keySet().retainAll(names)) {
+      updateState();
+    }
+  }
+
+  /**
+   * Records a read of adjacent pages.
+   *
+   * @param isIdle whether neither other sessions nor pauses have affected it
+   */
+  public void recordSequentialRead(
+      double nowSeconds, TableName table, long pageCount, double seconds, boolean isIdle) {
+    windowSeconds += seconds;
+    windowPageCount += (double) pageCount;
+    isWindowIdle &= isIdle;
+    if (windowSeconds >= RATE_WINDOW_SECONDS) {
+      closeWindow(nowSeconds, table);
+    }
+  }
+
+  /** Uses the reads since the last full window, because no further one follows. */
+  public void closeWindow(double nowSeconds, TableName table) {
+    double pageSeconds = windowSeconds / windowPageCount;
+    boolean isFromDevice =
+        state.getCache(table, Long.MAX_VALUE).cachedShare() < 0.5
+            || pageSeconds > state.sequentialPageSeconds() / 2;
+    if (windowPageCount > 0 && isFromDevice) {
+      currentPageSeconds.addSample(pageSeconds);
+      windowEndSeconds = nowSeconds;
+      if (isWindowIdle || !hasSequentialRate()) {
+        idlePageSeconds.addSample(pageSeconds);
+      }
+      updateState();
+    }
+    windowSeconds = 0;
+    windowPageCount = 0;
+    isWindowIdle = true;
+  }
+
+  public boolean hasSequentialRate() {
+    return idlePageSeconds.getSampleCount() > 0;
+  }
+
+  /** Returns the size of {@code table} at its last sample. */
+  public OptionalLong findPageCount(TableName table) {
+    Table known = tables.get(table);
+    return known == null ? OptionalLong.empty() : OptionalLong.of(known.pageCount());
+  }
+
+  /** Returns how much slower than on the idle device pages have just been read; at least 1. */
+  public double getSlowdown(double nowSeconds) {
+    return nowSeconds - windowEndSeconds > MAX_CURRENT_RATE_AGE_SECONDS
+        ? 1
+        : Math.max(1, currentPageSeconds.computeQuantile(0.5, 0) / state.sequentialPageSeconds());
+  }
+
+  /** Returns the state without scans. */
+  public DiskState getState() {
+    return state;
+  }
+
+  private void updateState() {
+    Map<TableName, DiskState.TableCache> caches = new HashMap<>();
+    double totalPageCount = 0;
+    double cachedPageCount = 0;
+    for (Map.Entry<TableName, Table> entry : tables.entrySet()) {
+      Table table = entry.getValue();
+      caches.put(entry.getKey(), new DiskState.TableCache((float) table.cachedShare(), 1));
+      totalPageCount += (double) table.pageCount();
+      cachedPageCount += (double) table.pageCount() * table.cachedShare();
+    }
+    state =
+        new DiskState(
+            idlePageSeconds.computeQuantile(0.5, DiskState.UNMEASURED.sequentialPageSeconds()),
+            randomPageSeconds.computeQuantile(0.5, DiskState.UNMEASURED.randomPageSeconds()),
+            Map.copyOf(caches),
+            new DiskState.TableCache(
+                totalPageCount == 0 ? 1 : (float) (cachedPageCount / totalPageCount), 1),
+            DiskState.Scans.NONE);
+  }
+}

@@ -1,0 +1,96 @@
+package io.crosswind.server.scheduling;
+
+import io.crosswind.planner.plan.Operation;
+
+/**
+ * One scan's way through its table, and the size of its chunks. A position counts pages from the
+ * start of the table and keeps growing when the scan wraps around. Not thread-safe.
+ */
+final class ScanCursor {
+
+  /** 16 MiB. The first chunk is small, because the estimate may be far off. */
+  private static final long FIRST_CHUNK_PAGE_COUNT = 2_048;
+
+  private static final int MAX_GROWTH_FACTOR = 4;
+
+  final long tablePageCount;
+  private final long minChunkPageCount;
+  private final long maxChunkPageCount;
+  private final long endPosition;
+  private long position;
+  private long finishedPageCount;
+  private long pageLimit = FIRST_CHUNK_PAGE_COUNT;
+  private double pageSeconds;
+
+  ScanCursor(
+      long tablePageCount,
+      long startPosition,
+      long minChunkPageCount,
+      long maxChunkPageCount,
+      double expectedSeconds) {
+    this.tablePageCount = tablePageCount;
+    this.minChunkPageCount = minChunkPageCount;
+    this.maxChunkPageCount = Math.max(minChunkPageCount, maxChunkPageCount);
+    position = startPosition;
+    endPosition = startPosition + tablePageCount;
+    pageSeconds = expectedSeconds / (double) tablePageCount;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  long getMaxChunkPageCount() {
+    return maxChunkPageCount;
+  }
+
+  boolean isExhausted() {
+    return position == endPosition;
+  }
+
+  /** Returns where the next chunk ends, if up to {@code parallelism} chunks run at once. */
+  long chooseChunkEnd(double targetSeconds, int parallelism) {
+    double seconds =
+        Math.clamp(
+            pageSeconds * (double) tablePageCount / parallelism,
+            Operation.Chunking.MIN_CHUNK_SECONDS,
+            targetSeconds);
+    long pageCount =
+        Math.clamp(
+            (long) Math.min((double) pageLimit, Math.ceil(seconds / pageSeconds)),
+            minChunkPageCount,
+            maxChunkPageCount);
+    return Math.min(
+        position + pageCount,
+        Math.min(endPosition, position - position % tablePageCount + tablePageCount));
+  }
+
+  PageRange takeChunk(long chunkEndPosition) {
+    PageRange range = PageRange.ofPositions(position, chunkEndPosition, tablePageCount);
+    position = chunkEndPosition;
+    return range;
+  }
+
+  void finishChunk(long pageCount, double seconds) {
+    finishedPageCount += pageCount;
+    double weight = (double) pageCount / (double) Math.min(finishedPageCount, 4 * pageLimit);
+    pageSeconds += Math.min(1, weight) * (seconds / (double) pageCount - pageSeconds);
+    pageLimit =
+        Math.clamp(
+            MAX_GROWTH_FACTOR * pageCount,
+            Math.min(pageLimit, maxChunkPageCount),
+            maxChunkPageCount);
+  }
+
+  double getFinishedFraction() {
+    return (double) finishedPageCount / (double) tablePageCount;
+  }
+
+  double predictSeconds(long pageCount) {
+    return pageSeconds * (double) pageCount;
+  }
+
+  double estimateRemainingSeconds() {
+    return predictSeconds(tablePageCount - finishedPageCount);
+  }
+}
