@@ -43,6 +43,9 @@ public final class ServeSourcesCommand implements Callable<Integer> {
       description = "Slow the sources down as the shifting scenario does.")
   private boolean isShifting;
 
+  @Option(names = "--cores-per-source", description = "Cores of each source server.")
+  private int coresPerSource = 1;
+
   @Option(names = "--logs", description = "Directory for the servers' logs.")
   private Path logDirectory = Path.of("target", "sources");
 
@@ -52,7 +55,9 @@ public final class ServeSourcesCommand implements Callable<Integer> {
     List<SourceSpec> sources =
         sourceHosts.assignSources(workload).entrySet().stream()
             .filter(entry -> entry.getValue().getHost().equals(host))
-            .map(entry -> new SourceSpec(entry.getKey().name(), entry.getKey().region()))
+            .map(entry ->
+                new SourceSpec(entry.getKey().name(), entry.getKey().region())
+                    .withCpuShare(coresPerSource))
             .toList();
     checkArgument(!sources.isEmpty(), "no source is assigned to --host %s", host);
     FleetSpec spec =
