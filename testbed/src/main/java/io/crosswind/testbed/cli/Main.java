@@ -6,6 +6,7 @@ import io.crosswind.testbed.benchmark.ExportCommand;
 import io.crosswind.testbed.benchmark.PlotCommand;
 import io.crosswind.testbed.benchmark.WorkCheckCommand;
 import io.crosswind.testbed.differential.DifferentialCommand;
+import io.crosswind.testbed.disk.DiskCommand;
 import io.crosswind.testbed.experiment.ExperimentCommand;
 import io.crosswind.testbed.faults.FaultsCommand;
 import io.crosswind.testbed.multihost.ArchiveCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       WriteConfigCommand.class,
       DurabilityCommand.class,
       ArchiveCommand.class,
+      DiskCommand.class,
       ThroughputCommand.class,
       ExperimentCommand.class,
       SwitchCommand.class,

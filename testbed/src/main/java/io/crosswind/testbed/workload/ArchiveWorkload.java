@@ -33,6 +33,10 @@ public final class ArchiveWorkload {
     customerCount = orderCount / ORDERS_PER_CUSTOMER;
   }
 
+  public int getOrderCount() {
+    return orderCount;
+  }
+
   /** The workload has no templates: its queries are those of {@link ArchiveQuery}. */
   public Workload createWorkload(List<String> regions) {
     List<Workload.Source> sources = Workload.Source.listNumbered("archive", regions, SOURCE_COUNT);
