@@ -25,7 +25,6 @@ public final class Observations {
   private static final double MIN_SURPLUS_FACTOR = 3;
   private static final double MIN_SHARED_EXCESS_SECONDS = 1;
 
-  private final ExecutionProgress progress;
   private final Map<RowFamily, RowSurplus> surpluses;
   private final Map<RowFamily, Double> learnedExcessSeconds;
   private final Map<Set<Long>, Double> joinSurpluses;
@@ -36,7 +35,7 @@ public final class Observations {
   private final Map<Long, Map<Site, List<DispatchedStage>>> stagesByKey = new HashMap<>();
 
   public Observations(ExecutionProgress progress, ObservationHistory history, CostModel costModel) {
-    this.progress = progress;
+
     this.costModel = costModel;
     surpluses = history.surpluses;
     joinSurpluses = history.joinSurpluses;
