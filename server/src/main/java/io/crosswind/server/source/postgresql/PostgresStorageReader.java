@@ -33,7 +33,7 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
   /** One page is drawn from each of equal parts of the table. The first two only open its files. */
   private static final String SAMPLE_SQL =
       """
-      SELECT page_count, (SELECT count(*) FROM ONLY %s WHERE ctid = address),
+      SELECT page_count, (SELECT count(*) FROM ONLY {table} WHERE ctid = address),
              date_part('epoch', clock_timestamp() - statement_timestamp())
       FROM (SELECT page_count, ('(' || floor(page_count * (greatest(part, 0) + random()) / $2::int) || ',65535)')::tid AS address
             FROM (SELECT pg_relation_size($1::text::regclass) / current_setting('block_size')::int AS page_count OFFSET 0) AS size,
@@ -42,7 +42,7 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
 
   private static final String READ_SQL =
       """
-      SELECT count(*), date_part('epoch', clock_timestamp() - statement_timestamp()) FROM ONLY %s
+      SELECT count(*), date_part('epoch', clock_timestamp() - statement_timestamp()) FROM ONLY {table}
       WHERE ctid = ANY (ARRAY(SELECT ('(' || page || ',65535)')::tid FROM generate_series($1::bigint, $2::bigint) AS page))\
       """;
 
@@ -82,7 +82,8 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
     List<CommandResult.Row> rows =
         executeCommands(
                 Command.of(SETTINGS_SQL).withCaching(),
-                Command.of(SAMPLE_SQL.formatted(name), name, Integer.toString(samplePageCount)))
+                Command.of(
+                    SAMPLE_SQL.replace("{table}", name), name, Integer.toString(samplePageCount)))
             .getLast()
             .getRows();
     return new CacheSample(
@@ -99,7 +100,7 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
             Command.of(WAITING_SQL).withCaching(),
             Command.of(SETTINGS_SQL).withCaching(),
             Command.of(
-                READ_SQL.formatted(SqlText.quoteTableName(table)),
+                READ_SQL.replace("{table}", SqlText.quoteTableName(table)),
                 Long.toString(firstPage),
                 Long.toString(firstPage + pageCount - 1)),
             Command.of(WAITING_SQL).withCaching());
