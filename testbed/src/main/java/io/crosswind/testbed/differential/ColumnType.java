@@ -2,7 +2,12 @@ package io.crosswind.testbed.differential;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +24,14 @@ record ColumnType(
       CREATE TYPE mood AS ENUM ('sad', 'ok', 'Happy, "very"');
       CREATE DOMAIN small_count AS integer CHECK (VALUE >= 0);
       CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
-      CREATE TABLE type_uses (a mood, b small_count, c text COLLATE caseless);
+      CREATE TYPE pair AS (x integer, y text);
+      CREATE EXTENSION citext;
+      CREATE EXTENSION hstore;
+      CREATE EXTENSION ltree;
+      CREATE TABLE type_uses (
+        a mood, b small_count, c text COLLATE caseless, d pair, e citext, f hstore, g ltree);
+      CREATE FUNCTION is_visible(anyelement) RETURNS boolean LANGUAGE sql STABLE
+        AS 'SELECT NOT EXISTS (SELECT FROM type_uses)';
       """;
 
   private static final String TEXTS = "a|A|b|B|a |ab|é|É|Z|_x|1||NULL|o'k|\\|{\"a\",b}|x\ty\nz";
@@ -79,7 +91,76 @@ record ColumnType(
               "jsonb",
               "{\"n\": 1}|{\"n\": 2, \"s\": \"a\"}|null|[]|\"a\""),
           of("array", ValueKind.ARRAY, "integer[]", "{}|{1}|{1,2}|{2,NULL}|[0:1]={1,2}"),
-          of("bytea", ValueKind.BYTEA, "bytea", "\\x|\\x00|\\x61|\\x5c22ff"));
+          of("bytea", ValueKind.BYTEA, "bytea", "\\x|\\x00|\\x61|\\x5c22ff"),
+          of("time", ValueKind.TIME, "time", "00:00|24:00|12:30:00.5|01:30"),
+          of("inet", ValueKind.INET, "inet", "10.0.0.1|10.0.0.1/8|10.0.0.0/8|::1"),
+          of("range", ValueKind.RANGE, "int4range", "empty|[1,3)|[0,2]|(,2)|[2,)"),
+          of("pair", ValueKind.PAIR, "pair", "(1,a)|(1,A)|(2,)|(,)|(0,\"a,b\")"),
+          of("citext", ValueKind.CITEXT, "citext", "a|A|b|B|ab|Ab|"),
+          of("hstore", ValueKind.HSTORE, "hstore", "|k=>a|k=>NULL|k=>b,j=>1"),
+          of("ltree", ValueKind.LTREE, "ltree", "|a|a.b|a.b.c|b"));
+
+  /** The number of distinct values of each of the {@link #KEY_TYPES}. */
+  static final int KEY_COUNT = 3000;
+
+  static final ColumnType INTEGER_KEY =
+      createKeyType("int4", ValueKind.INT, "integer", Integer::toString);
+
+  /** The types of large tables, with enough values that a join on them stays small. */
+  static final ImmutableList<ColumnType> KEY_TYPES =
+      ImmutableList.of(
+          INTEGER_KEY,
+          createKeyType(
+              "int8",
+              ValueKind.INT,
+              "bigint",
+              key -> Long.toString(key % 50 == 49 ? (1L << 32) + key : key)),
+          createKeyType(
+              "numeric",
+              ValueKind.NUMERIC,
+              "numeric",
+              key -> key / 3 + List.of("", ".0", ".50").get(key % 3)),
+          createKeyType(
+              "money", ValueKind.NUMERIC, "numeric(10,2)", key -> Double.toString(key / 4.0)),
+          createKeyType(
+              "text",
+              ValueKind.TEXT,
+              "text",
+              key -> "aAbé_".charAt(key % 5) + Integer.toString(key / 5)),
+          createKeyType(
+              "varchar",
+              ValueKind.TEXT,
+              "varchar(10)",
+              key -> "abZ".charAt(key % 3) + Integer.toString(key / 3)),
+          createKeyType(
+              "date",
+              ValueKind.DATE,
+              "date",
+              key -> LocalDate.of(2024, 1, 1).plusDays(key).toString()),
+          createKeyType(
+              "timestamptz",
+              ValueKind.TIMESTAMPTZ,
+              "timestamptz",
+              key -> Instant.parse("2024-03-01T00:00:00Z").plusSeconds(key * 3 * 3600L).toString()),
+          createKeyType(
+              "uuid",
+              ValueKind.UUID,
+              "uuid",
+              key -> new UUID(key * 0x9E3779B97F4A7C15L, key).toString()));
+
+  private static ColumnType createKeyType(
+      String name, ValueKind kind, String typeName, IntFunction<String> formatter) {
+    return new ColumnType(
+        "key_" + name,
+        kind,
+        typeName,
+        "",
+        IntStream.range(0, KEY_COUNT).mapToObj(formatter).toList());
+  }
+
+  boolean isKey() {
+    return values.size() == KEY_COUNT;
+  }
 
   private static ColumnType of(String name, ValueKind kind, String typeName, String values) {
     return new ColumnType("v_" + name, kind, typeName, "", Splitter.on('|').splitToList(values));
@@ -93,8 +174,9 @@ record ColumnType(
     return value == null ? "NULL" : "'" + value.replace("'", "''") + "'";
   }
 
-  String formatLiteral(@Nullable String value) {
-    String literal = "CAST(%s AS %s)".formatted(quoteValue(value), typeName);
+  String formatLiteral(@Nullable String value, boolean isParameter) {
+    String marker = isParameter ? SettingsSession.PARAMETER_MARKER : "";
+    String literal = "CAST(%s%s AS %s)".formatted(marker, quoteValue(value), typeName);
     // A subquery turns the explicit collation into an implicit one, like a column's.
     return kind == ValueKind.CASELESS ? "(SELECT " + literal + collation + ")" : literal;
   }

@@ -1,9 +1,12 @@
 package io.crosswind.testbed.differential;
 
+import com.google.common.base.Stopwatch;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.Layout;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,6 +35,14 @@ public final class DifferentialCommand implements Callable<Integer> {
   @Option(names = "--layout", description = "${COMPLETION-CANDIDATES}")
   private Layout layout = Layout.REGIONAL;
 
+  @Option(
+      names = "--versions",
+      description = "PostgreSQL versions of the servers: ${COMPLETION-CANDIDATES}")
+  private PostgresVersions versions = PostgresVersions.SAME;
+
+  @Option(names = "--set", description = "A setting of every Crosswind session, as name=value.")
+  private Map<String, String> nodeSettings = new LinkedHashMap<>();
+
   @Option(names = "--connections", description = "Number of queries that run at once.")
   private int connectionCount = 8;
 
@@ -51,14 +62,17 @@ public final class DifferentialCommand implements Callable<Integer> {
             variants,
             planCount,
             maxDifferenceCount,
+            nodeSettings,
             difference -> System.out.println(difference.formatScript()));
     long endSeed = firstSeed + schemaCount;
     for (long seed = firstSeed; seed < endSeed && !run.hasTooManyDifferences(); seed++) {
       List<TestTable> tables = new SchemaGenerator(seed).generateTables();
       try (Fleet fleet =
-          TestCluster.startFleet(tables, layout, outputDirectory.resolve("seed-" + seed))) {
+          TestCluster.startFleet(
+              tables, layout, versions, outputDirectory.resolve("seed-" + seed))) {
+        var stopwatch = Stopwatch.createStarted();
         run.checkQueries(fleet, tables, seed, queryCount, connectionCount);
-        System.out.printf("-- through seed %d: %s%n", seed, run.formatSummary());
+        System.out.printf("-- seed %d took %s; so far %s%n", seed, stopwatch, run.formatSummary());
         if (keepsRunning && (seed == endSeed - 1 || run.hasTooManyDifferences())) {
           System.out.printf(
               "-- node: %s%n-- reference: %s%n",

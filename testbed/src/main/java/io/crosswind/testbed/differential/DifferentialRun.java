@@ -10,6 +10,7 @@ import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.process.Parallel;
 import io.crosswind.testbed.process.TestbedException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,16 +21,25 @@ import java.util.stream.IntStream;
 
 /** Checks generated queries on a running cluster, on several connections at once. */
 final class DifferentialRun {
+  private static final int MAX_REPORTS_PER_ERROR = 2;
+
+  /** A query that multiplies large tables is skipped. */
+  private static final int MAX_ROW_COUNT = 30_000;
+
+  private static final Duration REFERENCE_TIMEOUT = Duration.ofMillis(250);
   private static final long QUERY_SEEDS_PER_SCHEMA = 1_000_000_007L;
 
   private final List<PlanVariant> variants;
   private final int planCount;
   private final int maxDifferenceCount;
+  private final Map<String, String> nodeSettings;
   private final Consumer<Difference> listener;
+  private final Multiset<String> errorMessages = ConcurrentHashMultiset.create();
   private final AtomicInteger comparedCount = new AtomicInteger();
   private final AtomicInteger nonEmptyCount = new AtomicInteger();
   private final AtomicInteger executionCount = new AtomicInteger();
   private final AtomicInteger differenceCount = new AtomicInteger();
+  private final AtomicInteger reportedCount = new AtomicInteger();
   private final Multiset<String> skippedStates = ConcurrentHashMultiset.create();
 
   /** Each query runs under {@code planCount} of the {@code variants}, chosen at random. */
@@ -37,7 +47,9 @@ final class DifferentialRun {
       List<PlanVariant> variants,
       int planCount,
       int maxDifferenceCount,
+      Map<String, String> nodeSettings,
       Consumer<Difference> listener) {
+    this.nodeSettings = nodeSettings;
     this.variants = variants;
     this.planCount = Math.min(planCount, variants.size());
     this.maxDifferenceCount = maxDifferenceCount;
@@ -51,7 +63,7 @@ final class DifferentialRun {
         IntStream.range(0, connectionCount).boxed().toList(),
         connection -> {
           CrosswindNode node = fleet.getNodes().get(connection % fleet.getNodes().size());
-          try (var checker = new QueryChecker(fleet.getReference(), node)) {
+          try (var checker = new QueryChecker(fleet.getReference(), REFERENCE_TIMEOUT, node)) {
             for (int index = nextIndex.getAndIncrement();
                 index < queryCount && !hasTooManyDifferences();
                 index = nextIndex.getAndIncrement()) {
@@ -64,7 +76,7 @@ final class DifferentialRun {
   }
 
   boolean hasTooManyDifferences() {
-    return differenceCount.get() >= maxDifferenceCount;
+    return reportedCount.get() >= maxDifferenceCount;
   }
 
   int getComparedCount() {
@@ -96,27 +108,46 @@ final class DifferentialRun {
       skippedStates.add(failed.sqlState());
       return;
     }
+    if (expected instanceof QueryOutcome.Succeeded(Answer answer, _)
+        && answer.rows().size() > MAX_ROW_COUNT) {
+      skippedStates.add("too many rows");
+      return;
+    }
     comparedCount.incrementAndGet();
     if (expected instanceof QueryOutcome.Succeeded(Answer answer, _) && !answer.rows().isEmpty()) {
       nonEmptyCount.incrementAndGet();
     }
     for (PlanVariant variant : choices.shuffleItems(variants).subList(0, planCount)) {
-      Map<String, String> planSettings = variant.createSettings(choices);
+      Map<String, String> planSettings = new TreeMap<>(nodeSettings);
+      planSettings.putAll(variant.createSettings(choices));
       executionCount.incrementAndGet();
       Optional<Difference> difference =
           checker.findDifference(sql, expected, sessionSettings, planSettings);
       if (difference.isPresent()) {
         differenceCount.incrementAndGet();
-        listener.accept(
-            checker.shrinkDifference(query, difference.get(), sessionSettings, planSettings));
+        if (isWorthReporting(difference.get())) {
+          reportedCount.incrementAndGet();
+          listener.accept(
+              checker.shrinkDifference(query, difference.get(), sessionSettings, planSettings));
+        }
         return;
       }
     }
   }
 
+  /** Errors that differ only in names and numbers probably have one cause. */
+  private boolean isWorthReporting(Difference difference) {
+    String message =
+        difference.description().lines().findFirst().orElse("").replaceAll("\".*?\"|\\d+", "");
+    return difference.kind().equals("rows")
+        || errorMessages.add(message, 1) < MAX_REPORTS_PER_ERROR;
+  }
+
   private static Map<String, String> createSessionSettings(Choices choices) {
     Map<String, String> settings = new TreeMap<>();
-    settings.put("TimeZone", choices.pickText("UTC", "America/New_York", "Asia/Kolkata"));
+    settings.put(
+        "TimeZone",
+        choices.pickText("UTC", "UTC", "America/New_York", "Asia/Kolkata", "America/Vancouver"));
     if (choices.drawChance(4)) {
       settings.put("extra_float_digits", "0");
     }

@@ -3,12 +3,26 @@ package io.crosswind.testbed.differential;
 import static io.crosswind.testbed.differential.Fragment.fill;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Generates scalar expressions and predicates that cannot fail at run time. */
 final class ExpressionGenerator {
   private static final Pattern ARGUMENT = Pattern.compile("\\{([A-Z]+)}");
+  private static final Map<ValueKind, String> RANGE_STEPS =
+      Map.of(
+          ValueKind.INT,
+          "2",
+          ValueKind.NUMERIC,
+          "1.5",
+          ValueKind.DATE,
+          "1",
+          ValueKind.TIMESTAMP,
+          "interval '1 day'",
+          ValueKind.TIMESTAMPTZ,
+          "interval '1 day'");
   private static final Fragment TRUE = Fragment.of("true");
 
   private final Choices choices;
@@ -17,12 +31,20 @@ final class ExpressionGenerator {
   /** Queries of plain columns and equijoins qualify for the most rewrites. */
   private final boolean isPlain;
 
+  private final boolean readsLargeTables;
+  private final boolean bindsParameters;
+
+  /** Earlier expressions, which a later one with the same columns may repeat. */
+  private final Map<Map.Entry<Scope, ValueKind>, Fragment> earlierValues = new HashMap<>();
+
   /** Generates the queries inside expressions. */
   interface Subqueries {
     Fragment generateSubquery(Scope scope, List<ValueKind> kinds, boolean isSingleRow);
   }
 
-  ExpressionGenerator(Choices choices, Subqueries subqueries) {
+  ExpressionGenerator(Choices choices, boolean readsLargeTables, Subqueries subqueries) {
+    this.readsLargeTables = readsLargeTables;
+    bindsParameters = choices.drawChance(12);
     this.choices = choices;
     this.subqueries = subqueries;
     isPlain = choices.drawChance(45);
@@ -36,9 +58,30 @@ final class ExpressionGenerator {
   }
 
   Fragment generateValue(Scope scope, ValueKind kind) {
+    Fragment earlier = earlierValues.get(Map.entry(scope, kind));
+    if (earlier != null && choices.drawChance(30)) {
+      return earlier;
+    }
+    Fragment value = generateNewValue(scope, kind);
+    if (!value.children().isEmpty()) {
+      earlierValues.put(Map.entry(scope, kind), value);
+    }
+    return value;
+  }
+
+  private Fragment generateNewValue(Scope scope, ValueKind kind) {
     Fragment leaf = generateLeaf(scope, kind);
+    if (scope.subqueryDepth() > 0 && choices.drawChance(4)) {
+      return generateScalarSubquery(scope, kind).withReductions(leaf);
+    }
     if (choices.drawChance(isPlain ? 97 : 72)) {
       return leaf;
+    }
+    if (kind == ValueKind.BOOL && choices.drawChance(60)) {
+      return generatePredicate(scope).withReductions(leaf);
+    }
+    if (kind == ValueKind.INT && choices.drawChance(8)) {
+      return fill("CASE WHEN {} <> 0 THEN 100 / {} END", leaf, leaf).withReductions(leaf);
     }
     int form = choices.drawInt(0, 9);
     if (form == 0 && scope.subqueryDepth() > 0) {
@@ -82,6 +125,24 @@ final class ExpressionGenerator {
   /** Returns a join or correlation condition between two sets of columns. */
   Fragment generateEquality(
       List<Scope.Variable> left, List<Scope.Variable> right, boolean isStrict) {
+    if (!readsLargeTables) {
+      return generateMatch(left, right, isStrict);
+    }
+    Fragment match = generateMatch(listKeys(left), listKeys(right), isStrict);
+    if (match.equals(TRUE)) {
+      match = generateMatch(left, right, true);
+    }
+    return choices.drawChance(20)
+        ? fill("({} AND {})", match, generateMatch(left, right, true)).withReductions(match)
+        : match;
+  }
+
+  private static List<Scope.Variable> listKeys(List<Scope.Variable> columns) {
+    return columns.stream().filter(Scope.Variable::isKey).toList();
+  }
+
+  private Fragment generateMatch(
+      List<Scope.Variable> left, List<Scope.Variable> right, boolean isStrict) {
     List<Scope.Variable> candidates = choices.shuffleItems(right);
     if (choices.drawChance(25)) {
       // These are the columns that partitions declare.
@@ -100,10 +161,24 @@ final class ExpressionGenerator {
                 .filter(column -> column.sql().endsWith(name) && choices.drawChance(60))
                 .findFirst()
                 .orElseGet(() -> choices.pickItem(matches));
+        String step = RANGE_STEPS.get(second.kind());
+        if (!isStrict && step != null && choices.drawChance(7)) {
+          String low = second.kind() == ValueKind.INT ? second.sql() + " % 10000" : second.sql();
+          return choices.drawChance(50)
+              ? fill("({} BETWEEN {} AND {} + {})", first.sql(), low, low, step)
+              : fill(
+                  "({} > {} - {} AND {} < {} + {})",
+                  first.sql(),
+                  low,
+                  step,
+                  first.sql(),
+                  low,
+                  step);
+        }
         String operator =
-            isStrict || choices.drawChance(90)
+            isStrict || choices.drawChance(readsLargeTables ? 99 : 90)
                 ? "="
-                : choices.pickText("IS NOT DISTINCT FROM", "IS NOT DISTINCT FROM", "<", "<>");
+                : choices.pickText("IS NOT DISTINCT FROM", "IS NOT DISTINCT FROM", "<", ">=", "<>");
         return fill("({} {} {})", generateKey(second, left), operator, generateKey(first, right));
       }
     }
@@ -111,12 +186,22 @@ final class ExpressionGenerator {
   }
 
   Fragment generateLiteral(ValueKind kind) {
-    ColumnType type = choices.pickItem(ColumnType.listTypes(kind));
+    List<ColumnType> keyTypes =
+        ColumnType.KEY_TYPES.stream().filter(type -> type.kind() == kind).toList();
+    ColumnType type =
+        choices.pickItem(
+            readsLargeTables && !keyTypes.isEmpty() && choices.drawChance(70)
+                ? keyTypes
+                : ColumnType.listTypes(kind));
     if (type.typeName().equals("small_count")) {
       type = ColumnType.INTEGER;
     }
+    List<String> values =
+        type.isKey() && choices.drawChance(50) ? type.values().subList(0, 60) : type.values();
     return Fragment.of(
-        type.formatLiteral(choices.drawChance(4) ? null : choices.pickItem(type.values())));
+        type.formatLiteral(
+            choices.drawChance(4) ? null : choices.pickItem(values),
+            bindsParameters && choices.drawChance(60)));
   }
 
   Fragment generateLeaf(Scope scope, ValueKind kind) {
@@ -126,6 +211,9 @@ final class ExpressionGenerator {
             : scope.columns();
     List<Scope.Variable> matches =
         columns.stream().filter(column -> column.kind() == kind).toList();
+    if (readsLargeTables && !listKeys(matches).isEmpty() && choices.drawChance(50)) {
+      matches = listKeys(matches);
+    }
     return matches.isEmpty() ? generateLiteral(kind) : Fragment.of(choices.pickItem(matches).sql());
   }
 
@@ -189,6 +277,13 @@ final class ExpressionGenerator {
       return fill("({} {} {})", value, pickOperator(), generateScalarSubquery(scope, otherKind));
     }
     Scope inner = scope.enterSubquery(choices.drawChance(25));
+    if (kind != ValueKind.ARRAY && choices.drawChance(8)) {
+      return fill(
+          "({}{} = ANY (ARRAY({})))",
+          negation,
+          value,
+          subqueries.generateSubquery(inner, List.of(otherKind), false));
+    }
     if (form == 5) {
       ValueKind secondKind = pickKind(scope);
       Fragment query = subqueries.generateSubquery(inner, List.of(otherKind, secondKind), false);

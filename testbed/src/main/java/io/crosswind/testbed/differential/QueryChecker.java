@@ -15,8 +15,9 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs a query on the reference and on a node, and shrinks it if the outcomes differ. */
 final class QueryChecker implements AutoCloseable {
-  private static final Duration REFERENCE_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration REFERENCE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(30);
+  private static final String QUERY_CANCELED = "57014";
   private static final int MAX_SHRINK_ATTEMPT_COUNT = 300;
 
   private final SettingsSession reference;
@@ -37,7 +38,12 @@ final class QueryChecker implements AutoCloseable {
   }
 
   QueryChecker(PostgresServer referenceServer, CrosswindNode crosswindNode) {
-    reference = new SettingsSession(referenceServer::openAdminConnection, REFERENCE_TIMEOUT);
+    this(referenceServer, REFERENCE_TIMEOUT, crosswindNode);
+  }
+
+  QueryChecker(
+      PostgresServer referenceServer, Duration referenceTimeout, CrosswindNode crosswindNode) {
+    reference = new SettingsSession(referenceServer::openAdminConnection, referenceTimeout);
     node = new SettingsSession(crosswindNode::openConnection, NODE_TIMEOUT);
   }
 
@@ -70,6 +76,9 @@ final class QueryChecker implements AutoCloseable {
       Difference original,
       Map<String, String> sessionSettings,
       Map<String, String> planSettings) {
+    if (original.kind().equals(QUERY_CANCELED)) {
+      return original; // Each attempt would take the whole timeout.
+    }
     var smallest = new AtomicReference<>(original);
     query.shrinkWhile(
         sql -> {

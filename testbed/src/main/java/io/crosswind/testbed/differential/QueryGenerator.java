@@ -12,16 +12,26 @@ final class QueryGenerator {
   /** One seed in this many yields a query of the {@link ReportGenerator}. */
   private static final int REPORT_INTERVAL = 8;
 
+  private static final int LARGE_TABLE_PERCENT = 20;
+
   private final Choices choices;
+
   private final ExpressionGenerator expressions;
   private final AggregateGenerator aggregates;
   private final FromGenerator fromClauses;
 
-  private QueryGenerator(List<TestTable> tables, long seed) {
+  private QueryGenerator(List<TestTable> allTables, long seed) {
     choices = new Choices(seed);
+    boolean readsLargeTables = choices.drawChance(LARGE_TABLE_PERCENT);
+    List<TestTable> tables =
+        allTables.stream()
+            .filter(table ->
+                table.isLarge() ? readsLargeTables : !readsLargeTables || choices.drawChance(20))
+            .toList();
     expressions =
         new ExpressionGenerator(
             choices,
+            readsLargeTables,
             (scope, kinds, isSingleRow) ->
                 (isSingleRow ? generateSingleRow(scope, kinds) : generateRelation(scope, kinds))
                     .sql());
@@ -61,10 +71,31 @@ final class QueryGenerator {
   }
 
   private Relation generateCommonTable(String name, Scope scope) {
-    if (choices.drawChance(90)) {
+    if (choices.drawChance(75)) {
       return generateRelation(scope, List.of());
     }
     List<ValueKind> kinds = List.of(ValueKind.INT);
+    if (choices.drawChance(60)) {
+      FromItem edges = fromClauses.generateFrom(scope, 1);
+      Scope inner = scope.withColumns(edges.columns());
+      Fragment walk =
+          fill(
+              "SELECT c0::bigint, 0 AS c1 FROM ({} ORDER BY 1 LIMIT 4) seed {} SELECT ({})::bigint, step.c1 + 1"
+                  + " FROM {} step {}JOIN {} ON step.c0 = {}{} WHERE step.c1 < {}",
+              fill("SELECT * FROM ({}) seeds", generateRelation(scope, kinds).sql()),
+              choices.pickText("UNION", "UNION ALL"),
+              expressions.generateLeaf(inner, ValueKind.INT),
+              name,
+              choices.pickText("", "", "LEFT "),
+              edges.sql(),
+              expressions.generateLeaf(inner, ValueKind.INT),
+              choices.drawChance(30)
+                  ? fill(" AND {}", expressions.generatePredicate(inner.restrictToOwnColumns()))
+                      .makeOptional()
+                  : Fragment.EMPTY,
+              choices.drawInt(1, 3));
+      return new Relation(walk, List.of(ValueKind.INT, ValueKind.INT));
+    }
     Fragment sql =
         fill(
             "SELECT c0::bigint FROM ({}) seed UNION SELECT edge.c1 FROM {} step JOIN ({}) edge"
@@ -90,8 +121,14 @@ final class QueryGenerator {
     Fragment rows = fill("FROM {}{}", from.sql(), generateWhere(inner));
     int form = choices.drawInt(0, 99);
     boolean isOrdered = choices.drawChance(22);
+    if (form < 3 && (requiredKinds.isEmpty() || requiredKinds.equals(List.of(ValueKind.INT)))) {
+      return new Relation(generateUnorderedRows(rows), List.of(ValueKind.INT));
+    }
     if (form < 33) {
       Fragment select = generateGroupedSelect(inner, kinds, from, rows, isOrdered);
+      if (!isOrdered && choices.drawChance(10)) {
+        return new Relation(generateSetOperation(select, scope, kinds), kinds);
+      }
       return new Relation(isOrdered ? appendOrder(select, inner, kinds, false) : select, kinds);
     }
     List<Fragment> items = new ArrayList<>();
@@ -100,7 +137,8 @@ final class QueryGenerator {
           form < 41 && AggregateGenerator.canProduce(kind) && choices.drawChance(50)
               ? aggregates.generateWindowCall(inner.restrictToOwnColumns(), kind)
               : expressions.generateValue(inner, kind);
-      items.add(isOrdered || form >= 93 ? kind.normalizeValue(item) : item);
+      items.add(
+          isOrdered || form >= 93 || (form >= 41 && form < 45) ? kind.normalizeValue(item) : item);
     }
     Fragment list = formatItems(items, kinds);
     Fragment select = fill("SELECT {} {}", list, rows);
@@ -116,10 +154,53 @@ final class QueryGenerator {
           normalizeColumns(fill("SELECT DISTINCT {} {}", list, rows), kinds).withReductions(select);
     } else if (form >= 75) {
       sql = generateSetOperation(select, scope, kinds);
+    } else if (form >= 41 && form < 45) {
+      sql = generatePositionalWindow(select, kinds).withReductions(select);
+    } else if (form >= 45 && form < 47 && kinds.getFirst() == ValueKind.INT && !isOrdered) {
+      items.set(0, fill("generate_series(1, {} % 3)", items.getFirst()));
+      sql = fill("SELECT {} {}", formatItems(items, kinds), rows).withReductions(select);
     } else {
       sql = isOrdered ? appendOrder(select, inner, kinds, true) : select;
     }
     return new Relation(sql, kinds);
+  }
+
+  /** Returns one integer column that does not depend on which rows come first. */
+  private Fragment generateUnorderedRows(Fragment rows) {
+    int count = choices.pickItem(List.of(0, 1, 2, 5, 30, 1100));
+    return switch (choices.drawInt(0, 3)) {
+      case 0 ->
+          fill("SELECT 1 AS c0 {} LIMIT {}{}", rows, count, choices.pickText("", " OFFSET 2"));
+      case 1 -> fill("SELECT row_number() OVER () AS c0 {}", rows);
+      case 2 -> fill("SELECT count(*) OVER () AS c0 {} LIMIT {}", rows, count);
+      default ->
+          fill(
+              "SELECT c0 FROM (SELECT row_number() OVER () AS c0 {}) numbered WHERE c0 {} {}",
+              rows,
+              choices.pickText("<=", "=", ">"),
+              count);
+    };
+  }
+
+  /**
+   * Replaces the last column with a call that depends on row positions. The select list must be
+   * normalized.
+   */
+  private Fragment generatePositionalWindow(Fragment select, List<ValueKind> kinds) {
+    FromItem rows = fromClauses.nameRelation("({})", new Relation(select, kinds));
+    List<Fragment> columns =
+        rows.columns().stream().map(column -> Fragment.of(column.sql())).toList();
+    List<Fragment> items = new ArrayList<>(columns);
+    Fragment partition =
+        choices.drawChance(70) ? fill("PARTITION BY {} ", columns.getFirst()) : Fragment.EMPTY;
+    items.set(
+        items.size() - 1,
+        aggregates.generatePositionalCall(
+            columns.getLast(),
+            kinds.getLast(),
+            partition.makeOptional(),
+            Fragment.join(choices.pickText(", ", " DESC, "), columns)));
+    return fill("SELECT {} FROM {}", formatItems(items, kinds), rows.sql());
   }
 
   private Relation generateSingleRow(Scope scope, List<ValueKind> kinds) {
@@ -140,7 +221,16 @@ final class QueryGenerator {
   private Fragment generateWhere(Scope scope) {
     List<Fragment> conditions = new ArrayList<>();
     if (!scope.outerColumns().isEmpty()) {
-      conditions.add(expressions.generateEquality(scope.outerColumns(), scope.columns(), false));
+      Fragment equality =
+          expressions.generateEquality(scope.outerColumns(), scope.columns(), false);
+      conditions.add(
+          choices.drawChance(8)
+              ? fill(
+                      "({} OR {})",
+                      equality,
+                      expressions.generateEquality(scope.outerColumns(), scope.columns(), false))
+                  .withReductions(equality)
+              : equality);
     }
     while (conditions.size() < 3 && choices.drawChance(conditions.isEmpty() ? 62 : 22)) {
       conditions.add(expressions.generatePredicate(scope));
@@ -182,9 +272,13 @@ final class QueryGenerator {
     // Before version 18, PostgreSQL's own answer for other keys in grouping sets varies by plan.
     boolean hasPlainKeys = keys.stream().allMatch(key -> key.toString().matches("a\\d+\\.\\w+"));
     String grouping =
-        groupsByKey || !hasPlainKeys || choices.drawChance(80)
+        groupsByKey || !hasPlainKeys || choices.drawChance(72)
             ? "{}"
             : choices.pickText("ROLLUP ({})", "CUBE ({})", "GROUPING SETS ({}, ())");
+    int integerIndex = kinds.lastIndexOf(ValueKind.INT);
+    if (!grouping.equals("{}") && !keys.isEmpty() && integerIndex >= 0 && choices.drawChance(30)) {
+      items.set(integerIndex, fill("grouping({})", choices.pickItem(keys)));
+    }
     Fragment keyList = Fragment.join(", ", keys).withReductions(keys.toArray(Fragment[]::new));
     Fragment groupBy =
         keys.isEmpty()
@@ -196,7 +290,12 @@ final class QueryGenerator {
                     " HAVING {} {} {}",
                     aggregates.generateCall(own, ValueKind.INT, Fragment.EMPTY),
                     choices.pickText(">", "<", "=", "<>"),
-                    choices.drawInt(0, 3))
+                    scope.subqueryDepth() > 0 && choices.drawChance(25)
+                        ? fill(
+                            "({})",
+                            generateSingleRow(scope.enterSubquery(false), List.of(ValueKind.INT))
+                                .sql())
+                        : choices.drawInt(0, 3))
                 .makeOptional()
             : Fragment.EMPTY;
     return fill("SELECT {} {}{}{}", formatItems(items, kinds), rows, groupBy, having);
@@ -247,7 +346,7 @@ final class QueryGenerator {
   /** The select list must be normalized, so that rows that tie on every column are identical. */
   private Fragment appendOrder(
       Fragment select, Scope scope, List<ValueKind> kinds, boolean allowsHiddenKey) {
-    int count = choices.pickItem(List.of(0, 1, 2, 3, 5, 5, 10, 10));
+    int count = choices.pickItem(List.of(0, 1, 1, 2, 3, 5, 5, 10, 10, 200));
     if (choices.drawChance(12)) {
       return fill("{} ORDER BY {} FETCH FIRST {} ROWS WITH TIES", select, formatSortKeys(1), count)
           .withReductions(select);

@@ -5,9 +5,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Generates small tables with many duplicate and NULL keys, and spreads them over sources. */
+/**
+ * Generates small tables with many duplicate and NULL keys, and large ones with skewed keys, and
+ * spreads them over sources.
+ */
 final class SchemaGenerator {
-  private static final int TABLE_COUNT = 14;
+  private static final int SMALL_TABLE_COUNT = 14;
+  private static final int LARGE_TABLE_COUNT = 7;
 
   private final Choices choices;
 
@@ -25,8 +29,12 @@ final class SchemaGenerator {
   List<TestTable> generateTables() {
     // Few types in one schema make joins on each of them likely.
     List<ColumnType> types = choices.shuffleItems(ColumnType.ALL).subList(0, 12);
-    return IntStream.range(0, TABLE_COUNT)
-        .mapToObj(index -> generateTable(index == 0 ? "Odd \"T\".0" : "t" + index, types))
+    List<ColumnType> keyTypes = choices.shuffleItems(ColumnType.KEY_TYPES).subList(0, 5);
+    return IntStream.range(0, SMALL_TABLE_COUNT + LARGE_TABLE_COUNT)
+        .mapToObj(index ->
+            generateTable(
+                index == 0 ? "Odd \"T\".0" : "t" + index,
+                index < SMALL_TABLE_COUNT ? types : keyTypes))
         .toList();
   }
 
@@ -42,13 +50,20 @@ final class SchemaGenerator {
 
   private TestTable generateTable(String name, List<ColumnType> types) {
     List<TestTable.Column> columns = new ArrayList<>();
-    columns.add(new TestTable.Column("id", ColumnType.INTEGER));
-    columns.add(new TestTable.Column("k", choices.pickItem(ColumnType.listTypes(ValueKind.INT))));
-    columns.add(new TestTable.Column("g", ColumnType.INTEGER));
-    columns.add(new TestTable.Column("region", ColumnType.REGION));
-    for (ColumnType type : choices.shuffleItems(types).subList(0, choices.drawInt(2, 6))) {
-      columns.add(
-          new TestTable.Column(choices.drawChance(10) ? "My " + type.name() : type.name(), type));
+    boolean isLarge = types.getFirst().isKey();
+    columns.add(generateColumn("id", isLarge ? ColumnType.INTEGER_KEY : ColumnType.INTEGER));
+    columns.add(
+        generateColumn(
+            "k",
+            choices.pickItem(
+                isLarge
+                    ? ColumnType.KEY_TYPES.subList(0, 2)
+                    : ColumnType.listTypes(ValueKind.INT))));
+    columns.add(generateColumn("g", ColumnType.INTEGER));
+    columns.add(generateColumn("region", ColumnType.REGION));
+    for (ColumnType type :
+        choices.shuffleItems(types).subList(0, choices.drawInt(2, isLarge ? 4 : 6))) {
+      columns.add(generateColumn(choices.drawChance(10) ? "My " + type.name() : type.name(), type));
     }
     Placement placement = choices.drawChance(35) ? sharedPlacement : generatePlacement(60, 40);
     List<String> sources = placement.sources();
@@ -56,7 +71,11 @@ final class SchemaGenerator {
     int declaredColumn = placement.declaredColumn();
     boolean hasPrimaryKey = choices.drawChance(60);
     boolean reusesIds = choices.drawChance(50);
-    int maxRowCount = choices.pickItem(List.of(3, 12, 24, 24, 48)) / partitionCount + 1;
+    int maxRowCount =
+        choices.pickItem(
+                    isLarge ? List.of(400, 1500, 3000, 3000, 12_000) : List.of(3, 12, 24, 24, 48))
+                / partitionCount
+            + 1;
     int firstId = 0;
     List<TestTable.Partition> partitions = new ArrayList<>();
     for (int index = 0; index < partitionCount; index++) {
@@ -85,7 +104,7 @@ final class SchemaGenerator {
               sources.get(index),
               declaredValues,
               choices.drawChance(40)
-                  ? TestTable.Storage.ANALYZED
+                  ? (isLarge ? TestTable.Storage.INDEXED : TestTable.Storage.ANALYZED)
                   : choices.pickItem(List.of(TestTable.Storage.values())),
               choices.drawChance(30) ? choices.shuffleItems(columns) : columns,
               rows));
@@ -97,8 +116,21 @@ final class SchemaGenerator {
   private List<@Nullable String> generateRow(List<TestTable.Column> columns) {
     List<@Nullable String> row = new ArrayList<>();
     for (TestTable.Column column : columns) {
-      row.add(choices.drawChance(12) ? null : choices.pickItem(column.type().values()));
+      row.add(
+          column.isNullable() && choices.drawChance(column.type().isKey() ? 2 : 12)
+              ? null
+              : pickValue(column.type()));
     }
     return row;
+  }
+
+  private TestTable.Column generateColumn(String name, ColumnType type) {
+    return new TestTable.Column(name, type, choices.drawChance(75));
+  }
+
+  /** The first keys are far more frequent than the others. */
+  private String pickValue(ColumnType type) {
+    return choices.pickItem(
+        type.isKey() && choices.drawChance(3) ? type.values().subList(0, 8) : type.values());
   }
 }

@@ -9,7 +9,8 @@ import java.util.stream.Stream;
  * @param subqueryDepth how many more levels of subqueries it may contain
  */
 record Scope(List<Variable> columns, List<Variable> outerColumns, int subqueryDepth) {
-  record Variable(String sql, ValueKind kind) {}
+  /** {@code isKey} is false for a column that is known to have few distinct values. */
+  record Variable(String sql, ValueKind kind, boolean isKey) {}
 
   /** Returns the scope of an aggregate's argument or a grouping key. */
   Scope restrictToOwnColumns() {

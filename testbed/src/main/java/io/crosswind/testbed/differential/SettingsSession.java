@@ -57,13 +57,11 @@ final class SettingsSession implements AutoCloseable {
     if (values.isEmpty()) {
       try (var statement = openConnection.createStatement()) {
         statement.setEscapeProcessing(false);
-        statement.setQueryTimeout((int) timeout.toSeconds());
         return JdbcClient.readAnswer(statement.executeQuery(sql));
       }
     }
     try (var statement = openConnection.prepareStatement(PARAMETER.matcher(sql).replaceAll("?"))) {
       statement.unwrap(PGStatement.class).setPrepareThreshold(0);
-      statement.setQueryTimeout((int) timeout.toSeconds());
       for (int index = 0; index < values.size(); index++) {
         statement.setObject(index + 1, values.get(index), Types.OTHER);
       }
@@ -82,6 +80,9 @@ final class SettingsSession implements AutoCloseable {
     if (connection == null || connection.isClosed()) {
       connection = connector.openConnection();
       connection.setNetworkTimeout(Runnable::run, (int) timeout.plus(CANCEL_TIMEOUT).toMillis());
+      try (var statement = connection.createStatement()) {
+        statement.execute("SET statement_timeout = " + timeout.toMillis());
+      }
       currentSettings.clear();
     }
     try (var statement = connection.createStatement()) {

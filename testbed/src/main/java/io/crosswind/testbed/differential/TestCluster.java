@@ -38,20 +38,26 @@ final class TestCluster {
           .build();
 
   /** Compiling a generated query takes far longer than running it. */
-  static final ImmutableMap<String, String> POSTGRES_SETTINGS = ImmutableMap.of("jit", "off");
+  static final ImmutableMap<String, String> POSTGRES_SETTINGS =
+      ImmutableMap.of("jit", "off", "max_parallel_workers_per_gather", "0");
 
   private TestCluster() {}
 
   /** Also writes each server's script to {@code logDirectory}, for reproducing a difference. */
-  static Fleet startFleet(List<TestTable> tables, Layout layout, Path logDirectory) {
+  static Fleet startFleet(
+      List<TestTable> tables, Layout layout, PostgresVersions versions, Path logDirectory) {
     List<String> regions = Topology.createFiveRegions().regions();
     List<SourceSpec> sources =
         IntStream.range(0, ALL_SOURCES.size())
-            .mapToObj(index -> new SourceSpec(ALL_SOURCES.get(index), regions.get(index % 3)))
+            .mapToObj(index ->
+                versions.configureSource(
+                    new SourceSpec(ALL_SOURCES.get(index), regions.get(index % 3)).withCpuShare(2),
+                    index % 2 == 1))
             .toList();
     Fleet fleet =
         Fleet.start(
             FleetSpec.builder(sources)
+                .setBinaryDirectory(versions.getReferenceDirectory())
                 .setPostgresSettings(POSTGRES_SETTINGS)
                 .setLogDirectory(logDirectory)
                 .build());
@@ -61,9 +67,10 @@ final class TestCluster {
       runScript(fleet, fleet.getReference(), tables.stream().map(TestTable::formatReferenceScript));
       Parallel.runForEach(ALL_SOURCES, source -> loadSource(fleet, source, tables));
       fleet.startCluster(
-          new ClusterSpec(layout, tables.stream().map(TestTable::toPlacement).toList())
-              // False statistics make the predicted wait meaningless.
-              .withConfiguration("limits", Map.of("max_queue_ms", Integer.MAX_VALUE)));
+          versions.configureCluster(
+              new ClusterSpec(layout, tables.stream().map(TestTable::toPlacement).toList())
+                  // False statistics make the predicted wait meaningless.
+                  .withConfiguration("limits", Map.of("max_queue_ms", Integer.MAX_VALUE))));
       return fleet;
     } catch (RuntimeException failure) {
       fleet.close();

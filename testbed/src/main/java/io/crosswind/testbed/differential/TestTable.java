@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.crosswind.testbed.fleet.TablePlacement;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,11 @@ record TestTable(
     @Nullable String partitionColumn,
     List<Partition> partitions) {
   /** {@code name} is unquoted. */
-  record Column(String name, ColumnType type) {}
+  record Column(String name, ColumnType type, boolean isNullable) {
+    Column(String name, ColumnType type) {
+      this(name, type, true);
+    }
+  }
 
   /**
    * One source's rows.
@@ -41,7 +46,13 @@ record TestTable(
     UNANALYZED,
     /** Indexed, with statistics that claim 10,000 rows. */
     OVERESTIMATED,
+    /** Analyzed, with an index on each column that has many values. */
+    INDEXED,
     VIEW,
+    /** A view that calls a function which depends on the role's {@code search_path}. */
+    VIEW_WITH_FUNCTION,
+    /** An inheritance parent whose child has some of the rows. */
+    INHERITED,
     PARTITIONED
   }
 
@@ -53,7 +64,12 @@ record TestTable(
   boolean hasGlobalKey() {
     return hasPrimaryKey
         && partitions.size() == 1
-        && partitions.getFirst().storage() != Storage.VIEW;
+        && !Set.of(Storage.VIEW, Storage.VIEW_WITH_FUNCTION, Storage.INHERITED)
+            .contains(partitions.getFirst().storage());
+  }
+
+  boolean isLarge() {
+    return columns.getFirst().type().isKey();
   }
 
   TablePlacement toPlacement() {
@@ -70,16 +86,18 @@ record TestTable(
 
   String formatReferenceScript() {
     String table = quoteName(name);
-    return formatCreate(table, partitions.getFirst().columnOrder(), hasGlobalKey())
+    return formatCreate(table, partitions.getFirst().columnOrder(), hasGlobalKey(), "")
         + ";\n"
         + partitions.stream().map(part -> formatInsert(table, part)).collect(joining())
+        + formatKeyIndexes(table)
         + "ANALYZE %s;\n".formatted(table);
   }
 
   String formatSourceScript(Partition partition) {
     String table = quoteName(name);
     String storedTable = quoteName(name + "_stored");
-    String create = formatCreate(table, partition.columnOrder(), hasPrimaryKey);
+    String create =
+        formatCreate(table, partition.columnOrder(), hasPrimaryKey, formatCheck(partition));
     String fill = " WITH (autovacuum_enabled = false);\n" + formatInsert(table, partition);
     // An unanalyzed partition has no constraint either, so it is never skipped.
     if (partitionColumn != null
@@ -98,6 +116,24 @@ record TestTable(
     return switch (partition.storage()) {
       case UNANALYZED -> create + fill;
       case ANALYZED -> create + fill + analyze;
+      case INDEXED -> create + fill + formatKeyIndexes(table) + analyze;
+      case INHERITED ->
+          create
+              + fill
+              + """
+              CREATE TABLE %2$s () INHERITS (%1$s);
+              WITH moved AS (DELETE FROM %1$s WHERE id %% 2 = 0 RETURNING *) INSERT INTO %2$s TABLE moved;
+              """
+                  .formatted(table, storedTable)
+              + analyze;
+      case VIEW_WITH_FUNCTION ->
+          create
+              + fill
+              + """
+              ALTER TABLE %1$s RENAME TO %2$s;
+              CREATE VIEW %1$s AS SELECT * FROM %2$s WHERE is_visible(0);
+              """
+                  .formatted(table, storedTable);
       case OVERESTIMATED ->
           create
               + fill
@@ -118,7 +154,27 @@ record TestTable(
     };
   }
 
-  private String formatCreate(String table, List<Column> columnOrder, boolean hasKey) {
+  private String formatKeyIndexes(String table) {
+    return columns.stream()
+        .filter(column -> column.type().isKey())
+        .map(column -> "CREATE INDEX ON %s (%s);\n".formatted(table, quoteName(column.name())))
+        .collect(joining());
+  }
+
+  /** Returns the constraint that proves the partition's declared values, after a comma. */
+  private String formatCheck(Partition partition) {
+    return partitionColumn == null || partition.declaredValues().isEmpty()
+        ? ""
+        : ", CHECK (%1$s IS NOT NULL AND %1$s IN (%2$s))"
+            .formatted(
+                quoteName(partitionColumn),
+                partition.declaredValues().stream()
+                    .map(ColumnType::quoteValue)
+                    .collect(joining(", ")));
+  }
+
+  private String formatCreate(
+      String table, List<Column> columnOrder, boolean hasKey, String constraints) {
     return columnOrder.stream()
         .map(column ->
             "%s %s%s%s"
@@ -126,8 +182,10 @@ record TestTable(
                     quoteName(column.name()),
                     column.type().typeName(),
                     column.type().collation(),
-                    hasKey && column.equals(columns.getFirst()) ? " PRIMARY KEY" : ""))
-        .collect(joining(", ", "CREATE TABLE " + table + " (", ")"));
+                    hasKey && column.equals(columns.getFirst())
+                        ? " PRIMARY KEY"
+                        : column.isNullable() ? "" : " NOT NULL"))
+        .collect(joining(", ", "CREATE TABLE " + table + " (", constraints + ")"));
   }
 
   private String formatInsert(String table, Partition partition) {

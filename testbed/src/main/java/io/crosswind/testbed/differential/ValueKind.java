@@ -20,7 +20,16 @@ enum ValueKind {
       "({BOOL})::integer",
       "cardinality({ARRAY})",
       "({ARRAY})[1]",
-      "({JSONB} ->> 'n')::integer"),
+      "({JSONB} ->> 'n')::integer",
+      "({PAIR}).x",
+      "lower({RANGE})",
+      "nlevel({LTREE})",
+      "abs({INT} % 7)",
+      "(- ({INT} % 1000))",
+      "greatest({INT}, {INT})",
+      "strpos({TEXT}, 'a')",
+      "CASE {INT} WHEN 1 THEN {INT} WHEN 2 THEN 0 END",
+      "num_nulls({INT}, {TEXT})"),
   NUMERIC(
       "trim_scale({})",
       "({NUMERIC} + {NUMERIC})",
@@ -29,7 +38,13 @@ enum ValueKind {
       "round({NUMERIC}, 1)",
       "({INT})::numeric",
       "extract(year FROM {DATE})",
-      "extract(hour FROM {TIMESTAMPTZ})"),
+      "extract(hour FROM {TIMESTAMPTZ})",
+      "({NUMERIC} - {INT})",
+      "(({INT} % 5 + 6.5) ^ -9)",
+      "({NUMERIC} % 2)",
+      "floor({NUMERIC})",
+      "extract(epoch FROM {INTERVAL})",
+      "extract(dow FROM {TIMESTAMP})"),
   FLOAT("({} + 0)", "({FLOAT} * 2)", "(- {FLOAT})", "({INT} % 100)::float8"),
   TEXT(
       "{}",
@@ -45,7 +60,18 @@ enum ValueKind {
       "({ENUM})::text",
       "({TIMESTAMPTZ})::text",
       "to_char({TIMESTAMP}, 'YYYY-MM')",
-      "({JSONB} ->> 's')"),
+      "({JSONB} ->> 's')",
+      "({PAIR}).y",
+      "({HSTORE} -> 'k')",
+      "({LTREE})::text",
+      "({CITEXT})::text",
+      "({INTERVAL})::text",
+      "({DATE})::text",
+      "({FLOAT})::text",
+      "({BOOL})::text",
+      "left({TEXT}, 2)",
+      "replace({TEXT}, 'a', 'B')",
+      "({TEXT})::varchar(1)"),
   CHAR("rtrim({})::bpchar", "({TEXT})::char(2)"),
   CASELESS("lower({})", "upper({CASELESS})"),
   BOOL(
@@ -61,6 +87,18 @@ enum ValueKind {
       "({JSONB} @> '{\"n\": 1}')",
       "({TIMESTAMPTZ} < now() - interval '1 day')",
       "({DATE} <= current_date)",
+      "({RANGE} && {RANGE})",
+      "({RANGE} @> ({INT} % 5)::integer)",
+      "({INET} << {INET})",
+      "({LTREE} <@ {LTREE})",
+      "exist({HSTORE}, 'k')",
+      "({CITEXT} LIKE 'a%')",
+      "({PAIR} IS NOT NULL)",
+      "(({INT}, {TEXT}) < ({INT}, {TEXT}))",
+      "(({INT}, {TEXT}) IS DISTINCT FROM ({INT}, {TEXT}))",
+      "({INT} <> ALL ({ARRAY}))",
+      "({TEXT} LIKE '%1_')",
+      "({BOOL} IS UNKNOWN)",
       "({BOOL} IS NOT TRUE)"),
   DATE("{}", "({DATE} + 1)", "({TIMESTAMP})::date", "({TIMESTAMPTZ})::date"),
   TIMESTAMP(
@@ -79,7 +117,14 @@ enum ValueKind {
   ENUM("{}"),
   JSONB("{}", "jsonb_build_object('n', {INT} % 3)"),
   ARRAY("{}", "ARRAY[({INT} % 3)::integer]", "({ARRAY} || 1)"),
-  BYTEA("{}", "convert_to({TEXT}, 'UTF8')");
+  BYTEA("{}", "convert_to({TEXT}, 'UTF8')"),
+  TIME("{}", "({TIME} + {INTERVAL})"),
+  INET("{}"),
+  RANGE("{}", "({RANGE} * {RANGE})"),
+  PAIR("{}", "ROW(({INT} % 3)::integer, {TEXT} COLLATE \"default\")::pair"),
+  CITEXT("lower({})::citext"),
+  HSTORE("{}", "({HSTORE} || {HSTORE})"),
+  LTREE("{}", "({LTREE} || {LTREE})");
 
   private final String normalizer;
   private final ImmutableList<String> functions;
@@ -107,7 +152,7 @@ enum ValueKind {
   }
 
   boolean hasMinAndMax() {
-    return !Set.of(BOOL, UUID, JSONB, BYTEA).contains(this);
+    return !Set.of(BOOL, UUID, JSONB, BYTEA, RANGE, PAIR, HSTORE, LTREE).contains(this);
   }
 
   List<ValueKind> listComparableKinds() {

@@ -50,7 +50,9 @@ class ExactnessTest {
     tables.add(createTable("latin1", Storage.OVERESTIMATED, TestCluster.LATIN1_SOURCE));
     tables.add(createTable("changing", Storage.ANALYZED, "s0"));
     tables.add(createDeclaredTable("declared", "s0", "s1", "s2"));
-    fleet = TestCluster.startFleet(tables, Layout.CENTRAL, Path.of("target", "exactness"));
+    fleet =
+        TestCluster.startFleet(
+            tables, Layout.CENTRAL, PostgresVersions.SAME, Path.of("target", "exactness"));
   }
 
   @AfterAll
@@ -222,7 +224,11 @@ class ExactnessTest {
     List<String> differences = Collections.synchronizedList(new ArrayList<>());
     var run =
         new DifferentialRun(
-            List.of(PlanVariant.values()), 2, 3, found -> differences.add(found.formatScript()));
+            List.of(PlanVariant.values()),
+            2,
+            3,
+            Map.of(),
+            found -> differences.add(found.formatScript()));
     run.checkQueries(fleet, RANDOM_TABLES, SCHEMA_SEED, 200, CONNECTION_COUNT);
     assertThat(differences).isEmpty();
     assertThat(run.getComparedCount()).isGreaterThan(180);

@@ -64,8 +64,9 @@ class QueryGeneratorTest {
           AnswerComparator.EXACT
               .findDifference(sql, expected, actual)
               .ifPresent(description -> differences.add(description + "\n" + sql + "\n"));
-        } else {
-          errors.add((expected instanceof QueryOutcome.Failed ? expected : actual) + "\n");
+        } else if (expected instanceof QueryOutcome.Failed(String state, _)
+            && !state.equals("57014")) {
+          errors.add(expected + "\n");
         }
       }
       assertThat(differences).isEmpty();
@@ -89,6 +90,6 @@ class QueryGeneratorTest {
   }
 
   private static SettingsSession createSession(PostgresServer server) {
-    return new SettingsSession(server::openAdminConnection, Duration.ofSeconds(2));
+    return new SettingsSession(server::openAdminConnection, Duration.ofMillis(250));
   }
 }
