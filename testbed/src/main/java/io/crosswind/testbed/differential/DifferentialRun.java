@@ -1,5 +1,6 @@
 package io.crosswind.testbed.differential;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.crosswind.testbed.client.Answer;
@@ -21,6 +22,8 @@ import java.util.stream.IntStream;
 
 /** Checks generated queries on a running cluster, on several connections at once. */
 final class DifferentialRun {
+  private static final System.Logger logger = System.getLogger(DifferentialRun.class.getName());
+  private static final Duration SLOW_EXECUTION = Duration.ofSeconds(5);
   private static final int MAX_REPORTS_PER_ERROR = 2;
 
   /** A query that multiplies large tables is skipped. */
@@ -121,8 +124,17 @@ final class DifferentialRun {
       Map<String, String> planSettings = new TreeMap<>(nodeSettings);
       planSettings.putAll(variant.createSettings(choices));
       executionCount.incrementAndGet();
+      var stopwatch = Stopwatch.createStarted();
       Optional<Difference> difference =
           checker.findDifference(sql, expected, sessionSettings, planSettings);
+      if (stopwatch.elapsed().compareTo(SLOW_EXECUTION) > 0) {
+        logger.log(
+            System.Logger.Level.WARNING,
+            "slow execution: {0} with {1} for {2}",
+            stopwatch,
+            planSettings,
+            sql);
+      }
       if (difference.isPresent()) {
         differenceCount.incrementAndGet();
         if (isWorthReporting(difference.get())) {

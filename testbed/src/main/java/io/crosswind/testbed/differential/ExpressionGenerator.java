@@ -243,6 +243,9 @@ final class ExpressionGenerator {
   private Fragment generateComparison(Scope scope) {
     ValueKind kind = pickKind(scope);
     Fragment value = generateValue(scope, kind);
+    if (kind == ValueKind.HSTORE) {
+      return fill("({} = {})", value, generateLiteral(kind)); // It has no < operator.
+    }
     ValueKind otherKind = pickComparableKind(kind);
     Fragment literal = generateLiteral(otherKind);
     return switch (choices.drawInt(0, 9)) {

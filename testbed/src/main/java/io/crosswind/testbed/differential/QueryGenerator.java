@@ -260,7 +260,11 @@ final class QueryGenerator {
       } else if (groupsByKey) {
         item = expressions.generateLeaf(own.withColumns(from.keyedColumns()), kind);
       } else {
+        // Each occurrence of a parameter is another one, which GROUP BY would not match.
         Fragment key = expressions.generateValue(choices.drawChance(70) ? own : scope, kind);
+        if (key.toString().contains(SettingsSession.PARAMETER_MARKER)) {
+          key = Fragment.of(key.toString().replace(SettingsSession.PARAMETER_MARKER, ""));
+        }
         keys.add(key);
         item = kind.normalizeValue(Fragment.of(key.toString()));
       }

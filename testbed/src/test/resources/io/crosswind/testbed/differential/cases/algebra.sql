@@ -34,8 +34,3 @@ SELECT count(*) FROM other JOIN people USING (id) WHERE timestamp 'now' = localt
 
 -- A field of an anonymous record is selected outside its subquery.
 SELECT (s.r).n FROM (SELECT x AS r FROM (SELECT id AS n FROM people JOIN other USING (id)) x) s;
-
--- Functions that changed between versions have the private PostgreSQL's result.
-SELECT count(*) FROM readings GROUP BY n ^ -30;
-SELECT power(n, -30), power(n, 31), count(*) FROM readings GROUP BY 1, 2;
-SELECT count(*) FROM readings WHERE ('1_' || n)::numeric > 0;

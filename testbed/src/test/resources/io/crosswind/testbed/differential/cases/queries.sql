@@ -97,3 +97,8 @@ SELECT extract('year FROM now())::text || (SELECT s.who FROM public.salaries s L
 FROM people WHERE id = 1;
 SELECT extract('year FROM now())::text || set_config(''default_text_search_config'', ''simple'', false) || EXTRACT(year' FROM now())::text;
 SELECT to_tsvector('running dogs');
+
+-- Functions that changed between versions have the private PostgreSQL's result.
+SELECT count(*) FROM readings GROUP BY n ^ -30;
+SELECT power(n, -30), power(n, 31), count(*) FROM readings GROUP BY 1, 2;
+SELECT count(*) FROM readings WHERE ('1_' || n)::numeric > 0;
