@@ -79,6 +79,13 @@ public record SourceTable(
             + quoteIdentifier(name.schema())
             + "."
             + quoteIdentifier(name.name());
+    if (traits.clockDefinition() != null) {
+      storedName =
+          "("
+              + traits.clockDefinition()
+              + ")"
+              + (mapping.equals(TableMapping.IDENTITY) ? "" : " stored");
+    }
     if (mapping.equals(TableMapping.IDENTITY)) {
       return storedName + " " + quoteIdentifier(alias) + sample;
     }
@@ -115,6 +122,24 @@ public record SourceTable(
     return mapping.widenedIntegers().containsKey(columnName)
         ? Optional.of("stored#" + columns.stream().map(Column::name).toList().indexOf(columnName))
         : Optional.empty();
+  }
+
+  SourceTable withTraits(TableTraits newTraits) {
+    return new SourceTable(
+        source,
+        name,
+        columns,
+        primaryKey,
+        indexes,
+        isHeap,
+        rowCount,
+        pageCount,
+        columnStatistics,
+        definitionHash,
+        allVisibleFraction,
+        newTraits,
+        mapping,
+        comments);
   }
 
   private static String quoteIdentifier(String identifier) {

@@ -1,5 +1,7 @@
 package io.crosswind.planner.schema;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a scan of a source table evaluates, through any depth of views, partitions and row security
  * policies. A table's definition hash covers all of it.
@@ -14,6 +16,8 @@ package io.crosswind.planner.schema;
  * @param readsForeignTable whether some rows come from outside the source's snapshot
  * @param isInheritanceParent whether {@code ONLY} would omit the rows of child tables
  * @param isPartitioned whether it is a partitioned table, of which {@code ONLY} reads no row
+ * @param clockDefinition the source's SELECT that replaces a view which calls {@code now()}; null
+ *     if the source role cannot run it. See {@link QueryClock}.
  */
 public record TableTraits(
     boolean isView,
@@ -22,8 +26,21 @@ public record TableTraits(
     boolean callsUserFunctions,
     boolean readsForeignTable,
     boolean isInheritanceParent,
-    boolean isPartitioned) {
+    boolean isPartitioned,
+    @Nullable String clockDefinition) {
   /** A table or materialized view whose rows are stored in the source. */
   public static final TableTraits STORED =
-      new TableTraits(false, true, false, false, false, false, false);
+      new TableTraits(false, true, false, false, false, false, false, null);
+
+  TableTraits withClockDefinition(String definition) {
+    return new TableTraits(
+        isView,
+        isDeterministic,
+        readsClock,
+        callsUserFunctions,
+        readsForeignTable,
+        isInheritanceParent,
+        isPartitioned,
+        definition);
+  }
 }

@@ -9,6 +9,7 @@ import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.source.SourceGateway;
 import java.time.Duration;
@@ -108,14 +109,23 @@ public final class TimeZoneComparison implements TimeZoneAgreement {
     }
     Set<String> unconfirmedSources = new HashSet<>(sources);
     Map<ServerConfig, CompletableFuture<String>> digests = new HashMap<>();
-    for (ServerConfig server : config.get().listServers()) {
-      if (unconfirmedSources.contains(server.source())) {
-        digests.put(server, getDigest(new DigestRequest(server.name(), zone)));
-      }
-    }
-    String localDigest = getDigest(new DigestRequest(LOCAL_SERVER, zone)).join();
+    var localRequest = new DigestRequest(LOCAL_SERVER, zone);
+    // The planner asks about one source at a time, so a new zone is requested from all at once.
+    boolean isNewZone = entries.getIfPresent(localRequest) == null;
+    String localDigest = getDigest(localRequest).join();
     if (localDigest.equals(UNKNOWN) || localDigest.equals(INVALID)) {
       return false;
+    }
+    for (SourceConfig source : config.get().sources()) {
+      boolean isNeeded = unconfirmedSources.contains(source.name());
+      if (isNeeded || isNewZone) {
+        for (ServerConfig server : source.servers()) {
+          CompletableFuture<String> digest = getDigest(new DigestRequest(server.name(), zone));
+          if (isNeeded) {
+            digests.put(server, digest);
+          }
+        }
+      }
     }
     for (Map.Entry<ServerConfig, CompletableFuture<String>> entry : digests.entrySet()) {
       String digest = entry.getValue().join();

@@ -1,8 +1,13 @@
 package io.crosswind.testbed.differential;
 
 import com.google.common.base.Stopwatch;
+import io.crosswind.testbed.deployment.Deployment;
+import io.crosswind.testbed.deployment.DeploymentOptions;
+import io.crosswind.testbed.deployment.WorkloadKind;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.workload.Query;
+import io.crosswind.testbed.workload.Workload;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +22,8 @@ import picocli.CommandLine.Option;
     description = "Compares random queries with one PostgreSQL. Exits 1 on a difference.",
     showDefaultValues = true)
 public final class DifferentialCommand implements Callable<Integer> {
+  private static final int WORKLOAD_SOURCE_COUNT = 10;
+
   @Option(names = "--seed", description = "Seed of the first schema; the next ones count up.")
   private long firstSeed = 1;
 
@@ -43,6 +50,18 @@ public final class DifferentialCommand implements Callable<Integer> {
   @Option(names = "--set", description = "A setting of every Crosswind session, as name=value.")
   private Map<String, String> nodeSettings = new LinkedHashMap<>();
 
+  @Option(
+      names = "--workload",
+      split = ",",
+      description =
+          "Run these workloads' queries instead of generated ones: ${COMPLETION-CANDIDATES}")
+  private List<WorkloadKind> workloadKinds = List.of();
+
+  @Option(
+      names = "--scale",
+      description = "Size of a workload; for sqllogictest, the fraction of its queries.")
+  private double scale = 0.01;
+
   @Option(names = "--connections", description = "Number of queries that run at once.")
   private int connectionCount = 8;
 
@@ -64,6 +83,34 @@ public final class DifferentialCommand implements Callable<Integer> {
             maxDifferenceCount,
             nodeSettings,
             difference -> System.out.println(difference.formatScript()));
+    if (workloadKinds.isEmpty()) {
+      checkSchemas(run);
+    } else {
+      for (WorkloadKind kind : workloadKinds) {
+        checkWorkload(run, kind.createWorkload(WORKLOAD_SOURCE_COUNT, scale));
+      }
+    }
+    return run.getDifferenceCount() == 0 ? 0 : 1;
+  }
+
+  private void checkWorkload(DifferentialRun run, Workload workload) throws InterruptedException {
+    try (Deployment deployment =
+        new DeploymentOptions()
+            .startDeployment(workload, false, outputDirectory.resolve(workload.name()))) {
+      deployment
+          .fleet()
+          .startCluster(
+              deployment
+                  .createClusterSpec(layout)
+                  .withConfiguration("limits", Map.of("max_queue_ms", Integer.MAX_VALUE)));
+      List<String> queries =
+          workload.createOneQueryPerTemplate(firstSeed).stream().map(Query::sql).toList();
+      run.checkQueries(deployment.fleet(), queries, firstSeed, connectionCount);
+      System.out.printf("-- through %s: %s%n", workload.name(), run.formatSummary());
+    }
+  }
+
+  private void checkSchemas(DifferentialRun run) throws InterruptedException {
     long endSeed = firstSeed + schemaCount;
     for (long seed = firstSeed; seed < endSeed && !run.hasTooManyDifferences(); seed++) {
       List<TestTable> tables = new SchemaGenerator(seed).generateTables();
@@ -81,6 +128,5 @@ public final class DifferentialCommand implements Callable<Integer> {
         }
       }
     }
-    return run.getDifferenceCount() == 0 ? 0 : 1;
   }
 }

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /** Checks generated queries on a running cluster, on several connections at once. */
@@ -30,6 +31,7 @@ final class DifferentialRun {
   private static final int MAX_ROW_COUNT = 30_000;
 
   private static final Duration REFERENCE_TIMEOUT = Duration.ofMillis(250);
+  private static final Duration WORKLOAD_REFERENCE_TIMEOUT = Duration.ofSeconds(5);
   private static final long QUERY_SEEDS_PER_SCHEMA = 1_000_000_007L;
 
   private final List<PlanVariant> variants;
@@ -61,16 +63,43 @@ final class DifferentialRun {
 
   void checkQueries(
       Fleet fleet, List<TestTable> tables, long schemaSeed, int queryCount, int connectionCount) {
+    checkQueries(
+        fleet,
+        schemaSeed * QUERY_SEEDS_PER_SCHEMA,
+        queryCount,
+        seed -> QueryGenerator.generateQuery(tables, seed),
+        REFERENCE_TIMEOUT,
+        connectionCount);
+  }
+
+  /** Checks the queries of a workload, which cannot be shrunk. */
+  void checkQueries(Fleet fleet, List<String> queries, long firstSeed, int connectionCount) {
+    checkQueries(
+        fleet,
+        firstSeed,
+        queries.size(),
+        seed -> Fragment.of(queries.get((int) (seed - firstSeed))),
+        WORKLOAD_REFERENCE_TIMEOUT,
+        connectionCount);
+  }
+
+  private void checkQueries(
+      Fleet fleet,
+      long firstSeed,
+      int queryCount,
+      LongFunction<Fragment> generator,
+      Duration referenceTimeout,
+      int connectionCount) {
     var nextIndex = new AtomicInteger();
     Parallel.runForEach(
         IntStream.range(0, connectionCount).boxed().toList(),
         connection -> {
           CrosswindNode node = fleet.getNodes().get(connection % fleet.getNodes().size());
-          try (var checker = new QueryChecker(fleet.getReference(), REFERENCE_TIMEOUT, node)) {
+          try (var checker = new QueryChecker(fleet.getReference(), referenceTimeout, node)) {
             for (int index = nextIndex.getAndIncrement();
                 index < queryCount && !hasTooManyDifferences();
                 index = nextIndex.getAndIncrement()) {
-              checkQuery(checker, tables, schemaSeed * QUERY_SEEDS_PER_SCHEMA + index);
+              checkQuery(checker, generator.apply(firstSeed + index), firstSeed + index);
             }
           } catch (SQLException failure) {
             throw new TestbedException("cannot close a connection", failure);
@@ -100,8 +129,7 @@ final class DifferentialRun {
             skippedStates);
   }
 
-  private void checkQuery(QueryChecker checker, List<TestTable> tables, long seed) {
-    Fragment query = QueryGenerator.generateQuery(tables, seed);
+  private void checkQuery(QueryChecker checker, Fragment query, long seed) {
     String sql = query.toString();
     var choices = new Choices(~seed);
     Map<String, String> sessionSettings = createSessionSettings(choices);

@@ -8,6 +8,6 @@
  *
  * <p>Thread safety: a generator or session belongs to one thread.
  *
- * <p>Dependencies: {@code client} and {@code fleet}.
+ * <p>Dependencies: {@code client}, {@code fleet}, {@code deployment} and {@code workload}.
  */
 package io.crosswind.testbed.differential;

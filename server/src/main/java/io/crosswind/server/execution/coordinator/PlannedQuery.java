@@ -13,6 +13,7 @@ import io.crosswind.planner.optimizer.context.PlannerOptions;
 import io.crosswind.planner.optimizer.context.PlanningRequest;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.HerdRemedy;
 import io.crosswind.server.config.PlannerConfig;
@@ -76,7 +77,7 @@ record PlannedQuery(
                 request.settings(),
                 now,
                 options,
-                query.catalog(),
+                QueryClock.bindViews(query.catalog(), query.tables(), now),
                 services.localDatabase().getResolver(),
                 services.timeZones()));
     PlannerConfig config = services.config().get().planner();

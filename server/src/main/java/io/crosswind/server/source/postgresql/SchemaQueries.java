@@ -105,8 +105,10 @@ final class SchemaQueries {
             'callsUserFunctions', EXISTS (SELECT FROM called WHERE is_user_code),
             'readsForeignTable', EXISTS (SELECT FROM foreign_table),
             'isInheritanceParent', c.relkind = 'r' AND c.relhassubclass,
-            'isPartitioned', c.relkind = 'p')\
-          """;
+            'isPartitioned', c.relkind = 'p',
+            'clockDefinition', (%s))\
+          """
+              .formatted(ClockViews.DEFINITION_SQL);
 
   /** A key of an inheritance parent says nothing about the rows of its children. */
   private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";

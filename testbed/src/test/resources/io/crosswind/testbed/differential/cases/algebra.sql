@@ -1,8 +1,5 @@
 -- Cases that need a planner on PostgreSQL's analyzed tree.
 
--- A view's now() is the query's.
-SELECT count(*) FROM stamped WHERE at = now();
-
 -- A whole row keeps duplicate field names.
 SELECT to_jsonb(s) FROM (SELECT p.id, o.id + 10 AS id FROM people p JOIN other o USING (id) WHERE p.id = 1) s;
 SELECT to_json(s) FROM (SELECT * FROM people p JOIN other o ON p.id = o.id) s;

@@ -102,3 +102,8 @@ SELECT to_tsvector('running dogs');
 SELECT count(*) FROM readings GROUP BY n ^ -30;
 SELECT power(n, -30), power(n, 31), count(*) FROM readings GROUP BY 1, 2;
 SELECT count(*) FROM readings WHERE ('1_' || n)::numeric > 0;
+
+-- A view's clock is the query's.
+SELECT count(*) FROM stamped WHERE at = now();
+SELECT count(*) FROM stamped a JOIN other USING (id) JOIN stamped b USING (id, at);
+SELECT count(DISTINCT at), count(*), min(label) FROM clocks WHERE local = localtimestamp(3) AND day = current_date;

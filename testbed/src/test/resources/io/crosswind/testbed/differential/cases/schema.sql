@@ -74,6 +74,17 @@ INSERT INTO readings VALUES (1.5, '2026-12-01 07:30+00', 'America/Vancouver', '2
 -- at d
 INSERT INTO readings VALUES (1.5, '2026-12-01 07:30+00', 'America/Vancouver', '2026-12-01 12:00 America/Vancouver');
 
+-- at b d
+CREATE TABLE ticks (id int);
+CREATE VIEW clocks AS
+  SELECT at, localtimestamp(3) AS local, current_date AS day, 'now()' AS label FROM ticks, now() at;
+
+-- at b
+INSERT INTO ticks VALUES (1);
+
+-- at d
+INSERT INTO ticks VALUES (2);
+
 -- at latin1
 CREATE TABLE latin_attributes AS SELECT 'k' || i AS code, i % 2 AS divisor FROM generate_series(1, 50000) i;
 ALTER TABLE latin_attributes ADD PRIMARY KEY (code);

@@ -1,0 +1,95 @@
+package io.crosswind.planner.schema;
+
+import io.crosswind.planner.schema.LogicalTable.Partition;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Gives source views the query's {@code now()}. Each statement at a source is a transaction of its
+ * own, so a view would otherwise see another time in each.
+ */
+public final class QueryClock {
+  /** A clock call or quoted text in a deparsed definition. */
+  private static final Pattern CLOCK_CALL =
+      Pattern.compile(
+          "(?<![\\w.])(?:(now|transaction_timestamp|statement_timestamp)\\(\\)"
+              + "|(CURRENT_DATE|CURRENT_TIME|CURRENT_TIMESTAMP|LOCALTIME|LOCALTIMESTAMP)\\b(\\(\\d\\))?)"
+              + "|'[^']*+'|\"[^\"]*+\"");
+
+  private static final Map<String, String> TYPES_BY_KEYWORD =
+      Map.of(
+          "CURRENT_DATE", "date",
+          "CURRENT_TIME", "timetz",
+          "CURRENT_TIMESTAMP", "timestamptz",
+          "LOCALTIME", "time",
+          "LOCALTIMESTAMP", "timestamp");
+
+  private QueryClock() {}
+
+  /**
+   * Returns {@code catalog} with {@code now} in the definitions of the views behind {@code names}.
+   */
+  public static Catalog bindViews(Catalog catalog, Set<TableName> names, Instant now) {
+    Map<TableName, LogicalTable> tables = null;
+    for (TableName name : names) {
+      LogicalTable table = catalog.tables().get(name);
+      if (table != null
+          && table.partitions().stream().anyMatch(each -> each.table().traits().readsClock())) {
+        tables = tables == null ? new HashMap<>(catalog.tables()) : tables;
+        tables.put(
+            name,
+            new LogicalTable(
+                name,
+                table.columns(),
+                table.primaryKey(),
+                table.partitionColumn(),
+                table.partitions().stream()
+                    .map(each -> new Partition(bindView(each.table(), now), each.values()))
+                    .toList(),
+                table.copies().stream().map(copy -> bindView(copy, now)).toList()));
+      }
+    }
+    return tables == null
+        ? catalog
+        : new Catalog(
+            catalog.schemaVersion(),
+            catalog.locale(),
+            tables,
+            catalog.sources(),
+            catalog.userTypes(),
+            catalog.collationDefinitions(),
+            catalog.unavailableTables(),
+            catalog.localProfile());
+  }
+
+  private static SourceTable bindView(SourceTable table, Instant now) {
+    String definition = table.traits().clockDefinition();
+    if (definition == null) {
+      return table;
+    }
+    String bound =
+        CLOCK_CALL
+            .matcher(definition)
+            .replaceAll(match -> Matcher.quoteReplacement(formatValue(match, now)));
+    return table.withTraits(table.traits().withClockDefinition(bound));
+  }
+
+  /** CAST, unlike {@code ::}, is also valid where the call was a FROM item. */
+  private static String formatValue(MatchResult match, Instant now) {
+    String instant = "CAST('" + now + "' AS pg_catalog.timestamptz)";
+    if (match.group(2) == null) {
+      return match.group(1) == null ? match.group() : instant;
+    }
+    return "CAST(%s AS pg_catalog.%s%s)"
+        .formatted(
+            instant,
+            TYPES_BY_KEYWORD.get(match.group(2)),
+            Objects.requireNonNullElse(match.group(3), ""));
+  }
+}
