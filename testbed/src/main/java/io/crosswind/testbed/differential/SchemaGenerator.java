@@ -76,6 +76,13 @@ final class SchemaGenerator {
                     isLarge ? List.of(400, 1500, 3000, 3000, 12_000) : List.of(3, 12, 24, 24, 48))
                 / partitionCount
             + 1;
+    TestTable.Storage usualStorage =
+        choices.drawChance(60)
+            ? choices.pickItem(
+                List.of(
+                    isLarge ? TestTable.Storage.INDEXED : TestTable.Storage.ANALYZED,
+                    TestTable.Storage.INFLATED))
+            : choices.pickItem(List.of(TestTable.Storage.values()));
     int firstId = 0;
     List<TestTable.Partition> partitions = new ArrayList<>();
     for (int index = 0; index < partitionCount; index++) {
@@ -103,8 +110,8 @@ final class SchemaGenerator {
           new TestTable.Partition(
               sources.get(index),
               declaredValues,
-              choices.drawChance(40)
-                  ? (isLarge ? TestTable.Storage.INDEXED : TestTable.Storage.ANALYZED)
+              choices.drawChance(75)
+                  ? usualStorage
                   : choices.pickItem(List.of(TestTable.Storage.values())),
               choices.drawChance(30) ? choices.shuffleItems(columns) : columns,
               rows));

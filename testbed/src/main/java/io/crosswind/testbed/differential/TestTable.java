@@ -48,6 +48,11 @@ record TestTable(
     OVERESTIMATED,
     /** Analyzed, with an index on each column that has many values. */
     INDEXED,
+    /**
+     * Like {@code INDEXED}, with statistics that claim 20 million rows, for which a plan tries
+     * every reduction.
+     */
+    INFLATED,
     VIEW,
     /** A view that calls a function which depends on the role's {@code search_path}. */
     VIEW_WITH_FUNCTION,
@@ -117,6 +122,14 @@ record TestTable(
       case UNANALYZED -> create + fill;
       case ANALYZED -> create + fill + analyze;
       case INDEXED -> create + fill + formatKeyIndexes(table) + analyze;
+      case INFLATED ->
+          create
+              + fill
+              + formatKeyIndexes(table)
+              + "CREATE INDEX ON %s (k);\n".formatted(table)
+              + analyze
+              + "UPDATE pg_class SET reltuples = 2e7, relpages = 200000 WHERE oid = %s::regclass;\n"
+                  .formatted(ColumnType.quoteValue(table));
       case INHERITED ->
           create
               + fill
