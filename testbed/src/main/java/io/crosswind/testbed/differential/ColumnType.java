@@ -141,7 +141,7 @@ record ColumnType(
               "timestamptz",
               ValueKind.TIMESTAMPTZ,
               "timestamptz",
-              key -> Instant.parse("2024-03-01T00:00:00Z").plusSeconds(key * 3 * 3600L).toString()),
+              key -> Instant.parse("2024-03-01T00:00:00Z").plusSeconds(key * 3L * 3600).toString()),
           createKeyType(
               "uuid",
               ValueKind.UUID,
