@@ -83,7 +83,7 @@ final class TestGateway implements AutoCloseable {
         gateway.readSchema("s", 0, SchemaReader::importSchema, new CancellationToken());
     return schema.tables().stream()
         .filter(found -> found.name().name().equals(table))
-        .map(found -> new TableVersion(found.name(), found.definitionHash()))
+        .map(found -> new TableVersion(found.name(), found.definitionHash(), found.traits()))
         .findFirst()
         .orElseThrow();
   }

@@ -74,22 +74,33 @@ final class DefinitionHash {
 
   /** The hash of the {@code pg_class} row {@code c}. */
   static final String SQL =
-      """
-      hashtextextended(concat(c.relkind, c.relkind = 'r' AND c.relhassubclass, ARRAY(
-          SELECT ROW(attname, atttypid, atttypmod, attnotnull, attcollation,
-            CASE WHEN attcollation > 100 THEN attcollation::regcollation END,
-            CASE WHEN atttypid IN (790, 791) THEN %s END)
-          FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-          ORDER BY attnum),
-        ARRAY(SELECT ROW(contype, conkey, convalidated, CASE contype WHEN 'c' THEN oid END)
-          FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('p', 'c', 'n')
-          ORDER BY contypid, conname),
-        ARRAY(SELECT ROW(indkey, indimmediate, indpred IS NULL) FROM pg_index
-          WHERE indrelid = c.oid AND indisunique AND indisvalid ORDER BY indkey),
-        ARRAY(%s),
-        CASE WHEN c.relkind = 'v' OR c.relhassubclass OR c.relrowsecurity THEN ARRAY(%s) END), 0)\
-      """
-          .formatted(MONEY_SAMPLE_SQL, TYPES_SQL, MEMBER_DEFINITIONS_SQL);
+      formatHash(
+          "CASE WHEN c.relkind = 'v' OR c.relhassubclass OR c.relrowsecurity THEN ARRAY(%s) END"
+              .formatted(MEMBER_DEFINITIONS_SQL));
+
+  /**
+   * Equals {@link #SQL} for a {@link TableTraits#STORED} table, and saves starting its subplans.
+   */
+  static final String STORED_TABLE_SQL = formatHash("NULL");
 
   private DefinitionHash() {}
+
+  private static String formatHash(String membersSql) {
+    return """
+    hashtextextended(concat(c.relkind, c.relhassubclass, c.relrowsecurity, ARRAY(
+        SELECT ROW(attname, atttypid, atttypmod, attnotnull, attcollation,
+          CASE WHEN attcollation > 100 THEN attcollation::regcollation END,
+          CASE WHEN atttypid IN (790, 791) THEN %s END)
+        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+        ORDER BY attnum),
+      ARRAY(SELECT ROW(contype, conkey, convalidated, CASE contype WHEN 'c' THEN oid END)
+        FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('p', 'c', 'n')
+        ORDER BY contypid, conname),
+      ARRAY(SELECT ROW(indkey, indimmediate, indpred IS NULL) FROM pg_index
+        WHERE indrelid = c.oid AND indisunique AND indisvalid ORDER BY indkey),
+      ARRAY(%s),
+      %s), 0)\
+    """
+        .formatted(MONEY_SAMPLE_SQL, TYPES_SQL, membersSql);
+  }
 }

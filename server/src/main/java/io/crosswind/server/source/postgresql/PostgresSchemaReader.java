@@ -57,8 +57,7 @@ record PostgresSchemaReader(
 
   @Override
   public TableInspector inspectTable(SourceTable table) {
-    return new PostgresTableInspector(
-        connection, table.name(), table.traits().isView(), cancellation);
+    return new PostgresTableInspector(connection, table.name(), table.traits(), cancellation);
   }
 
   @Override

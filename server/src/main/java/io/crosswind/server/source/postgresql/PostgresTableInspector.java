@@ -3,6 +3,7 @@ package io.crosswind.server.source.postgresql;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -25,7 +26,10 @@ import java.util.regex.Pattern;
 
 /** Inspects one table on one connection. */
 record PostgresTableInspector(
-    PostgresConnection connection, TableName table, boolean isView, CancellationToken cancellation)
+    PostgresConnection connection,
+    TableName table,
+    TableTraits traits,
+    CancellationToken cancellation)
     implements TableInspector {
   private static final int MAX_REPORTED_VALUE_LENGTH = 100;
   private static final Set<String> REFUSED_KEYWORDS =
@@ -63,7 +67,8 @@ record PostgresTableInspector(
 
   @Override
   public long readDefinitionHash() {
-    TableState state = TableState.parseResult(executeCommands(TableState.createCommand(table)));
+    TableState state =
+        TableState.parseResult(executeCommands(TableState.createCommand(table, traits)));
     return state == null ? 0 : state.definitionHash();
   }
 
@@ -218,7 +223,7 @@ record PostgresTableInspector(
   private Command createPathCommand() {
     return Command.of(
         "SELECT set_config('search_path', $1, true), set_config('lock_timeout', '1s', true)",
-        isView ? null : "pg_catalog");
+        traits.isView() ? null : "pg_catalog");
   }
 
   private static QueryException createRefusal(String word) {

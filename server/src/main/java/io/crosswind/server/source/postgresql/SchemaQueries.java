@@ -94,7 +94,7 @@ final class SchemaQueries {
               SELECT match[1]::oid FROM tree,
                 regexp_matches(text, ' :(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') AS match))
           ), foreign_table AS (SELECT FROM member JOIN pg_foreign_table ON ftrelid = id)
-          SELECT json_build_object('isView', EXISTS (SELECT FROM tree),
+          SELECT json_build_object('isView', c.relrowsecurity OR EXISTS (SELECT FROM tree),
             'isDeterministic', NOT EXISTS (SELECT FROM foreign_table)
               AND NOT EXISTS (SELECT FROM called WHERE provolatile = 'v')
               AND NOT EXISTS (SELECT FROM tree WHERE text ~

@@ -3,6 +3,7 @@ package io.crosswind.server.source.postgresql;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -80,7 +81,7 @@ final class StatementPipeline {
   static List<Command> createWarmUpCommands() {
     return List.of(
         Command.of(BEGIN_SQL).withCaching(),
-        TableState.createCommand(new TableName("pg_catalog", "pg_am")),
+        TableState.createCommand(new TableName("pg_catalog", "pg_am"), TableTraits.STORED),
         Command.of(GATE_SQL, "0", "0").withCaching(),
         Command.of(REPORT_SQL).withCaching(),
         Command.of(DURATION_SQL).withCaching(),

@@ -71,7 +71,7 @@ final class TableCheck {
   List<Command> createCommandsBefore() {
     return tables.stream()
         .map(table ->
-            TableState.createCommand(table.name())
+            TableState.createCommand(table.name(), table.traits())
                 .withResultListener(
                     result -> checkDefinition(table, TableState.parseResult(result))))
         .toList();
@@ -95,7 +95,7 @@ final class TableCheck {
     List<Command> commands = new ArrayList<>();
     for (TableVersion table : tables) {
       commands.add(
-          TableState.createCommand(table.name())
+          TableState.createCommand(table.name(), table.traits())
               .withResultListener(result -> checkUnchanged(table, TableState.parseResult(result))));
     }
     if (checksLocks) {

@@ -1,6 +1,7 @@
 package io.crosswind.server.source.postgresql;
 
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -15,24 +16,32 @@ import org.jspecify.annotations.Nullable;
  * @param isDirect see {@link TableAccess#DIRECT}
  */
 record TableState(long definitionHash, long storageHash, boolean isDirect) {
-  private static final String SQL =
-      "SELECT "
-          + DefinitionHash.SQL
-          + " AS d, CASE WHEN c.relkind <> 'v' AND NOT c.relhassubclass THEN hashtextextended(concat(c.oid, '::', c.relfilenode), 0) ELSE ("
-          + DefinitionHash.MEMBERS_SQL
-          + """
-          SELECT hashtextextended(string_agg(
-            concat(id, ':', link, ':', (SELECT relfilenode FROM pg_class WHERE oid = id)),
-            ',' ORDER BY id, link), 0)
-          FROM member) END AS s,
-            NOT (c.relkind IN ('v', 'f') OR c.relrowsecurity
-              OR (c.relhassubclass AND EXISTS (SELECT FROM pg_foreign_table))) AS i
-          FROM pg_class c
-          WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)\
-          """;
+  private static final String FILE_HASH_SQL =
+      "hashtextextended(concat(c.oid, '::', c.relfilenode), 0)";
+  private static final String FROM_SQL =
+      " FROM pg_class c WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)";
 
-  static Command createCommand(TableName table) {
-    return Command.of(SQL, table.schema(), table.name()).withCaching();
+  private static final String SQL =
+      """
+      SELECT %s AS d, CASE WHEN c.relkind <> 'v' AND NOT c.relhassubclass THEN %s ELSE (%s
+        SELECT hashtextextended(string_agg(
+          concat(id, ':', link, ':', (SELECT relfilenode FROM pg_class WHERE oid = id)),
+          ',' ORDER BY id, link), 0)
+        FROM member) END AS s,
+        NOT (c.relkind IN ('v', 'f') OR c.relrowsecurity
+          OR (c.relhassubclass AND EXISTS (SELECT FROM pg_foreign_table))) AS i %s\
+      """
+          .formatted(DefinitionHash.SQL, FILE_HASH_SQL, DefinitionHash.MEMBERS_SQL, FROM_SQL);
+
+  /** If the table is no longer a stored one, its definition hash differs. */
+  private static final String STORED_TABLE_SQL =
+      "SELECT %s AS d, %s AS s, true AS i %s"
+          .formatted(DefinitionHash.STORED_TABLE_SQL, FILE_HASH_SQL, FROM_SQL);
+
+  /** {@code traits} are those that the table is expected to have. */
+  static Command createCommand(TableName table, TableTraits traits) {
+    String sql = traits.equals(TableTraits.STORED) ? STORED_TABLE_SQL : SQL;
+    return Command.of(sql, table.schema(), table.name()).withCaching();
   }
 
   /** Returns null if the table does not exist. */
