@@ -16,6 +16,11 @@ no new operator. The price: a query's own outermost CTE of that name is an error
 Values are stored in ISO and full-precision text. The settings of the session that wrote them would
 not do: `IntervalStyle = sql_standard` and `extra_float_digits = 0` read back differently.
 
+SQLAlchemy with psycopg 3, like JDBC and asyncpg, sends a batch as one execution per row. `to_sql` of
+5,000 rows took 25.7 s, because each row created the table. Deferring pipelined executions and running
+them on one copy, together with decoding binary floats and times in Java instead of in a round trip
+per row, took 0.37 s. The two were not timed apart. One run each, on a busy machine.
+
 A statement with a subquery never runs on the copy, because there it would bypass analysis and
 read the empty logical tables. `INSERT` and `CREATE TABLE AS` run their query on the ordinary path
 and load its rows; others are refused.

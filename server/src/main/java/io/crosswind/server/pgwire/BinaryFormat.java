@@ -7,12 +7,19 @@ import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.session.LocalEvaluator;
 import java.nio.ByteBuffer;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between PostgreSQL's text and binary formats. Frequent types are converted in Java, and
@@ -22,6 +29,12 @@ final class BinaryFormat {
   private static final int INT8 = 20;
   private static final int INT2 = 21;
   private static final int INT4 = 23;
+  private static final int BOOL = 16;
+  private static final int FLOAT8 = 701;
+  private static final int DATE = 1082;
+  private static final int TIMESTAMP = 1114;
+  private static final int TIMESTAMPTZ = 1184;
+  private static final LocalDateTime EPOCH = LocalDateTime.of(2000, 1, 1, 0, 0);
 
   /** name, text, json, pg_node_tree, unknown, bpchar, varchar and void. */
   private static final Set<Integer> TEXT_TYPE_OIDS =
@@ -29,7 +42,7 @@ final class BinaryFormat {
 
   /** bool, the integers, oid and numeric. Under some settings, the text of other types is lossy. */
   private static final Set<Integer> SETTING_INDEPENDENT_TYPE_OIDS =
-      Set.of(16, INT8, INT2, INT4, 26, 1700);
+      Set.of(BOOL, INT8, INT2, INT4, 26, 1700);
 
   private final LocalEvaluator evaluator;
 
@@ -42,7 +55,40 @@ final class BinaryFormat {
     return TEXT_TYPE_OIDS.contains(typeOid);
   }
 
-  String decodeParameter(int typeOid, byte[] value, SessionSettings settings) {
+  /** Returns the text of each parameter. {@code formats} is that of a Bind message. */
+  List<@Nullable String> decodeParameters(
+      List<Integer> typeOids,
+      List<byte @Nullable []> values,
+      List<Boolean> formats,
+      SessionSettings settings) {
+    List<@Nullable String> texts = new ArrayList<>();
+    Map<Integer, byte[]> unconvertedByIndex = new LinkedHashMap<>();
+    for (int index = 0; index < values.size(); index++) {
+      byte[] value = values.get(index);
+      String text = null;
+      if (value != null) {
+        boolean isBinary = !formats.isEmpty() && formats.get(index % formats.size());
+        text =
+            isBinary ? decodeInJava(typeOids.get(index), value) : FrontendMessage.decodeText(value);
+        if (text == null) {
+          unconvertedByIndex.put(index, value);
+        }
+      }
+      texts.add(text);
+    }
+    Iterator<String> converted =
+        evaluator
+            .convertToText(
+                unconvertedByIndex.keySet().stream().map(typeOids::get).toList(),
+                List.copyOf(unconvertedByIndex.values()),
+                settings)
+            .iterator();
+    unconvertedByIndex.keySet().forEach(index -> texts.set(index, converted.next()));
+    return texts;
+  }
+
+  /** Returns null for a type that only PostgreSQL converts. */
+  private static @Nullable String decodeInJava(int typeOid, byte[] value) {
     if (isText(typeOid)) {
       return FrontendMessage.decodeText(value);
     }
@@ -53,8 +99,25 @@ final class BinaryFormat {
       return Integer.toString(bytes.getInt());
     } else if (typeOid == INT8 && value.length == Long.BYTES) {
       return Long.toString(bytes.getLong());
+    } else if (typeOid == FLOAT8 && value.length == Double.BYTES) {
+      return Double.toString(bytes.getDouble());
+    } else if (typeOid == BOOL && value.length == 1) {
+      return value[0] == 0 ? "f" : "t";
+    } else if (typeOid == DATE && value.length == Integer.BYTES) {
+      return formatTime(EPOCH.plusDays(bytes.getInt()), DateTimeFormatter.ISO_LOCAL_DATE, "");
+    } else if ((typeOid == TIMESTAMP || typeOid == TIMESTAMPTZ) && value.length == Long.BYTES) {
+      return formatTime(
+          EPOCH.plus(bytes.getLong(), ChronoUnit.MICROS),
+          DateTimeFormatter.ISO_LOCAL_DATE_TIME,
+          typeOid == TIMESTAMP ? "" : "+00");
     }
-    return evaluator.convertToText(typeOid, value, settings);
+    return null;
+  }
+
+  /** Returns null for the infinities, and for years that PostgreSQL spells differently. */
+  private static @Nullable String formatTime(
+      LocalDateTime time, DateTimeFormatter format, String suffix) {
+    return time.getYear() >= 1 && time.getYear() <= 9999 ? format.format(time) + suffix : null;
   }
 
   /** Returns the rows from {@code startRow} up to {@code endRow} in binary format. */

@@ -18,7 +18,6 @@ import io.crosswind.server.session.TransactionStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -35,6 +34,7 @@ final class QueryProtocol {
   private final MessageQueue messages;
   private final BackendWriter writer;
   private final BinaryFormat binaryFormat;
+  private final InsertBatch inserts;
   private boolean isRequestOpen;
   private boolean isSkippingToSync;
 
@@ -45,6 +45,7 @@ final class QueryProtocol {
     this.writer = writer;
     this.binaryFormat = binaryFormat;
     objects = session.getObjects();
+    inserts = new InsertBatch(session, writer);
   }
 
   /**
@@ -69,7 +70,7 @@ final class QueryProtocol {
       session.startRequest();
     }
     try {
-      dispatchMessage(message);
+      dispatchInOrder(message);
     } catch (UncheckedIOException failure) {
       throw failure;
     } catch (RuntimeException failure) {
@@ -88,6 +89,19 @@ final class QueryProtocol {
       writer.sendReady(session.getParameters(), session.getStatus());
     }
     return true;
+  }
+
+  /** Only Bind, Describe and Execute may pass deferred inserts, and their errors never do. */
+  private void dispatchInOrder(FrontendMessage message) throws IOException {
+    if ("BDE".indexOf(message.getType()) < 0) {
+      inserts.flush();
+    }
+    try {
+      dispatchMessage(message);
+    } catch (QueryException failure) {
+      inserts.flush();
+      throw failure;
+    }
   }
 
   private void dispatchMessage(FrontendMessage message) throws IOException {
@@ -167,6 +181,7 @@ final class QueryProtocol {
   private void bindPortal(FrontendMessage message) {
     String portalName = message.readString();
     PreparedStatement prepared = objects.getStatement(message.readString());
+    inserts.flushUnlessExtendedBy(prepared.statement());
     List<Boolean> formats = message.readFormats();
     List<byte @Nullable []> values = message.<byte @Nullable []>readList(message::readValue);
     List<Integer> typeOids = prepared.parameterTypeOids();
@@ -177,32 +192,25 @@ final class QueryProtocol {
           "bind message supplies %d parameters and %d formats, but the statement requires %d"
               .formatted(values.size(), formats.size(), typeOids.size()));
     }
-    List<@Nullable String> texts = new ArrayList<>();
-    for (int index = 0; index < values.size(); index++) {
-      byte[] value = values.get(index);
-      if (value == null) {
-        texts.add(null);
-      } else if (!formats.isEmpty() && formats.get(index % formats.size())) {
-        texts.add(
-            binaryFormat.decodeParameter(
-                typeOids.get(index), value, session.getParameters().toSettings()));
-      } else {
-        texts.add(FrontendMessage.decodeText(value));
-      }
-    }
+    List<@Nullable String> texts =
+        binaryFormat.decodeParameters(
+            typeOids, values, formats, session.getParameters().toSettings());
     session.bindPortal(portalName, prepared, texts, message.readFormats());
-    writer.writeEmptyMessage('2');
+    inserts.writeResponse(() -> writer.writeEmptyMessage('2'));
   }
 
   private void describeObject(FrontendMessage message) {
     if (readIsStatement(message)) {
+      inserts.flush();
       PreparedStatement prepared = objects.getStatement(message.readString());
       Optional<List<ResultColumn>> columns = session.describeColumns(prepared);
       writer.writeParameterDescription(prepared.parameterTypeOids());
       writeDescription(columns, _ -> false);
     } else {
       Portal portal = objects.getPortal(message.readString());
-      writeDescription(session.describeColumns(portal), portal::isBinary);
+      inserts.flushUnlessExtendedBy(portal.getStatement());
+      Optional<List<ResultColumn>> columns = session.describeColumns(portal);
+      inserts.writeResponse(() -> writeDescription(columns, portal::isBinary));
     }
   }
 
@@ -215,6 +223,9 @@ final class QueryProtocol {
   private void executePortal(FrontendMessage message) throws IOException {
     Portal portal = objects.getPortal(message.readString());
     int rowLimit = message.readInt();
+    if (inserts.tryDefer(portal)) {
+      return;
+    }
     // Outside a transaction block, Sync closes the portal, so the rows past the limit are not
     // needed.
     boolean isFinalRead =

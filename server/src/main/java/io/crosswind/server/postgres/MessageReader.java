@@ -93,7 +93,9 @@ final class MessageReader {
     return new QueryError(
         fields.getOrDefault('C', SqlState.INTERNAL_ERROR),
         fields.getOrDefault('M', ""),
-        fields.get('D'),
+        // Only the context names the line of a file that COPY rejects.
+        fields.getOrDefault(
+            'D', fields.getOrDefault('W', "").startsWith("COPY ") ? fields.get('W') : null),
         fields.get('H'),
         Integer.parseInt(fields.getOrDefault('P', "0")),
         0,

@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Has the private PostgreSQL evaluate what needs no source: queries, parameters and formats. */
 public final class LocalEvaluator {
@@ -31,6 +33,7 @@ public final class LocalEvaluator {
   private static final long CATALOG_TIMEOUT_MILLIS = 30_000;
   private static final long WRITE_TIMEOUT_MILLIS = 15_000;
   private static final int MAX_CACHED_SETTING_COUNT = 1000;
+  private static final int MAX_COLUMN_COUNT = 1600;
   private static final int MAX_SETTING_LENGTH = 1024;
 
   /** Together with the reserved slots, these are the connections for source-free statements. */
@@ -158,14 +161,25 @@ public final class LocalEvaluator {
     return queryValue(Command.of("SELECT pg_catalog.current_setting($1)", name), settings);
   }
 
-  /** Returns text that parses back to the binary {@code value} under {@code settings}. */
-  public String convertToText(int typeOid, byte[] value, SessionSettings settings) {
-    return queryValue(
-        Command.of("SELECT $1")
-            .withParameterTypes(List.of(typeOid))
-            .withBinaryParameters()
-            .withParameter(value),
-        settings.toPortable());
+  /** Returns text that parses back to each binary value under {@code settings}. */
+  public List<String> convertToText(
+      List<Integer> typeOids, List<byte[]> values, SessionSettings settings) {
+    List<String> texts = new ArrayList<>();
+    for (int start = 0; start < values.size(); start += MAX_COLUMN_COUNT) {
+      int end = Math.min(values.size(), start + MAX_COLUMN_COUNT);
+      String columns =
+          IntStream.rangeClosed(1, end - start)
+              .mapToObj(number -> "$" + number)
+              .collect(Collectors.joining(", "));
+      Command command =
+          Command.of("SELECT " + columns)
+              .withParameterTypes(typeOids.subList(start, end))
+              .withBinaryParameters();
+      values.subList(start, end).forEach(command::withParameter);
+      CommandResult.Row row = executeCommand(command, settings.toPortable()).getFirstRow();
+      IntStream.range(0, end - start).forEach(column -> texts.add(row.getString(column)));
+    }
+    return texts;
   }
 
   /** Returns the binary format of each text value. */

@@ -54,6 +54,10 @@ public final class Portal {
     return parameters.toSettings();
   }
 
+  public long countParameterCharacters() {
+    return parameterValues.stream().mapToLong(value -> value == null ? 0 : value.length()).sum();
+  }
+
   void closeRows() {
     if (rows != null) {
       rows.close();

@@ -253,6 +253,16 @@ public final class Session implements AutoCloseable {
     return commandTag;
   }
 
+  /** Runs portals of one INSERT of values, all or none, and returns their command tags. */
+  public List<String> executeInserts(List<Portal> portals) {
+    request.throwIfCancelled();
+    transaction.requireNotFailed(portals.getFirst().getStatement());
+    List<String> commandTags =
+        tableWriter.changeTable((Statement.ChangeTable) portals.getFirst().getStatement(), portals);
+    startStatement();
+    return commandTags;
+  }
+
   @Override
   public void close() {
 

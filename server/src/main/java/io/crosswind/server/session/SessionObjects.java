@@ -126,9 +126,6 @@ public final class SessionObjects {
   }
 
   private static long estimateByteCount(String name, Portal portal) {
-    return estimateByteCount(name, portal.prepared)
-        + portal.parameterValues.stream()
-            .mapToLong(value -> value == null ? 0 : value.length())
-            .sum();
+    return estimateByteCount(name, portal.prepared) + portal.countParameterCharacters();
   }
 }

@@ -42,7 +42,7 @@ record TableEditor(
     CHANGES_DEFINITION
   }
 
-  record Outcome(TemporaryTable table, String commandTag) {}
+  record Outcome(TemporaryTable table, List<String> commandTags) {}
 
   /** Collects the rows of a table, up to the limit. */
   static final class RowCollector implements Consumer<Batch> {
@@ -87,15 +87,15 @@ record TableEditor(
     return evaluator.executeAndRollBack(commands, user, cancellation).getLast().parameterTypeOids();
   }
 
-  /** Runs {@code command}, whose text is {@code sql}. */
-  Outcome applyCommand(TemporaryTable table, Effect effect, String sql, Command command) {
+  /** Runs {@code executions} of the statement whose text is {@code sql}. */
+  Outcome applyCommands(TemporaryTable table, Effect effect, String sql, List<Command> executions) {
     boolean keepsRows = effect == Effect.ADDS_ROWS && !table.hasUniqueKey();
     List<Command> commands = defineTable(table);
     if (!keepsRows && table.rows().byteCount() > 0) {
       commands.add(createInsert(table, List.of(), table.types(), table.rows()));
     }
     int commandIndex = commands.size();
-    commands.add(command);
+    commands.addAll(executions);
     commands.add(LocalSettings.createPortableOutputCommand());
     var collector = new RowCollector();
     commands.add(Command.of("TABLE " + table.getSqlName()).withOutput(collector));
@@ -110,7 +110,9 @@ record TableEditor(
     ConstantRows rows = collector.toRows(changed.columns().size());
     return new Outcome(
         changed.withRows(keepsRows ? table.rows().append(rows) : rows),
-        results.get(commandIndex).tag());
+        results.subList(commandIndex, commandIndex + executions.size()).stream()
+            .map(CommandResult::tag)
+            .toList());
   }
 
   private List<Command> defineTable(TemporaryTable table) {

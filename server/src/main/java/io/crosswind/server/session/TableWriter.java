@@ -43,6 +43,7 @@ final class TableWriter {
 
   List<Integer> inferParameterTypes(Statement.ChangeTable change, List<Integer> declaredOids) {
     TemporaryTable table = getTable(change.table(), change);
+
     return change.text().sql().contains("$")
         ? relocateErrors(
             change.text(),
@@ -73,7 +74,7 @@ final class TableWriter {
               : create.command();
       case Statement.InsertQuery insert ->
           insertQuery(getTable(insert.table(), insert), insert.columns(), portal, queryRows);
-      case Statement.ChangeTable change -> changeTable(change, portal);
+      case Statement.ChangeTable change -> changeTable(change, List.of(portal)).getFirst();
       case Statement.CopyFrom copy -> copyRows(copy, copySource);
       case Statement.DropTables drop -> dropTables(drop);
       case Statement.DiscardTables discard -> {
@@ -155,20 +156,22 @@ final class TableWriter {
         collector.accept(batch);
         memory.addBytes(batch.getByteCount());
       });
-      return applyCommand(
-          table,
-          Effect.ADDS_ROWS,
-          "",
-          TableEditor.createInsert(table, columns, types, collector.toRows(types.size())));
+      return applyCommands(
+              table,
+              Effect.ADDS_ROWS,
+              "",
+              List.of(
+                  TableEditor.createInsert(table, columns, types, collector.toRows(types.size()))))
+          .getFirst();
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
   }
 
-  private String changeTable(Statement.ChangeTable change, Portal portal) {
+  List<String> changeTable(Statement.ChangeTable change, List<Portal> portals) {
     TemporaryTable table = getTable(change.table(), change);
     if (change.command().equals("ANALYZE")) {
-      return change.command();
+      return List.of(change.command());
     }
     Effect effect =
         switch (change.command()) {
@@ -176,15 +179,14 @@ final class TableWriter {
           case "ALTER TABLE", "CREATE INDEX" -> Effect.CHANGES_DEFINITION;
           default -> Effect.CHANGES_ROWS;
         };
-    return applyText(
-        table,
-        effect,
-        change.text(),
-        command -> {
-          portal.parameterValues.forEach(value ->
-              command.withParameter(value == null ? null : value.getBytes(StandardCharsets.UTF_8)));
-          return command.withParameterTypes(portal.prepared.parameterTypeOids());
-        });
+    List<Command> executions =
+        portals.stream()
+            .map(portal ->
+                Command.of(change.text().sql(), portal.parameterValues.toArray(String[]::new))
+                    .withParameterTypes(portal.prepared.parameterTypeOids()))
+            .toList();
+    return relocateErrors(
+        change.text(), () -> applyCommands(table, effect, change.text().sql(), executions));
   }
 
   private String copyRows(Statement.CopyFrom copy, CopySource source) {
@@ -231,15 +233,20 @@ final class TableWriter {
   private String applyText(
       TemporaryTable table, Effect effect, SqlFragment text, UnaryOperator<Command> options) {
     return relocateErrors(
-        text, () -> applyCommand(table, effect, text.sql(), options.apply(Command.of(text.sql()))));
+            text,
+            () ->
+                applyCommands(
+                    table, effect, text.sql(), List.of(options.apply(Command.of(text.sql())))))
+        .getFirst();
   }
 
-  private String applyCommand(TemporaryTable table, Effect effect, String sql, Command command) {
-    TableEditor.Outcome outcome = editor.get().applyCommand(table, effect, sql, command);
+  private List<String> applyCommands(
+      TemporaryTable table, Effect effect, String sql, List<Command> executions) {
+    TableEditor.Outcome outcome = editor.get().applyCommands(table, effect, sql, executions);
     TemporaryTables tables = transaction.getTables().withTable(table.name(), outcome.table());
     TableEditor.checkSize(tables.countBytes());
     transaction.changeTables(tables);
-    return outcome.commandTag();
+    return outcome.commandTags();
   }
 
   private TemporaryTable getTable(Statement.RelationName name, Statement.Write statement) {

@@ -145,6 +145,24 @@ class CommandLineClientsTest {
         .isEqualTo("[['customer 2', 2], ['customer 3', 0]]\n");
   }
 
+  @Test
+  void endsCancelConnectionWithCloseNotify() {
+    String script =
+        """
+        import os, socket, ssl, struct
+        plain = socket.create_connection(("127.0.0.1", int(os.environ["PGPORT"])))
+        plain.sendall(struct.pack("!ii", 8, 80877103))
+        plain.recv(1)
+        context = ssl.create_default_context(cafile=os.environ["PGSSLROOTCERT"])
+        context.options &= ~getattr(ssl, "OP_IGNORE_UNEXPECTED_EOF", 0)
+        secured = context.wrap_socket(plain, server_hostname="127.0.0.1", suppress_ragged_eofs=False)
+        secured.sendall(struct.pack("!iiii", 16, 80877102, 1, 1))
+        print(secured.recv(1))
+        """;
+    assertThat(TestCluster.runProcess(createClient("analyst", findPython(), "-"), script))
+        .isEqualTo("b''\n");
+  }
+
   private static String findPython() {
     Path python = Path.of(System.getProperty("crosswind.home"), ".tools/python/bin/python3");
     assumeTrue(Files.exists(python), "run scripts/setup --tests to install the Python drivers");

@@ -101,7 +101,7 @@ class TemporaryTableTest {
       describeOutcome(connection, "CREATE TEMP TABLE t (id bigint, note text)");
       assertThat(copyCsv(connection, "\uFEFF1,\"z,\"\"\"\r\n2,\r\n")).isEqualTo(2);
       assertThatThrownBy(() -> copyCsv(connection, "3,a\nfour,b\n"))
-          .hasMessageContaining("\"four\"");
+          .hasMessageContaining("line 2, column id: \"four\"");
       select.setInt(1, 250);
       assertThat(TestCluster.readRows(select.executeQuery())).containsExactly("2|z,\"");
       for (int id = 3; id <= 300; id++) {
