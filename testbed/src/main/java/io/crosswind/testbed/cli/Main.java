@@ -9,6 +9,7 @@ import io.crosswind.testbed.differential.DifferentialCommand;
 import io.crosswind.testbed.disk.DiskCommand;
 import io.crosswind.testbed.experiment.ExperimentCommand;
 import io.crosswind.testbed.faults.FaultsCommand;
+import io.crosswind.testbed.faults.RecoveryCommand;
 import io.crosswind.testbed.multihost.ArchiveCommand;
 import io.crosswind.testbed.multihost.DurabilityCommand;
 import io.crosswind.testbed.multihost.ServeSourcesCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       ControlCommand.class,
       FaultsCommand.class,
+      RecoveryCommand.class,
       VerifyCommand.class,
       DifferentialCommand.class,
       ExportCommand.class,

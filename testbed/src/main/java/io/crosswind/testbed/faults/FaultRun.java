@@ -10,12 +10,14 @@ import io.crosswind.testbed.fleet.BackgroundClient;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
-import io.crosswind.testbed.fleet.MemoryDisk;
+import io.crosswind.testbed.fleet.NodeDisk;
 import io.crosswind.testbed.process.Parallel;
 import io.crosswind.testbed.process.TestbedException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -26,11 +28,18 @@ import java.util.random.RandomGenerator;
 
 /** One run: writers and open-loop clients, a series of faults, and a final audit of every query. */
 final class FaultRun implements AutoCloseable {
-  /** Which faults to inject, how many, and the range of their durations. */
-  record Schedule(List<Fault> kinds, int faultCount, Range<Integer> holdMillis) {}
+  /** Which faults to inject, how many in all and at once, and the range of their durations. */
+  record Schedule(
+      List<Fault> kinds, int faultCount, int maxOverlapCount, Range<Integer> holdMillis) {
+    /** A client of a failed node waits for the whole fault, which must not look like a stall. */
+    Duration getStallTimeout() {
+      return Duration.ofMillis(Math.max(60_000, holdMillis.upperEndpoint())).plusSeconds(30);
+    }
+  }
 
   private static final double WRITES_PER_SECOND = 40;
   private static final double HTTP_SHARE = 0.7;
+  private static final double LONG_QUERY_SHARE = 0.005;
   private static final int AUDIT_CONCURRENCY = 128;
   private static final int RECENT_QUERY_COUNT = 400;
   private static final Duration WARMUP = Duration.ofSeconds(5);
@@ -44,12 +53,12 @@ final class FaultRun implements AutoCloseable {
   private final FaultTimeline timeline = new FaultTimeline();
   private final HttpObserver http = new HttpObserver(timeline);
   private final List<QueryHistory> histories = Collections.synchronizedList(new ArrayList<>());
-  private final Map<String, MemoryDisk> disks;
+  private final Map<String, NodeDisk> disks;
   private final QueryDriver driver;
 
   /**
    * Loads the tables and starts the cluster. The nodes use the machine's disk unless {@code
-   * schedule} fills a disk, which needs a tmpfs for each node.
+   * schedule} fills or hangs one, which needs a file system for each node.
    */
   FaultRun(Fleet fleet, ClusterSpec cluster, Schedule schedule, EventLog log) {
     this.fleet = fleet;
@@ -58,12 +67,13 @@ final class FaultRun implements AutoCloseable {
     Parallel.runForEach(
         writers.keySet(), t -> fleet.getServer(t.source()).executeSql(t.buildCreateSql()));
     disks =
-        schedule.kinds().contains(Fault.FULL_DISK)
+        schedule.kinds().stream().anyMatch(Fault::needsOwnDisk)
             ? fleet.mountNodeDisks(cluster.layout())
             : Map.of();
-    log.printEvent("nodes", "store their data on", disks.isEmpty() ? "disk" : "tmpfs");
+    log.printEvent(
+        "nodes", "store their data on", disks.isEmpty() ? "the machine's disk" : "loop devices");
     fleet.startCluster(cluster);
-    driver = new QueryDriver(fleet.getNodes(), http, timeline);
+    driver = new QueryDriver(fleet.getNodes(), http, timeline, schedule.getStallTimeout());
   }
 
   FaultSummary runFaults(double queriesPerSecond, long seed) {
@@ -83,9 +93,15 @@ final class FaultRun implements AutoCloseable {
               new SplittableRandom(~seed));
       var injector =
           new FaultInjector(
-              fleet, disks, targeting, generator.listAllTables(), timeline, log, random.split());
+              new NodeFaults(fleet, disks),
+              new SourceFaults(fleet, generator.listAllTables(), log),
+              targeting,
+              timeline,
+              random.split());
+      RandomGenerator scheduleRandom = random.split();
       isRecovered =
-          CompletableFuture.supplyAsync(() -> injectFaults(injector), Thread.ofPlatform()::start);
+          CompletableFuture.supplyAsync(
+              () -> injectFaults(injector, scheduleRandom), Thread.ofPlatform()::start);
       while (!isRecovered.isDone()) {
         startQuery(clients, random);
         startAudit(clients, random);
@@ -98,12 +114,12 @@ final class FaultRun implements AutoCloseable {
       auditAllQueries();
     }
     writerClients.forEach(BackgroundClient::close);
-    histories.forEach(new SnapshotChecker(writers, timeline)::checkSnapshots);
+    histories.forEach(new SnapshotChecker(writers)::checkSnapshots);
     return new FaultSummary(histories, timeline.getEntries(), log.getViolations());
   }
 
   /** Injects the kinds in random order, each once before any repeats. */
-  private boolean injectFaults(FaultInjector injector) {
+  private boolean injectFaults(FaultInjector injector, RandomGenerator random) {
     var available = new ArrayList<Fault>();
     for (Fault kind : schedule.kinds()) {
       injector
@@ -113,30 +129,37 @@ final class FaultRun implements AutoCloseable {
               () -> available.add(kind));
     }
     sleepUninterruptibly(WARMUP);
-    for (int index = 0; index < schedule.faultCount() && !available.isEmpty(); index++) {
-      if (index % available.size() == 0) {
-        Collections.shuffle(available, injector.random());
-      }
-      Fault fault = available.get(index % available.size());
+    Deque<Fault> queue = new ArrayDeque<>();
+    while (queue.size() < schedule.faultCount() && !available.isEmpty()) {
+      Collections.shuffle(available, random);
+      available.stream().limit((long) schedule.faultCount() - queue.size()).forEach(queue::add);
+    }
+    while (!queue.isEmpty()) {
       try {
-        injector.injectFault(fault, schedule.holdMillis());
+        injector.injectRound(
+            queue, 1 + random.nextInt(schedule.maxOverlapCount()), schedule.holdMillis());
       } catch (TestbedException e) {
-        log.reportViolation(Promise.RECOVERY, fault.name(), String.valueOf(e.getMessage()));
+        log.reportViolation(Promise.RECOVERY, "round", String.valueOf(e.getMessage()));
         return false;
       }
-      sleepUninterruptibly(Duration.ofMillis(injector.random().nextInt(500, 3_000)));
+      sleepUninterruptibly(Duration.ofMillis(random.nextInt(500, 3_000)));
     }
     return true;
   }
 
   private void startQuery(ExecutorService clients, RandomGenerator random) {
     Protocol protocol = random.nextDouble() < HTTP_SHARE ? Protocol.HTTP : Protocol.WIRE;
-    startClient(clients, protocol, generator.drawQuery(random), drawNode(random));
+    CheckedQuery query =
+        random.nextDouble() < LONG_QUERY_SHARE
+            ? generator.createLongJoin(FaultInjector.drawItem(random, generator.accounts()))
+            : generator.drawQuery(random);
+    startClient(clients, protocol, query, drawNode(random));
   }
 
   private QueryHistory startClient(
       ExecutorService clients, Protocol protocol, CheckedQuery query, CrosswindNode node) {
     QueryHistory history = createHistory(protocol, query);
+    history.firstNodeId = node.getId();
     clients.execute(() -> driver.runQuery(history, node));
     return history;
   }

@@ -1,6 +1,8 @@
 package io.crosswind.testbed.faults;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.math.Quantiles;
@@ -9,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The figures of a finished run. */
 record FaultSummary(
@@ -54,6 +58,7 @@ record FaultSummary(
     impactByFault.forEach((fault, impact) -> printImpact(output, fault.name(), impact));
     impactByRole.forEach((role, impact) -> printImpact(output, "one node: " + role, impact));
     printImpact(output, "all on one node", oneNodeImpact);
+    printLatencies(output);
     printErrors(output);
     output.printf(
         "%n%d faults, %d queries submitted, %d acknowledged, %d answers checked%n",
@@ -61,6 +66,14 @@ record FaultSummary(
         histories.size(),
         histories.stream().filter(history -> history.getAcknowledgement() != null).count(),
         countAnswers());
+    output.printf(
+        "%d complete SQL answers have a failed ID%n",
+        histories.stream()
+            .filter(history -> {
+              QueryHistory.FinalReport report = history.getFinalReport();
+              return history.getAnswerNanos() != null && report != null && !report.isSucceeded();
+            })
+            .count());
     output.printf("%d violations %s%n", violations.size(), violations);
   }
 
@@ -115,6 +128,53 @@ record FaultSummary(
           Collections.max(seconds));
     }
     output.println();
+  }
+
+  /** Covers lookups and fan-out joins, by the fault during which they were first submitted. */
+  private void printLatencies(PrintStream output) {
+    Multimap<String, QueryHistory> historiesByFault =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    for (QueryHistory history : histories) {
+      List<FaultTimeline.Entry> active =
+          faults.stream().filter(entry -> entry.isActiveAt(history.submitNanos)).toList();
+      // A SQL client stays with its node, so a fault of that node measures only the fault's length.
+      boolean isAtTarget =
+          history.protocol == QueryHistory.Protocol.WIRE
+              && active.stream().anyMatch(entry -> entry.target().equals(history.firstNodeId));
+      if (Set.of("lookup", "fan_out").contains(history.query.kind()) && !isAtTarget) {
+        historiesByFault.put(
+            active.isEmpty()
+                ? "no fault"
+                : active.size() > 1 ? "several faults" : active.getFirst().fault().name(),
+            history);
+      }
+    }
+    output.printf(
+        "%n%-22s %8s %8s %8s %9s %9s %9s%n",
+        "short queries during", "answered", "refused", "failed", "p50", "p99", "max");
+    historiesByFault
+        .asMap()
+        .forEach((label, group) -> {
+          List<Double> seconds =
+              group.stream()
+                  .flatMap(history ->
+                      Stream.ofNullable(history.getAnswerNanos())
+                          .map(nanos -> (nanos - history.submitNanos) / 1e9))
+                  .toList();
+          long refusedCount =
+              group.stream().filter(history -> history.getAcknowledgement() == null).count();
+          output.printf(
+              "%-22s %8d %8d %8d",
+              label, seconds.size(), refusedCount, group.size() - seconds.size() - refusedCount);
+          if (!seconds.isEmpty()) {
+            output.printf(
+                " %7.1f s %7.1f s %7.1f s",
+                Quantiles.median().compute(seconds),
+                Quantiles.percentiles().index(99).compute(seconds),
+                Collections.max(seconds));
+          }
+          output.println();
+        });
   }
 
   private void printErrors(PrintStream output) {

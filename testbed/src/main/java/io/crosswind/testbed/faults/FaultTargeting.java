@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 
 /** Chooses the node of each fault, and gives it running queries to lose. */
@@ -76,6 +77,7 @@ final class FaultTargeting {
                     && history.getAcknowledgement() == null)) {
       sleepUninterruptibly(Duration.ofMillis(5));
     }
-    sleepUninterruptibly(Duration.ofMillis(random.nextInt(MAX_FAULT_DELAY_MILLIS)));
+    sleepUninterruptibly(
+        Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_FAULT_DELAY_MILLIS)));
   }
 }

@@ -1,41 +1,47 @@
 package io.crosswind.testbed.faults;
 
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** When each fault began. Some promises have limits that depend on it. */
+/** When each fault began and ended. Some promises have limits that depend on it. */
 final class FaultTimeline {
-  /** The start of one fault. */
-  record Entry(Fault fault, String target, TargetRole role, long startNanos) {}
+  /** One fault. It ends when it has been undone. */
+  record Entry(Fault fault, String target, TargetRole role, long startNanos, AtomicLong endNanos) {
+    void markEnded() {
+      endNanos.set(System.nanoTime());
+    }
+
+    boolean isActiveAt(long timeNanos) {
+      return startNanos <= timeNanos && timeNanos < endNanos.get();
+    }
+  }
 
   private final List<Entry> entries = new CopyOnWriteArrayList<>();
-  private volatile String activeTarget = "";
+  private final Set<String> activeTargets = ConcurrentHashMap.newKeySet();
 
-  void beginFault(Fault fault, String target, TargetRole role) {
-    activeTarget = target;
-    entries.add(new Entry(fault, target, role, System.nanoTime()));
+  Entry beginFault(Fault fault, String target, TargetRole role) {
+    activeTargets.add(target);
+    var entry = new Entry(fault, target, role, System.nanoTime(), new AtomicLong(Long.MAX_VALUE));
+    entries.add(entry);
+    return entry;
   }
 
-  void endFault() {
-    activeTarget = "";
+  void markAllHealthy() {
+    activeTargets.clear();
   }
 
+  /** Returns whether a fault has hit the node since all nodes were last healthy. */
   boolean isActiveTarget(String nodeId) {
-    return activeTarget.equals(nodeId);
+    return activeTargets.contains(nodeId);
   }
 
   Stream<Entry> streamDiskLossesSince(long timeNanos) {
     return entries.stream()
         .filter(entry -> entry.fault.losesDisk() && entry.startNanos > timeNanos);
-  }
-
-  /** Returns whether the last fault to begin before {@code timeNanos} is of this kind. */
-  boolean isLatestFault(Fault fault, long timeNanos) {
-    return entries.reversed().stream()
-        .filter(entry -> entry.startNanos < timeNanos)
-        .limit(1)
-        .anyMatch(entry -> entry.fault == fault);
   }
 
   List<Entry> getEntries() {

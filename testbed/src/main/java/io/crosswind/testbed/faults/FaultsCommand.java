@@ -27,6 +27,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--kind", split = ",", description = "Kinds of fault.")
   private List<Fault> kinds = List.of(Fault.values());
 
+  @Option(names = "--overlap", description = "Most faults at once.")
+  private int maxOverlapCount = 3;
+
   @Option(names = "--min-hold-ms", description = "Shortest duration of a fault.")
   private int minHoldMillis = 200;
 
@@ -52,10 +55,10 @@ public final class FaultsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(queriesPerSecond > 0, "--rate must be positive, got %s", queriesPerSecond);
     checkArgument(layout != Layout.SINGLE_NODE, "--layout must be regional or central");
-    // A client of the failed node waits for the whole fault, which must not look like a stall.
+    checkArgument(maxOverlapCount >= 1, "--overlap must be at least 1, got %s", maxOverlapCount);
     checkArgument(
-        0 <= minHoldMillis && minHoldMillis < maxHoldMillis && maxHoldMillis <= 60_000,
-        "expected 0 <= --min-hold-ms < --max-hold-ms <= 60000, got %s and %s",
+        0 <= minHoldMillis && minHoldMillis < maxHoldMillis,
+        "expected 0 <= --min-hold-ms < --max-hold-ms, got %s and %s",
         minHoldMillis,
         maxHoldMillis);
     Files.createDirectories(outputDirectory);
@@ -70,7 +73,8 @@ public final class FaultsCommand implements Callable<Integer> {
 
   private FaultSummary runFaults(ClusterSpec cluster, Path runDirectory) throws IOException {
     var schedule =
-        new FaultRun.Schedule(kinds, faultCount, Range.closedOpen(minHoldMillis, maxHoldMillis));
+        new FaultRun.Schedule(
+            kinds, faultCount, maxOverlapCount, Range.closedOpen(minHoldMillis, maxHoldMillis));
     try (var log = new EventLog(runDirectory.resolve("events.jsonl"));
         Fleet fleet = Fleet.start(FaultFleet.createFleetSpec(runDirectory));
         var run = new FaultRun(fleet, cluster, schedule, log)) {

@@ -26,7 +26,7 @@ import java.util.concurrent.TimeoutException;
 final class HttpObserver implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** Longer than any fault, so that the response of a paused node is seen when it resumes. */
+  /** Longer than most faults, so that the response of a paused node is seen when it resumes. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
   private final FaultTimeline timeline;
@@ -42,6 +42,7 @@ final class HttpObserver implements AutoCloseable {
 
   /** Submits the query with its name as the Idempotency-Key. */
   void submitQuery(QueryHistory history, CrosswindNode node) {
+    boolean wasAcknowledged = history.getAcknowledgement() != null;
     String body = JSON.createObjectNode().put("sql", history.query.sql()).toString();
     try {
       HttpResponse<String> response =
@@ -58,8 +59,12 @@ final class HttpObserver implements AutoCloseable {
         return;
       }
       history.recordEvent("refused by " + node.getId(), status + " " + response.body());
-      if ((status == 429 || status == 503)
-          && response.headers().firstValue("Retry-After").isEmpty()) {
+      if (wasAcknowledged && status != 503) {
+        history.reportViolation(
+            Promise.IDEMPOTENT_SUBMISSION, status + " for a known key: " + response.body());
+      }
+      if ((status != 429 && status != 503)
+          || response.headers().firstValue("Retry-After").isEmpty()) {
         history.reportViolation(Promise.RETRY_HINT, status + " " + response.body());
       }
     } catch (IOException e) {
@@ -70,17 +75,13 @@ final class HttpObserver implements AutoCloseable {
   /** Reads the report of an acknowledged query, and returns whether it showed a final state. */
   boolean readReport(QueryHistory history, CrosswindNode node, int waitMillis) {
     QueryHistory.FinalReport earlierReport = history.getFinalReport();
-    long startNanos = System.nanoTime();
+
     try {
       String body = readBody(history, node, "?wait_ms=" + waitMillis);
       if (history.observeReport(node.getId(), JSON.readValue(body, ObjectNode.class))) {
         return true;
       }
-      if (earlierReport != null
-          && timeline
-              .streamDiskLossesSince(earlierReport.timeNanos())
-              .anyMatch(
-                  loss -> loss.target().equals(node.getId()) && loss.startNanos() < startNanos)) {
+      if (earlierReport != null) {
         history.reportViolation(Promise.CATCH_UP, node.getId() + " reports " + body);
       }
     } catch (IOException e) {

@@ -6,7 +6,7 @@ enum Promise {
   EXACT_ROWS,
   /** A primary's snapshot includes every transaction committed before the query was submitted. */
   FRESH_SNAPSHOT,
-  /** A replica whose replay is paused is not read once it lags by more than the limit. */
+  /** A replica is not read once it lags by more than the limit. */
   REPLICA_LAG,
   /** The report lists one snapshot per source, and it sees the state that the answer shows. */
   REPORTED_SNAPSHOT,
@@ -18,11 +18,11 @@ enum Promise {
   SINGLE_OUTCOME,
   /** A succeeded HTTP result survives the loss of one disk, and reads the same every time. */
   DURABLE_RESULT,
-  /** Submissions with one Idempotency-Key get one ID. */
+  /** Submissions with one Idempotency-Key get one ID, and no refusal but 503 once it is known. */
   IDEMPOTENT_SUBMISSION,
-  /** A node that returns with an old or empty disk reports nothing older than its start. */
+  /** No node reports a query as unfinished after any node has reported its final state. */
   CATCH_UP,
-  /** A refusal carries a retry hint. */
+  /** Valid SQL is accepted, or refused with a retry hint. */
   RETRY_HINT,
   /** The estimate never changes after acknowledgement, and an answer reports its actual time. */
   REPORTED_TIMES,

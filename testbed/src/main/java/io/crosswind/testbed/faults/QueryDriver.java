@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Acts as a client that retries on other nodes until its query has a final state and a result. */
-record QueryDriver(List<CrosswindNode> nodes, HttpObserver http, FaultTimeline timeline) {
-  static final Duration STALL_TIMEOUT = Duration.ofSeconds(90);
+record QueryDriver(
+    List<CrosswindNode> nodes, HttpObserver http, FaultTimeline timeline, Duration stallTimeout) {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int HEDGE_DELAY_MILLIS = 2_000;
   private static final int POLL_WAIT_MILLIS = 250;
@@ -23,7 +23,8 @@ record QueryDriver(List<CrosswindNode> nodes, HttpObserver http, FaultTimeline t
 
   void runQuery(QueryHistory history, CrosswindNode firstNode) {
     if (history.protocol == QueryHistory.Protocol.WIRE) {
-      WireObserver.executeQuery(history, firstNode, ThreadLocalRandom.current().nextBoolean());
+      WireObserver.executeQuery(
+          history, firstNode, ThreadLocalRandom.current().nextBoolean(), stallTimeout);
     } else {
       submitQuery(history, firstNode);
     }
@@ -41,7 +42,7 @@ record QueryDriver(List<CrosswindNode> nodes, HttpObserver http, FaultTimeline t
     Thread.ofVirtual().start(() -> auditQuery(history, coordinator, 15_000));
 
     if (!retryUntilTrue(() -> runHedged(() -> pollReport(history)))) {
-      history.reportViolation(Promise.NEVER_STALLED, "no final state after " + STALL_TIMEOUT);
+      history.reportViolation(Promise.NEVER_STALLED, "no final state after " + stallTimeout);
     } else if (hasResult(history)) {
       readResultWithRetries(history, shuffleNodes());
     }
@@ -102,14 +103,14 @@ record QueryDriver(List<CrosswindNode> nodes, HttpObserver http, FaultTimeline t
         shuffleNodes().stream()
             .filter(candidate -> !timeline.isActiveTarget(candidate.getId()))
             .findFirst()
-            .orElseThrow();
+            .orElseGet(() -> shuffleNodes().getFirst());
     return history.getFinalReport() != null || http.readReport(history, node, POLL_WAIT_MILLIS);
   }
 
   private void readResultWithRetries(QueryHistory history, List<CrosswindNode> servingNodes) {
     if (!retryUntilTrue(
         () -> http.readResult(history, servingNodes) || http.mayResultBeLost(history))) {
-      history.reportViolation(Promise.DURABLE_RESULT, "unreadable for " + STALL_TIMEOUT);
+      history.reportViolation(Promise.DURABLE_RESULT, "unreadable for " + stallTimeout);
     }
   }
 
@@ -127,10 +128,10 @@ record QueryDriver(List<CrosswindNode> nodes, HttpObserver http, FaultTimeline t
         .join();
   }
 
-  private static boolean retryUntilTrue(BooleanSupplier attempt) {
+  private boolean retryUntilTrue(BooleanSupplier attempt) {
     long startNanos = System.nanoTime();
     while (!attempt.getAsBoolean()) {
-      if (System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos()) {
+      if (System.nanoTime() - startNanos > stallTimeout.toNanos()) {
         return false;
       }
       sleepUninterruptibly(RETRY_DELAY);

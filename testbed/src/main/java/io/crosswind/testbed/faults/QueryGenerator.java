@@ -131,11 +131,26 @@ record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
 
   /** Has finished, running and waiting stages at once, at two sources. */
   CheckedQuery createSlowJoin(VersionedTable table) {
-    return createWithVersionColumns(
+    return createJoinTotals(
         "slow_join",
-        "count(*), sum(a.amount), sum(o.amount)",
+        table,
         "accounts a JOIN owners o ON o.id = a.owner_id WHERE a.branch = '%s' AND md5(repeat(a.note, 12)) <> ''"
-            .formatted(table.source()),
+            .formatted(table.source()));
+  }
+
+  /** Runs for long enough that its nodes are waited for, and that it meets several faults. */
+  CheckedQuery createLongJoin(VersionedTable table) {
+    return createJoinTotals(
+        "long_join",
+        table,
+        "%s.paced_accounts a JOIN owners o ON o.id = a.owner_id".formatted(table.source()));
+  }
+
+  private CheckedQuery createJoinTotals(String kind, VersionedTable table, String fromClause) {
+    return createWithVersionColumns(
+        kind,
+        "count(*), sum(a.amount), sum(o.amount)",
+        fromClause,
         List.of(table, owners),
         versions -> {
           List<JoinedRow> rows = streamJoinedRows(Stream.of(table), versions).toList();

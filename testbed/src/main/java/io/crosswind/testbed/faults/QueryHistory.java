@@ -39,12 +39,16 @@ final class QueryHistory {
   /** The versions that were committed before the first submission. */
   final Map<VersionedTable, Long> minimumVersions;
 
+  /** The node to which the client sent its first submission. */
+  volatile String firstNodeId = "";
+
   private final EventLog log;
   private final Set<Promise> violatedPromises = EnumSet.noneOf(Promise.class);
   private @Nullable Acknowledgement acknowledgement;
   private @Nullable FinalReport finalReport;
   private @Nullable Long takeoverNanos;
   private @Nullable Long resultHash;
+  private @Nullable Long answerNanos;
   private Map<VersionedTable, Long> answerVersions = Map.of();
 
   QueryHistory(
@@ -141,6 +145,7 @@ final class QueryHistory {
       reportViolation(Promise.DURABLE_RESULT, "the result reads differently from " + nodeId);
     }
     resultHash = hash;
+    answerNanos = System.nanoTime();
     if (rows.isEmpty()) {
       reportViolation(Promise.EXACT_ROWS, "no rows from " + nodeId);
       return;
@@ -173,6 +178,11 @@ final class QueryHistory {
   /** Returns when a report first showed another coordinator or a final state. */
   synchronized @Nullable Long getTakeoverNanos() {
     return takeoverNanos;
+  }
+
+  /** Returns when a client had the whole answer. */
+  synchronized @Nullable Long getAnswerNanos() {
+    return answerNanos;
   }
 
   /** Returns the versions that the answer shows, or an empty map if no client got an answer. */

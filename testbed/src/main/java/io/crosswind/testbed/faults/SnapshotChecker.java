@@ -13,7 +13,7 @@ import java.util.Map;
  * Compares the versions that an answer shows with the query's reported snapshots. It runs after the
  * writers have stopped, when the transaction ID of every version is settled.
  */
-record SnapshotChecker(Map<VersionedTable, TableWriter> writers, FaultTimeline timeline) {
+record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
   /** The configured limit, plus the documented polling interval of 1 s, plus 2 s to propagate. */
   private static final Duration MAX_OBSERVED_LAG = FaultFleet.MAX_REPLICA_LAG.plusSeconds(3);
 
@@ -77,11 +77,7 @@ record SnapshotChecker(Map<VersionedTable, TableWriter> writers, FaultTimeline t
           Promise.REPORTED_SNAPSHOT,
           "the rows include transaction %s and not %s, unlike %s".formatted(lastId, nextId, entry));
     }
-    // The limit is documented not to hold while the primary is unreachable, as in other faults.
     if (isReplica
-        && timeline.isLatestFault(
-            Fault.PAUSE_REPLAY, history.submitNanos - MAX_OBSERVED_LAG.toNanos())
-        && timeline.isLatestFault(Fault.PAUSE_REPLAY, history.submitNanos)
         && writer.wasCommittedBefore(
             version + 1, history.submitNanos - MAX_OBSERVED_LAG.toNanos())) {
       history.reportViolation(

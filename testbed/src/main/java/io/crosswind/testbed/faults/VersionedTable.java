@@ -10,6 +10,10 @@ import java.util.stream.Stream;
  */
 record VersionedTable(String source, String name, int rowCount) {
   static final int OWNER_COUNT = 10_000;
+
+  /** How long a scan of the view {@code paced_NAME} takes. It sleeps, and so needs no CPU. */
+  static final int PACED_SCAN_SECONDS = 10;
+
   private static final int GROUP_COUNT = 2_000;
 
   record Row(int id, long version) {
@@ -42,9 +46,13 @@ record VersionedTable(String source, String name, int rowCount) {
       SELECT '%2$s', id, %4$s, 0, repeat(md5(id::text), 12) FROM generate_series(0, %3$d) AS id;
     CREATE INDEX ON %1$s (owner_id);
     CREATE INDEX ON %1$s (version);
-    ANALYZE %1$s
+    ANALYZE %1$s;
+        CREATE FUNCTION pause_row(id int, step int) RETURNS boolean STABLE LANGUAGE plpgsql
+          AS 'BEGIN IF id %% step = 0 THEN PERFORM pg_sleep(0.1); END IF; RETURN true; END';
+        CREATE VIEW paced_%1$s AS SELECT * FROM %1$s WHERE pause_row(id, %5$d)
     """
-        .formatted(name, source, rowCount - 1, buildValuesSql(0));
+        .formatted(
+            name, source, rowCount - 1, buildValuesSql(0), rowCount / (10 * PACED_SCAN_SECONDS));
   }
 
   String buildUpdateSql(long version) {

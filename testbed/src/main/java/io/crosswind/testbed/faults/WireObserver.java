@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -23,12 +24,13 @@ final class WireObserver {
   private WireObserver() {}
 
   /** Uses a new connection, with either the simple or the extended protocol. */
-  static void executeQuery(QueryHistory history, CrosswindNode node, boolean usesSimpleProtocol) {
+  static void executeQuery(
+      QueryHistory history, CrosswindNode node, boolean usesSimpleProtocol, Duration stallTimeout) {
     String url =
         "%s&socketTimeout=%d&preferQueryMode=%s"
             .formatted(
                 node.getJdbcUrl(),
-                QueryDriver.STALL_TIMEOUT.toSeconds(),
+                stallTimeout.toSeconds(),
                 usesSimpleProtocol ? "simple" : "extended");
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {

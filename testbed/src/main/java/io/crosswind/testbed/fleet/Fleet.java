@@ -163,16 +163,16 @@ public final class Fleet implements AutoCloseable {
    * Puts the data directory of each node of {@code layout} on a disk of its own, before the cluster
    * starts. Returns the disks by node ID, or none if this user may not mount file systems.
    */
-  public Map<String, MemoryDisk> mountNodeDisks(Layout layout) {
-    var disks = new HashMap<String, MemoryDisk>();
+  public Map<String, NodeDisk> mountNodeDisks(Layout layout) {
+    var disks = new HashMap<String, NodeDisk>();
     for (Site site : layout.listNodeSites(getSpec().topology())) {
       Path mountPoint = getDirectory().resolve(site.name());
       try {
-        context.scope().mountMemoryDisk(mountPoint, MemoryDisk.CAPACITY_BYTE_COUNT);
+        context.scope().mountLoopDisk(mountPoint, NodeDisk.CAPACITY_BYTE_COUNT);
       } catch (TestbedException _) {
         break;
       }
-      disks.put(site.name(), new MemoryDisk(mountPoint));
+      disks.put(site.name(), new NodeDisk(mountPoint));
     }
     return disks;
   }

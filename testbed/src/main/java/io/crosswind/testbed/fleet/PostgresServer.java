@@ -2,6 +2,7 @@ package io.crosswind.testbed.fleet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.crosswind.testbed.process.Commands;
 import io.crosswind.testbed.process.ManagedProcess;
 import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.wan.Site;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One PostgreSQL server of a fleet: a source's primary, a replica, or the reference. */
@@ -174,6 +176,13 @@ public final class PostgresServer {
     if (diskLimit != null) {
       diskLimit.applyTo(postmaster.process().toHandle());
     }
+  }
+
+  /** Stops or continues the postmaster and all its backends, whose connections stay open. */
+  public synchronized void setPaused(boolean isPaused) {
+    ProcessHandle root = getPostmaster().process().toHandle();
+    Commands.signalProcesses(isPaused ? "STOP" : "CONT", Stream.of(root));
+    Commands.signalProcesses(isPaused ? "STOP" : "CONT", root.descendants());
   }
 
   /** Performs a fast shutdown. */

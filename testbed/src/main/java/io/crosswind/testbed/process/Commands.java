@@ -6,6 +6,8 @@ import com.sun.security.auth.module.UnixSystem;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs short commands to completion. */
 public final class Commands {
@@ -38,6 +40,13 @@ public final class Commands {
     } catch (IOException e) {
       throw new TestbedException("cannot run " + command.getFirst(), e);
     }
+  }
+
+  /** Sends a signal to those of {@code processes} that still run, in order. */
+  public static void signalProcesses(String signalName, Stream<ProcessHandle> processes) {
+    String processIds =
+        processes.map(process -> Long.toString(process.pid())).collect(Collectors.joining(" "));
+    runCommand("bash", "-c", "kill -%s %s || true".formatted(signalName, processIds));
   }
 
   /** Sends a signal such as {@code STOP} to a process. */

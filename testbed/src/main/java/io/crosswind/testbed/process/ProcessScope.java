@@ -99,12 +99,14 @@ public final class ProcessScope implements AutoCloseable {
     reaperInput.println("cgroup " + cgroup);
   }
 
-  /** Mounts a memory file system that is removed when this scope ends. Needs root. */
-  public void mountMemoryDisk(Path mountPoint, long byteCount) {
+  /** Mounts ext4 on a sparse file, which is removed when this scope ends. Needs root. */
+  public void mountLoopDisk(Path mountPoint, long byteCount) {
+    String image = mountPoint + ".img";
     Commands.runCommand("mkdir", "-p", mountPoint.toString());
+    Commands.runCommand("truncate", "--size=" + byteCount, image);
+    Commands.runCommand("mkfs.ext4", "-q", "-m", "0", "-E", "lazy_journal_init=1", image);
+    Commands.runCommand("mount", "-o", "loop,noinit_itable", image, mountPoint.toString());
     reaperInput.println("mount " + mountPoint);
-    Commands.runCommand(
-        "mount", "-t", "tmpfs", "-o", "mode=755,size=" + byteCount, "tmpfs", mountPoint.toString());
   }
 
   @Override

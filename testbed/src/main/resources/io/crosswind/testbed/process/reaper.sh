@@ -15,6 +15,9 @@ while read -r action argument; do
   esac
 done
 
+# A process that writes to a frozen file system cannot be killed.
+for mount in "${mounts[@]}"; do fsfreeze --unfreeze "$mount"; done
+
 is_running() { [[ -e /proc/$1/cwd ]]; }
 
 kill_tree() {

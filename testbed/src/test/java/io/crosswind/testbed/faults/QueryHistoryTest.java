@@ -107,7 +107,7 @@ class QueryHistoryTest {
 
   @Test
   void rejectsStaleRowsAndASnapshotThatSawAnotherState() throws SQLException {
-    var checker = new SnapshotChecker(Map.of(ACCOUNTS, WRITER), new FaultTimeline());
+    var checker = new SnapshotChecker(Map.of(ACCOUNTS, WRITER));
     String snapshot = readRows("SELECT pg_current_snapshot()").getFirst();
     List<String> rows = readRows(EXPORT.sql());
     checker.checkSnapshots(createAnsweredHistory(rows, snapshot));
