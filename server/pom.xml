@@ -4,11 +4,16 @@
   <parent>
     <groupId>io.crosswind</groupId>
     <artifactId>crosswind-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>crosswind-server</artifactId>
 
   <dependencies>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+      <version>4.36.2</version>
+    </dependency>
     <dependency>
       <groupId>io.crosswind</groupId>
       <artifactId>crosswind-planner</artifactId>

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that Raft replicates: the queries within the retention time, gateways and views. */
 final class ClusterState implements ReplicatedState {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private record Entry(int formatVersion, Command command) {}
 
@@ -35,7 +35,7 @@ final class ClusterState implements ReplicatedState {
   }
 
   static byte[] encodeCommand(Command command) {
-    return RecordCodec.encodeValue(Entry.class, new Entry(FORMAT_VERSION, command));
+    return RecordCodec.encodeStored(Entry.class, new Entry(FORMAT_VERSION, command));
   }
 
   GatewayTable getGateways() {
@@ -94,7 +94,7 @@ final class ClusterState implements ReplicatedState {
 
   @Override
   public byte[] applyCommand(byte[] command) {
-    Entry entry = RecordCodec.decodeValue(Entry.class, command);
+    Entry entry = RecordCodec.decodeStored(Entry.class, command);
     checkVersion(entry.formatVersion());
     return RecordCodec.encodeValue(Command.Result.class, executeCommand(entry.command()));
   }
@@ -123,7 +123,7 @@ final class ClusterState implements ReplicatedState {
     return new SnapshotWriter() {
       @Override
       public void writeSnapshot(DataOutputStream output) throws IOException {
-        writeRecord(output, RecordCodec.encodeValue(SnapshotHeader.class, header));
+        writeRecord(output, RecordCodec.encodeStored(SnapshotHeader.class, header));
         for (byte[] query : capture) {
           writeRecord(output, query);
         }
@@ -262,9 +262,9 @@ final class ClusterState implements ReplicatedState {
   }
 
   private static void checkVersion(int formatVersion) {
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion > FORMAT_VERSION) {
       throw new IllegalStateException(
-          "the query log has format version %d, but this build reads version %d"
+          "the query log has format version %d, but this build reads versions up to %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
   }
@@ -275,6 +275,6 @@ final class ClusterState implements ReplicatedState {
   }
 
   private static <T> T readRecord(DataInputStream input, Class<T> type) throws IOException {
-    return RecordCodec.decodeValue(type, input.readNBytes(input.readInt()));
+    return RecordCodec.decodeStored(type, input.readNBytes(input.readInt()));
   }
 }

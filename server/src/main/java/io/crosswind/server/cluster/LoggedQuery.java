@@ -36,7 +36,7 @@ record LoggedQuery(
   }
 
   static byte[] compressStages(List<StageReport> stages) {
-    return Zstd.compress(RecordCodec.encodeValue(Stages.class, new Stages(stages)), 1);
+    return Zstd.compress(RecordCodec.encodeStored(Stages.class, new Stages(stages)), 1);
   }
 
   QueryReport getReport() {
@@ -50,7 +50,7 @@ record LoggedQuery(
   SavedQuery expandQuery() {
     byte[] bytes =
         Zstd.decompress(compressedStages, (int) Zstd.getFrameContentSize(compressedStages));
-    List<StageReport> stages = RecordCodec.decodeValue(Stages.class, bytes).stages();
+    List<StageReport> stages = RecordCodec.decodeStored(Stages.class, bytes).stages();
     return summary.withReport(
         Reports.replaceContent(getReport(), getReport().sql(), stages), summary.resultNodes());
   }

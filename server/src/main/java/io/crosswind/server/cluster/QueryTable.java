@@ -213,7 +213,7 @@ final class QueryTable {
   private LoggedQuery readQuery(Row row) {
     return row instanceof Unfinished(LoggedQuery query)
         ? query
-        : RecordCodec.decodeValue(LoggedQuery.class, readBytes(row));
+        : RecordCodec.decodeStored(LoggedQuery.class, readBytes(row));
   }
 
   private byte[] readBytes(Row row) {
@@ -224,6 +224,6 @@ final class QueryTable {
   }
 
   private static byte[] encodeQuery(LoggedQuery query) {
-    return RecordCodec.encodeValue(LoggedQuery.class, query);
+    return RecordCodec.encodeStored(LoggedQuery.class, query);
   }
 }

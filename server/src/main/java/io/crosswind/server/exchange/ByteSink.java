@@ -1,39 +1,35 @@
 package io.crosswind.server.exchange;
 
-import java.nio.ByteBuffer;
+import java.io.OutputStream;
 import java.util.Arrays;
 
-/** A growing byte array. Unlike {@code ByteArrayOutputStream}, it takes no lock for each byte. */
-final class ByteSink {
-  private static final int MAX_VARINT_BYTE_COUNT = 10;
+/** A growing byte array. Unlike {@code ByteArrayOutputStream}, it copies one write only once. */
+final class ByteSink extends OutputStream {
+  /** Room for the fields that follow one large array. */
+  private static final int SPARE_BYTE_COUNT = 256;
 
-  private ByteBuffer buffer = ByteBuffer.allocate(256);
+  private byte[] bytes = {};
+  private int byteCount;
 
-  void writeVarint(long value) {
-    reserveBytes(MAX_VARINT_BYTE_COUNT);
-    long remainder = value;
-    for (; (remainder & ~0x7FL) != 0; remainder >>>= 7) {
-      buffer.put((byte) (remainder | 0x80));
+  @Override
+  public void write(int value) {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] source, int offset, int length) {
+    if (length > bytes.length - byteCount) {
+      bytes =
+          Arrays.copyOf(
+              bytes,
+              byteCount == 0 ? length : Math.addExact(2 * byteCount, length + SPARE_BYTE_COUNT));
     }
-    buffer.put((byte) remainder);
+    System.arraycopy(source, offset, bytes, byteCount, length);
+    byteCount += length;
   }
 
-  /** Returns the buffer, which has room for {@code byteCount} more bytes. */
-  ByteBuffer reserveBytes(int byteCount) {
-    if (buffer.remaining() < byteCount) {
-      // The sum leaves room for the fields that follow one large array.
-      buffer =
-          ByteBuffer.allocate(Math.addExact(2 * buffer.position(), byteCount + 64))
-              .put(buffer.flip());
-    }
-    return buffer;
-  }
-
-  void writeBytes(byte[] bytes) {
-    reserveBytes(bytes.length).put(bytes);
-  }
-
+  /** Ends the use of this sink. */
   byte[] toByteArray() {
-    return Arrays.copyOf(buffer.array(), buffer.position());
+    return byteCount == bytes.length ? bytes : Arrays.copyOf(bytes, byteCount);
   }
 }

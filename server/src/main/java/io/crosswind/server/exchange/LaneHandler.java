@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
 /** Exchanges greetings on a new connection, then passes its frames to the link. */
 final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(LaneHandler.class);
-  private static final int PROTOCOL_VERSION = 2;
+
+  /** Changes only with a release that cannot keep to the rules of {@link RecordCodec}. */
+  private static final int PROTOCOL_VERSION = 3;
+
   private static final int MAX_FRAME_BYTE_COUNT = 128 << 10;
   private static final int MAX_CONSOLIDATED_FLUSH_COUNT = 64;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
@@ -70,7 +73,13 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws IOException {
-    Frame frame = RecordCodec.decodeValue(Frame.class, ByteBufUtil.getBytes(buffer));
+    Frame frame;
+    try {
+      frame = RecordCodec.decodeValue(Frame.class, ByteBufUtil.getBytes(buffer));
+    } catch (IllegalArgumentException failure) {
+      throw new IllegalArgumentException(
+          "the peer does not speak protocol version " + PROTOCOL_VERSION, failure);
+    }
     if (link != null) {
       link.receiveFrame(frame);
     } else if (frame instanceof Frame.Hello hello) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * are blocks that start with their length and checksum.
  */
 final class ResultFile {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   private static final int BLOCK_HEADER_BYTE_COUNT = 2 * Integer.BYTES;
 
   record Page(List<byte[]> encodedBatches) {}
@@ -30,7 +30,7 @@ final class ResultFile {
   /** Appends a block and returns its offset. */
   static long appendBlock(FileChannel file, Record content) throws IOException {
     long offset = file.size();
-    byte[] bytes = RecordCodec.encodeValue(content.getClass(), content);
+    byte[] bytes = RecordCodec.encodeStored(content.getClass(), content);
     ByteBuffer block = ByteBuffer.allocate(BLOCK_HEADER_BYTE_COUNT + bytes.length);
     writeBytes(
         file, offset, block.putInt(bytes.length).putInt(computeChecksum(bytes)).put(bytes).array());
@@ -48,9 +48,10 @@ final class ResultFile {
       long indexOffset =
           ByteBuffer.wrap(readBytes(file, file.size() - Long.BYTES, Long.BYTES)).getLong();
       Index index = readBlock(file, indexOffset, Index.class);
-      if (index.formatVersion() != FORMAT_VERSION) {
+      if (index.formatVersion() > FORMAT_VERSION) {
         throw new IOException(
-            "expected format version %d, got %d".formatted(FORMAT_VERSION, index.formatVersion()));
+            "expected a format version up to %d, got %d"
+                .formatted(FORMAT_VERSION, index.formatVersion()));
       }
       List<Long> offsets = index.pageOffsets();
       return new Excerpt(
@@ -86,7 +87,7 @@ final class ResultFile {
     if (bytes.length == 0 || header.getInt() != computeChecksum(bytes)) {
       throw new IOException("the block at offset %d is corrupt".formatted(offset));
     }
-    return RecordCodec.decodeValue(type, bytes);
+    return RecordCodec.decodeStored(type, bytes);
   }
 
   private static int computeChecksum(byte[] bytes) {

@@ -1,7 +1,10 @@
 package io.crosswind.server.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Descriptors;
+import com.google.protobuf.DynamicMessage;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.TableName;
@@ -43,11 +46,13 @@ class RecordCodecTest {
       List<@Nullable String> texts,
       Map<TableName, Set<Short>> table,
       Optional<Site> site,
-      QueryState state) {}
+      QueryState state,
+      List<List<Integer>> nested,
+      @Nullable List<String> optionalTexts) {}
 
   record OldVersion(String name) {}
 
-  record NewVersion(String name, int count, @Nullable String comment) {}
+  record NewVersion(String name, int count, @Nullable String comment, List<OldVersion> children) {}
 
   @Property(tries = 300, seed = "1")
   void decodesWhatItEncoded(
@@ -55,7 +60,8 @@ class RecordCodecTest {
       @ForAll double fraction,
       @ForAll String text,
       @ForAll Set<Short> values,
-      @ForAll QueryState state) {
+      @ForAll QueryState state)
+      throws Exception {
     Sample sample =
         new Sample(
             number,
@@ -64,17 +70,47 @@ class RecordCodecTest {
             Arrays.asList(text, null, ""),
             Map.of(new TableName("public", text), values),
             number > 0 ? Optional.of(new Site.Node(text, 1)) : Optional.empty(),
-            state);
+            state,
+            List.of(List.of(), List.of(0, (int) number)),
+            number % 3 == 0 ? null : List.of());
 
     assertThat(RecordCodec.decodeValue(Sample.class, RecordCodec.encodeValue(Sample.class, sample)))
         .isEqualTo(sample);
+
+    // The library's own parser reads the same bytes by the derived schema.
+    byte[] bytes = RecordCodec.encodeValue(Sample.class, sample);
+    var file =
+        Descriptors.FileDescriptor.buildFrom(
+            ProtoFile.describeTypes(List.of(Sample.class)), new Descriptors.FileDescriptor[0]);
+    DynamicMessage parsed =
+        DynamicMessage.parseFrom(
+            file.findMessageTypeByName(SchemaFactory.formatName(Sample.class)), bytes);
+    assertThat(parsed.getUnknownFields().asMap()).isEmpty();
+    assertThat(parsed.getField(parsed.getDescriptorForType().findFieldByName("number")))
+        .isEqualTo(number);
+    assertThat(parsed.toByteArray()).isEqualTo(bytes);
   }
 
   @Test
-  void readsAppendedComponentsOfOldDataAsDefaults() {
-    byte[] bytes = RecordCodec.encodeValue(OldVersion.class, new OldVersion("a"));
+  void oldAndNewVersionsReadEachOther() {
+    assertThat(
+            RecordCodec.decodeValue(
+                NewVersion.class, RecordCodec.encodeValue(OldVersion.class, new OldVersion("a"))))
+        .isEqualTo(new NewVersion("a", 0, null, List.of()));
+    var newer = new NewVersion("a", 1, "b", List.of(new OldVersion("c")));
+    assertThat(
+            RecordCodec.decodeValue(
+                OldVersion.class, RecordCodec.encodeValue(NewVersion.class, newer)))
+        .isEqualTo(new OldVersion("a"));
+  }
 
-    assertThat(RecordCodec.decodeValue(NewVersion.class, bytes))
-        .isEqualTo(new NewVersion("a", 0, null));
+  @Test
+  void rejectsATruncatedMessage() {
+    byte[] bytes =
+        RecordCodec.encodeValue(
+            NewVersion.class, new NewVersion("a", 1, "b", List.of(new OldVersion("c"))));
+    assertThatThrownBy(
+            () -> RecordCodec.decodeValue(NewVersion.class, Arrays.copyOf(bytes, bytes.length - 1)))
+        .hasMessageContaining("cannot decode");
   }
 }

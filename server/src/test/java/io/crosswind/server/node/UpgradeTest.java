@@ -14,10 +14,11 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts a node on a data directory that release 0.1.0 (commit f5ad780) wrote as {@link
+ * Starts a node on a data directory that the first or the final build of 0.1.0 wrote as {@link
  * TestCluster}'s only node. Six queries are in its Raft snapshot and six in the log after it: a
  * result of two pages, an empty one, NULLs, plan switches, a failure and a cancellation. The
  * directory was copied while one more query was running. {@code responses.json} has that release's
@@ -27,13 +28,15 @@ import org.junit.jupiter.api.Test;
  * timeout from the submission, so the running query would otherwise time out.
  */
 class UpgradeTest {
-  @Test
-  void servesReportsAndResultsOfFirstReleaseAndFinishesItsRunningQuery() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"/data_directory_0.1.0.zip", "/data_directory_0.1.0_final.zip"})
+  void servesReportsAndResultsOfEarlierReleaseAndFinishesItsRunningQuery(String archiveName)
+      throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
       cluster.stopNode(0);
       MoreFiles.deleteRecursively(
           cluster.getDataDirectory(0), RecursiveDeleteOption.ALLOW_INSECURE);
-      extractArchive("/data_directory_0.1.0.zip", cluster.getDirectory());
+      extractArchive(archiveName, cluster.getDirectory());
       JsonNode expectedResponses =
           new ObjectMapper().readTree(cluster.getDirectory().resolve("responses.json").toFile());
       assertThat(expectedResponses.findValues("state")).hasSizeGreaterThan(12);

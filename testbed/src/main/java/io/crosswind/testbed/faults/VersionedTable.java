@@ -47,9 +47,9 @@ record VersionedTable(String source, String name, int rowCount) {
     CREATE INDEX ON %1$s (owner_id);
     CREATE INDEX ON %1$s (version);
     ANALYZE %1$s;
-        CREATE FUNCTION pause_row(id int, step int) RETURNS boolean STABLE LANGUAGE plpgsql
+        CREATE OR REPLACE FUNCTION pause_row(id int, step int) RETURNS boolean STABLE LANGUAGE plpgsql
           AS 'BEGIN IF id %% step = 0 THEN PERFORM pg_sleep(0.1); END IF; RETURN true; END';
-        CREATE VIEW paced_%1$s AS SELECT * FROM %1$s WHERE pause_row(id, %5$d)
+        CREATE OR REPLACE VIEW paced_%1$s AS SELECT * FROM %1$s WHERE pause_row(id, %5$d)
     """
         .formatted(
             name, source, rowCount - 1, buildValuesSql(0), rowCount / (10 * PACED_SCAN_SECONDS));
