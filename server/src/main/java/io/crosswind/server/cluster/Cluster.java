@@ -177,8 +177,7 @@ public final class Cluster implements AutoCloseable {
         usersOverBudget,
         regionProber.getRttMillis(),
         serverChecker.getFindings());
-    // Records when a leader was last seen, which the answer depends on during an election.
-    queryLog.hasQuorum();
+    queryLog.checkConnection();
   }
 
   private void startLeaderTask(String name, LeaderTask task) {

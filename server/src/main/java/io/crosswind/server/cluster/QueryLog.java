@@ -24,6 +24,12 @@ public interface QueryLog {
   CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes);
 
   /**
+   * Returns whether the log has failed this attempt or given it to another node. It answers at once
+   * unless this node has been paused or cut off since {@code startNanos}, and false if unsure.
+   */
+  boolean isSuperseded(QueryReport report, long startNanos);
+
+  /**
    * Tells the nodes that would fail a streamed query after this node's crash that it has succeeded.
    * Unlike {@link #finishQuery}, which must follow, this takes no round trip.
    */

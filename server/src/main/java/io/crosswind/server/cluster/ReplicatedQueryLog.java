@@ -41,6 +41,10 @@ final class ReplicatedQueryLog implements QueryLog {
   /** Long enough for a leader's failure to be detected and another to be elected. */
   private static final Duration ELECTION_GRACE = Duration.ofSeconds(5);
 
+  /** A shorter pause cannot get this node counted as failed. */
+  private static final Duration MIN_PAUSE = Duration.ofSeconds(2);
+
+  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_OVERDUE_COMMAND_COUNT = 8;
   private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
   private static final int MAX_CACHED_CHARACTER_COUNT = 8 << 20;
@@ -70,6 +74,8 @@ final class ReplicatedQueryLog implements QueryLog {
   private volatile Set<String> activeVoters = Set.of();
   private volatile long leaderSeenNanos;
   private final AtomicInteger overdueCommandCount = new AtomicInteger();
+  private volatile long tickNanos = System.nanoTime();
+  private volatile long outageNanos = tickNanos;
   private volatile boolean isClosed;
 
   ReplicatedQueryLog(Exchange exchange, GossipMembership membership, ClusterState localState) {
@@ -104,6 +110,38 @@ final class ReplicatedQueryLog implements QueryLog {
   public CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes) {
     return CompletableFuture.supplyAsync(
         () -> commitFinish(finalReport, resultNodes), Thread::startVirtualThread);
+  }
+
+  @Override
+  public boolean isSuperseded(QueryReport report, long startNanos) {
+    if (!hasQuorum()
+        || outageNanos - startNanos > 0
+        || System.nanoTime() - tickNanos > MIN_PAUSE.toNanos()) {
+      long deadlineNanos = System.nanoTime() + RECONNECTION_TIMEOUT.toNanos();
+      try {
+        return callLeader(
+                new LogService.Find(report.id()),
+                LogService.Queries.class,
+                RECONNECTION_TIMEOUT,
+                () -> System.nanoTime() - deadlineNanos < 0)
+            .queries()
+            .stream()
+            .map(SavedQuery::report)
+            .anyMatch(logged -> logged.attempt() > report.attempt() || logged.state().isFinal());
+      } catch (QueryException _) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  /** Called several times a second, by one thread. Also keeps {@link #hasQuorum} current. */
+  void checkConnection() {
+    long nowNanos = System.nanoTime();
+    if (!hasQuorum() || nowNanos - tickNanos > MIN_PAUSE.toNanos()) {
+      outageNanos = nowNanos;
+    }
+    tickNanos = nowNanos;
   }
 
   @Override

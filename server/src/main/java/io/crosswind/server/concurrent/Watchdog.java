@@ -8,12 +8,12 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * Runs a probe once a second and reports how long it has been blocked. That time is counted in
+ * Runs a probe twice a second and reports how long it has been blocked. That time is counted in
  * ticks of this process, so a pause of the whole process is no stall. Both threads are platform
  * threads, which run even while every carrier thread is blocked.
  */
 public final class Watchdog implements AutoCloseable {
-  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
   private static final Duration TICK = Duration.ofMillis(250);
 
   private final PeriodicTask task;

@@ -1,6 +1,5 @@
 package io.crosswind.testbed.faults;
 
-import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
@@ -19,8 +18,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Runs a join of three long scans, one in each region, from every node over both protocols, and
- * hits each node in turn halfway through. The sources count how often each scan was started.
+ * Runs a join of three long scans, one in each region, and hits each node in turn halfway through.
+ * One query has its coordinator there and one elsewhere; more would queue for slots. The sources
+ * count how often each scan was started.
  */
 final class LongQueryScenario {
   private static final int ROWS_PER_SECOND = 10;
@@ -62,20 +62,24 @@ final class LongQueryScenario {
         var driver =
             new QueryDriver(
                 fleet.getNodes(), http, timeline, Duration.ofSeconds(5L * querySeconds));
-        for (CrosswindNode node : fleet.getNodes()) {
-          for (QueryHistory.Protocol protocol : QueryHistory.Protocol.values()) {
-            var history =
-                new QueryHistory(
-                    UUID.randomUUID().toString(), protocol, createQuery(), Map.of(), log);
-            outcomes.put(
-                protocol + " at " + node.getId(),
-                CompletableFuture.supplyAsync(
-                    () -> {
-                      driver.runQuery(history, node);
-                      return describeOutcome(history);
-                    },
-                    Thread::startVirtualThread));
-          }
+        CrosswindNode otherNode =
+            fleet.getNodes().get((fleet.getNodes().indexOf(target) + 1) % fleet.getNodes().size());
+        // A SQL client of a killed node loses its connection, whatever the cluster does.
+        QueryHistory.Protocol targetProtocol =
+            fault == Fault.KILL_NODE ? QueryHistory.Protocol.HTTP : QueryHistory.Protocol.WIRE;
+        for (QueryHistory.Protocol protocol : QueryHistory.Protocol.values()) {
+          CrosswindNode node = protocol == targetProtocol ? target : otherNode;
+          var history =
+              new QueryHistory(
+                  UUID.randomUUID().toString(), protocol, createQuery(), Map.of(), log);
+          outcomes.put(
+              protocol + " at " + node.getId(),
+              CompletableFuture.supplyAsync(
+                  () -> {
+                    driver.runQuery(history, node);
+                    return describeOutcome(history);
+                  },
+                  Thread::startVirtualThread));
         }
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(querySeconds / 2));
         timeline.beginFault(fault, target.getId(), TargetRole.ANY);
@@ -91,11 +95,9 @@ final class LongQueryScenario {
       }
       Parallel.runForEach(fleet.getNodes(), CrosswindNode::waitUntilHealthy);
       Uninterruptibles.sleepUninterruptibly(STATISTICS_DELAY);
-      System.out.printf(
-          "  scans for %d queries: %s%n",
-          outcomes.size(),
-          Maps.transformEntries(
-              countScans(), (server, count) -> count - earlierCounts.getOrDefault(server, 0L)));
+      Map<String, Long> scanCounts = countScans();
+      scanCounts.replaceAll((server, count) -> count - earlierCounts.getOrDefault(server, 0L));
+      System.out.printf("  scans for %d queries: %s%n", outcomes.size(), scanCounts);
     }
   }
 

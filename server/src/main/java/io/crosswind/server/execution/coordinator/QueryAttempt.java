@@ -178,7 +178,12 @@ final class QueryAttempt {
     }
   }
 
+  /** A client must not get a complete answer whose ID another node has failed. */
   void succeed(List<String> resultNodes) {
+    if (context.storedAttempt() == 0
+        && services.queryLog().isSuperseded(savedReport, query.request().receivedNanos())) {
+      discard(SupersessionMonitor.SUPERSEDED);
+    }
     publishOutcome(QueryState.SUCCEEDED, null, resultNodes);
   }
 

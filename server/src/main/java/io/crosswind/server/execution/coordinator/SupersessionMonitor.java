@@ -21,7 +21,7 @@ final class SupersessionMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SupersessionMonitor.class);
   private static final Duration INTERVAL = Duration.ofMillis(500);
   private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final QueryError SUPERSEDED =
+  static final QueryError SUPERSEDED =
       QueryError.of(
           SqlState.CONNECTION_FAILURE,
           "this node was unreachable, and another one has taken over the query");

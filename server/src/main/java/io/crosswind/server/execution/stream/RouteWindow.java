@@ -28,6 +28,7 @@ final class RouteWindow {
   private long targetDelayNanos;
   private long progressNanos;
   private long newestDeliveredSendNanos;
+  private double bytesPerSecond;
   private @Nullable Long slowSampleNanos;
 
   RouteWindow(@Nullable String relay, long nowNanos) {
@@ -64,11 +65,10 @@ final class RouteWindow {
     progressNanos = nowNanos;
     newestDeliveredSendNanos = Math.max(newestDeliveredSendNanos, sentNanos);
     long elapsedNanos = Math.max(1, nowNanos - sentNanos);
-    long sampleByteCount =
-        (long)
-            ((double) (deliveredByteCount - deliveredBeforeByteCount)
-                * targetDelayNanos
-                / elapsedNanos);
+    double sampleRate =
+        (double) (deliveredByteCount - deliveredBeforeByteCount) * 1e9 / (double) elapsedNanos;
+    bytesPerSecond = bytesPerSecond == 0 ? sampleRate : (bytesPerSecond + sampleRate) / 2;
+    long sampleByteCount = (long) (sampleRate * (double) targetDelayNanos / 1e9);
     boolean isLate = elapsedNanos > targetDelayNanos;
     limitByteCount =
         Math.clamp(
@@ -85,6 +85,14 @@ final class RouteWindow {
   /** Returns whether the route has recently been late even with the smallest window. */
   boolean isSlow(long nowNanos) {
     return slowSampleNanos != null && nowNanos - slowSampleNanos < SLOW_SAMPLE_EXPIRY_NANOS;
+  }
+
+  /** Returns whether this route is delivering at least half of what {@code other} has delivered. */
+  boolean keepsUpWith(RouteWindow other, long nowNanos) {
+    double minRate = other.bytesPerSecond / 2;
+    return bytesPerSecond > minRate
+        && (inFlightByteCount == 0
+            || (double) getStallNanos(nowNanos) / 1e9 * minRate < StreamChunk.MAX_BYTE_COUNT);
   }
 
   /** Returns whether a chunk that was sent after {@code sentNanos} has been acknowledged. */

@@ -283,11 +283,21 @@ final class SendWindow {
             copy.route.equals(route) && copy.transmission.getState() == Transmission.State.SENDING);
   }
 
+  /** The link model lags behind a change, so a relay that has just proven no faster is not used. */
   private RouteWindow chooseRoute(PendingChunk pending) {
+    long nowNanos = nanoClock.getAsLong();
+    Link link = pending.flow.link;
     String relay =
-        pending.flow.link.findRelay(
-            pending.isShortStream ? pending.byteCount : LONG_STREAM_ROUTING_BYTES);
-    return routesByRelay.computeIfAbsent(relay, _ -> new RouteWindow(relay, nanoClock.getAsLong()));
+        link.findRelay(pending.isShortStream ? pending.byteCount : LONG_STREAM_ROUTING_BYTES);
+    RouteWindow route = routesByRelay.computeIfAbsent(relay, _ -> new RouteWindow(relay, nowNanos));
+    RouteWindow direct = routesByRelay.get(null);
+    return direct != null
+            && !pending.isShortStream
+            && route.isSlow(nowNanos)
+            && !link.isSilent(null)
+            && direct.keepsUpWith(route, nowNanos)
+        ? direct
+        : route;
   }
 
   private void admitChunks() {
