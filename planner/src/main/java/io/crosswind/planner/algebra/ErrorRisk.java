@@ -48,7 +48,7 @@ enum ErrorRisk {
   private static ErrorRisk assessCall(Call call) {
     Routine routine = call.routine();
     List<Scalar> arguments = call.arguments();
-    if (routine.extension() != null || arguments.isEmpty()) {
+    if (routine.schema() != null || arguments.isEmpty()) {
       return INVALID_INPUT;
     }
     if (routine.syntax() == Routine.Syntax.CAST) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param argumentTypes the declared argument types, without modifiers
  * @param isStrict whether a NULL argument makes the result NULL
  * @param isLeakproof whether PostgreSQL guarantees that it raises no error for any value
- * @param extension the extension that defines it; null if it is built in
+ * @param schema the quoted schema in the private PostgreSQL; null if it is built in
+ * @param extension the extension that defines it, if any
  */
 public record Routine(
     Syntax syntax,
@@ -23,6 +24,7 @@ public record Routine(
     boolean isStrict,
     boolean isLeakproof,
     boolean returnsSet,
+    @Nullable String schema,
     @Nullable String extension) {
   /** A cast that keeps the value's bytes. */
   public static final String BINARY_CAST = "";
@@ -47,7 +49,17 @@ public record Routine(
       List<String> argumentTypes,
       Volatility volatility,
       boolean isStrict) {
-    this(syntax, name, implementation, argumentTypes, volatility, isStrict, false, false, null);
+    this(
+        syntax,
+        name,
+        implementation,
+        argumentTypes,
+        volatility,
+        isStrict,
+        false,
+        false,
+        null,
+        null);
   }
 
   public enum Syntax {

@@ -161,6 +161,15 @@ public final class Scalars {
     return false;
   }
 
+  /** Counts a subquery as one node. */
+  public static int countNodes(Scalar scalar) {
+    int count = 1;
+    for (Scalar operand : listOperands(scalar)) {
+      count += countNodes(operand);
+    }
+    return count;
+  }
+
   /** Returns the subqueries that are not inside another one's relation. */
   public static List<Subquery> listSubqueries(Scalar scalar) {
     List<Subquery> subqueries = new ArrayList<>();

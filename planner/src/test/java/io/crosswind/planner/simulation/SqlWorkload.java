@@ -1,6 +1,8 @@
 package io.crosswind.planner.simulation;
 
 import com.google.common.base.Splitter;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.optimizer.QueryPlanner;
 import io.crosswind.planner.optimizer.context.PlannerOptions;
@@ -133,6 +135,8 @@ final class SqlWorkload {
     return QueryPlanner.createPlanSpace(
         new PlanningRequest(
             template.sql().formatted(random.nextInt(PARAMETER_COUNT)),
+            Relation.Values.SINGLE_ROW,
+            0,
             List.of(),
             Collections.nCopies(template.columnCount(), BIGINT),
             SessionSettings.createDefault("UTC"),

@@ -1,10 +1,18 @@
 package io.crosswind.server.local;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Parameter;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.rules.QueryBinder;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.UserType;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.lexer.QueryShape;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
@@ -15,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Analyzes a {@link QueryShape} once, and then only converts each query's literals. It lasts for
@@ -26,8 +35,9 @@ import java.util.stream.Stream;
  */
 final class AnalysisCache {
   private static final int MAX_SQL_LENGTH = 50_000;
-  private static final int MAX_CACHED_CHARACTER_COUNT = 8 << 20;
+  private static final int MAX_CACHED_CHARACTER_COUNT = 32 << 20;
   private static final int ENTRY_OVERHEAD_CHARACTER_COUNT = 500;
+  private static final int VARIABLE_CHARACTER_COUNT = 50;
 
   /** The values of these types depend on the date, the search path or the roles. */
   private static final Pattern CONTEXT_DEPENDENT_TYPE =
@@ -151,28 +161,47 @@ final class AnalysisCache {
     AnalyzedQuery query = template.query();
     int clientCount = shape.countClientParameters();
     int totalCount = query.parameterTypeOids().size();
-    return converter
-        .convertLiterals(
-            shape.literals(),
-            query.parameterTypeOids().subList(clientCount, totalCount),
-            query.parameterTypes().subList(clientCount, totalCount),
-            settings)
-        .map(constants -> {
-          var canonicalSql = new StringBuilder(template.texts().getFirst());
-          for (int index = 0; index < template.literalIndexes().size(); index++) {
-            canonicalSql.append(constants.get(template.literalIndexes().get(index)));
-            canonicalSql.append(template.texts().get(index + 1));
-          }
-          return new AnalyzedQuery(
-              sql,
-              canonicalSql.toString(),
-              query.columns(),
-              query.parameterTypeOids().subList(0, clientCount),
-              query.parameterTypes().subList(0, clientCount),
-              query.tables(),
-              query.relations(),
-              schema.catalog());
-        });
+    List<ValueType> types = query.parameterTypes().subList(clientCount, totalCount);
+    List<@Nullable String> values;
+    try {
+      values =
+          converter.normalizeValues(
+              new ArrayList<>(shape.literals()),
+              query.parameterTypeOids().subList(clientCount, totalCount),
+              types,
+              settings);
+    } catch (QueryException _) {
+      return Optional.empty();
+    }
+    var canonicalSql = new StringBuilder(template.texts().getFirst());
+    for (int index = 0; index < template.literalIndexes().size(); index++) {
+      int literalIndex = template.literalIndexes().get(index);
+      String value = requireNonNull(values.get(literalIndex));
+      if (QueryBinder.isClockParameter(value, types.get(literalIndex))) {
+        return Optional.empty();
+      }
+      canonicalSql.append(LiteralConverter.formatConstant(value, types.get(literalIndex).name()));
+      canonicalSql.append(template.texts().get(index + 1));
+    }
+    Relation relation =
+        Relations.rewriteScalars(
+            query.relation(),
+            node ->
+                node instanceof Parameter(int number, var type) && number > clientCount
+                    ? new Constant(values.get(number - clientCount - 1), type)
+                    : node);
+    return Optional.of(
+        new AnalyzedQuery(
+            sql,
+            canonicalSql.toString(),
+            relation,
+            query.nextVariableId(),
+            query.columns(),
+            query.parameterTypeOids().subList(0, clientCount),
+            query.parameterTypes().subList(0, clientCount),
+            query.tables(),
+            query.relations(),
+            schema.catalog()));
   }
 
   /** Returns whether a string in {@code sql} may spell a value such as {@code 'today'}. */
@@ -203,6 +232,10 @@ final class AnalysisCache {
   private static int countCharacters(Key key, Entry entry) {
     return ENTRY_OVERHEAD_CHARACTER_COUNT
         + key.sql().length()
-        + (entry instanceof Template template ? 3 * template.query().canonicalSql().length() : 0);
+        + (entry instanceof Template template ? estimateSize(template.query()) : 0);
+  }
+
+  private static int estimateSize(AnalyzedQuery query) {
+    return 10 * query.canonicalSql().length() + VARIABLE_CHARACTER_COUNT * query.nextVariableId();
   }
 }

@@ -1,21 +1,27 @@
 package io.crosswind.server.local;
 
-import io.crosswind.planner.error.QueryException;
+import com.google.common.collect.Lists;
+import io.crosswind.planner.rules.QueryBinder;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.analysis.SystemCatalog;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Turns literals of known types into the constants that canonical SQL would have for them. */
+/** Turns literals and parameter values of known types into the texts of constants. */
 final class LiteralConverter {
+  private static final int MAX_VALUES_PER_STATEMENT = 1_000;
+  private static final String CANONICAL_OUTPUT_CALLS =
+      SystemCatalog.CANONICAL_OUTPUT_CALLS
+          + ", pg_catalog.set_config('search_path', 'pg_catalog', true)";
   private static final Pattern INTEGER = Pattern.compile("0|[1-9]\\d{0,8}");
   private static final Pattern DECIMAL = Pattern.compile("(0|[1-9]\\d{0,30})\\.\\d{1,30}");
   private static final Pattern DATE = Pattern.compile("[12]\\d{3}-\\d\\d-\\d\\d");
@@ -28,26 +34,31 @@ final class LiteralConverter {
     this.server = server;
   }
 
-  /** Returns empty if PostgreSQL refuses a literal. */
-  Optional<List<String>> convertLiterals(
-      List<String> literals,
+  /** Passes each value through the input and output functions of its type, unless it is "now". */
+  List<@Nullable String> normalizeValues(
+      List<@Nullable String> values,
       List<Integer> typeOids,
       List<ValueType> types,
       SessionSettings settings) {
-    List<String> values = literals;
-    if (!IntStream.range(0, literals.size())
-        .allMatch(index -> isOutputForm(literals.get(index), types.get(index).name()))) {
-      try {
-        values = normalizeValues(literals, typeOids, settings);
-      } catch (QueryException _) {
-        return Optional.empty();
-      }
+    List<@Nullable String> results = new ArrayList<>(values);
+    List<Integer> indexes =
+        IntStream.range(0, values.size())
+            .filter(index -> {
+              String value = values.get(index);
+              return value != null
+                  && !isOutputForm(value, types.get(index).name())
+                  && !QueryBinder.isClockParameter(value, types.get(index));
+            })
+            .boxed()
+            .toList();
+    for (List<Integer> part : Lists.partition(indexes, MAX_VALUES_PER_STATEMENT)) {
+      CommandResult.Row row =
+          printValues(
+              Lists.transform(part, values::get), Lists.transform(part, typeOids::get), settings);
+      IntStream.range(0, part.size())
+          .forEach(column -> results.set(part.get(column), row.getString(column)));
     }
-    List<String> constants = new ArrayList<>();
-    for (int index = 0; index < values.size(); index++) {
-      constants.add(formatConstant(values.get(index), types.get(index).name()));
-    }
-    return Optional.of(constants);
+    return results;
   }
 
   /** Returns true only if {@code text} is valid, and PostgreSQL would print it unchanged. */
@@ -71,27 +82,23 @@ final class LiteralConverter {
             .isValidDay(Integer.parseInt(text, 8, 10, 10));
   }
 
-  /** Passes each literal through the input and output functions of its type. */
-  private List<String> normalizeValues(
-      List<String> literals, List<Integer> typeOids, SessionSettings settings) {
+  private CommandResult.Row printValues(
+      List<String> values, List<Integer> typeOids, SessionSettings settings) {
     String select =
-        IntStream.rangeClosed(1, literals.size())
-            .mapToObj(number -> "$" + number)
-            .collect(Collectors.joining(", ", "SELECT ", ""));
+        IntStream.rangeClosed(1, values.size())
+            .mapToObj(number -> "$" + number + ", ")
+            .collect(Collectors.joining("", "SELECT ", CANONICAL_OUTPUT_CALLS));
     List<Command> commands =
         List.of(
             LocalSettings.createCommand(LocalSettings.toParameters(settings)),
-            LocalSettings.createCanonicalOutputCommand(),
-            Command.of(select, literals.toArray(String[]::new)).withParameterTypes(typeOids));
-    CommandResult.Row row =
-        server.analysisPool.useConnection(
-            new CancellationToken(),
-            connection -> connection.executePipeline(commands).getLast().getFirstRow());
-    return IntStream.range(0, literals.size()).mapToObj(row::getString).toList();
+            Command.of(select, values.toArray(String[]::new)).withParameterTypes(typeOids));
+    return server.analysisPool.useConnection(
+        new CancellationToken(),
+        connection -> connection.executePipeline(commands).getLast().getFirstRow());
   }
 
   /** Follows {@code get_const_expr} in PostgreSQL's ruleutils.c. */
-  private static String formatConstant(String value, String type) {
+  static String formatConstant(String value, String type) {
     if (type.equals("boolean")) {
       return Boolean.toString(value.equals("t"));
     }

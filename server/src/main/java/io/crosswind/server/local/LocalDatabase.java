@@ -2,6 +2,8 @@ package io.crosswind.server.local;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -13,6 +15,7 @@ import io.crosswind.planner.schema.SemanticResolver.FunctionProperties;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.analysis.TreeTranslator;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.Spool;
@@ -103,6 +106,7 @@ public final class LocalDatabase implements AutoCloseable {
     }
 
     void changeSchema(Catalog catalog, Map<String, String> views) {
+      analyzer.clearLookups();
       readerRoles.clearRoles();
       schema = installer.installSchema(LocalProfiles.applyProfile(catalog, profile), views);
       installer.updateRowCounts(catalog);
@@ -191,6 +195,11 @@ public final class LocalDatabase implements AutoCloseable {
     return new AnalyzedQuery(
         sql,
         CanonicalText.substituteUser(query.canonicalSql(), user),
+        Relations.rewriteScalars(
+            query.relation(),
+            node ->
+                TreeTranslator.CURRENT_USER.equals(node) ? new Constant(user, node.type()) : node),
+        query.nextVariableId(),
         query.columns(),
         query.parameterTypeOids(),
         query.parameterTypes(),
@@ -207,6 +216,16 @@ public final class LocalDatabase implements AutoCloseable {
   /** Returns why each table or view of the installed catalog that is missing here is missing. */
   public List<QueryError> listMissingRelations() {
     return List.copyOf(getInstance().schema.missingRelations().values());
+  }
+
+  /**
+   * Returns the values of the parameters of {@code query} as the texts of constants, or throws
+   * PostgreSQL's error for an invalid one. The text {@code now} stays, for the planner.
+   */
+  public List<@Nullable String> normalizeParameters(
+      AnalyzedQuery query, List<@Nullable String> values, SessionSettings settings) {
+    return new LiteralConverter(getInstance().server)
+        .normalizeValues(values, query.parameterTypeOids(), query.parameterTypes(), settings);
   }
 
   public SemanticResolver getResolver() {

@@ -1,11 +1,14 @@
 package io.crosswind.server.local;
 
+import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.analysis.SystemCatalog;
+import io.crosswind.server.analysis.TreeTranslator;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -16,6 +19,7 @@ import io.crosswind.server.query.ResultColumn;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a client's text into canonical SQL, and refuses everything but one read-only SELECT. */
 final class QueryAnalyzer {
@@ -28,11 +32,22 @@ final class QueryAnalyzer {
   private final LocalServer server;
   private final BuiltInFunctions functions;
   private final TypeNames typeNames;
+  private final SystemCatalog systemCatalog;
 
   QueryAnalyzer(LocalServer server, BuiltInFunctions functions, TypeNames typeNames) {
     this.server = server;
     this.functions = functions;
     this.typeNames = typeNames;
+    server.executeScriptAsOwner(SystemCatalog.SETUP_SCRIPT);
+    systemCatalog =
+        new SystemCatalog(commands ->
+            server.ownerPool.useConnection(
+                new CancellationToken(), connection -> connection.executePipeline(commands)));
+  }
+
+  /** Must be called when the logical schema changes. */
+  void clearLookups() {
+    systemCatalog.clearLookups();
   }
 
   AnalyzedQuery analyzeQuery(
@@ -61,6 +76,12 @@ final class QueryAnalyzer {
             .map(oid -> typeNames.getType(connection, oid, -1))
             .toList();
     QueryTree tree = analyzeSelect(connection, sql, parameterTypes, settings);
+    TreeTranslator.Result algebra =
+        TreeTranslator.translateBody(
+            tree.nodeText(),
+            tree.clockLiterals(),
+            systemCatalog,
+            new SchemaView(schema, functions));
     List<NamedRelation> relations =
         schema.findTables(tree.listValues("relid")).stream().map(schema::describeRelation).toList();
     schema.inexactConstructs().checkTree(tree);
@@ -74,7 +95,8 @@ final class QueryAnalyzer {
       tree =
           new QueryTree(
               analyzeSelect(connection, expandedSql, parameterTypes, settings).nodeText(),
-              expandedSql);
+              expandedSql,
+              Set.of());
     } else if (DeparseCheck.mayLoseQuotes(tree)) {
       settings.put("search_path", "pg_catalog");
       DeparseCheck.checkSameRelations(
@@ -99,6 +121,8 @@ final class QueryAnalyzer {
     return new AnalyzedQuery(
         sql,
         tree.canonicalSql(),
+        algebra.relation(),
+        algebra.nextVariableId(),
         columns,
         description.parameterTypeOids(),
         parameterTypes,
@@ -168,6 +192,25 @@ final class QueryAnalyzer {
           "the query nests %d levels deep; the limit is %d".formatted(depth, MAX_NESTING_DEPTH));
     }
     return tree;
+  }
+
+  private record SchemaView(LogicalSchema schema, BuiltInFunctions functions)
+      implements TreeTranslator.Schema {
+    @Override
+    public @Nullable TableName findRelationName(long oid) {
+      return schema.relationNames().get(oid);
+    }
+
+    @Override
+    public @Nullable Relation findViewDefinition(TableName name) {
+      AnalyzedQuery view = schema.views().get(name);
+      return view == null ? null : view.relation();
+    }
+
+    @Override
+    public void checkFunction(long oid) {
+      functions.checkAllowed(oid);
+    }
   }
 
   private static void checkLength(String subject, String sql, int maxLength) {

@@ -2,9 +2,11 @@ package io.crosswind.server.local;
 
 import static java.util.stream.Collectors.joining;
 
+import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.analysis.SystemCatalog;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -13,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A statement after PostgreSQL's parse analysis.
@@ -20,8 +24,18 @@ import java.util.regex.Pattern;
  * @param nodeText the {@code pg_node_tree}. It escapes spaces and braces in names and writes
  *     constants as numbers, so the text of a query cannot hide a field from a search.
  * @param canonicalSql the deparsed text under {@code search_path = pg_catalog}
+ * @param clockLiterals what the literal {@code 'now'} gave for each type in this analysis
  */
-record QueryTree(String nodeText, String canonicalSql) {
+record QueryTree(String nodeText, String canonicalSql, Set<Constant> clockLiterals) {
+  private static final String CLOCK_SQL =
+      "SELECT CURRENT_TIMESTAMP, LOCALTIMESTAMP, CURRENT_TIME, LOCALTIME, "
+          + SystemCatalog.CANONICAL_OUTPUT_CALLS;
+  private static final List<String> CLOCK_TYPES =
+      List.of(
+          "timestamp with time zone",
+          "timestamp without time zone",
+          "time with time zone",
+          "time without time zone");
   private static final String BODY_PREFIX = "BEGIN ATOMIC\n";
   private static final String BODY_SUFFIX = ";\nEND";
   private static final Pattern VARIABLE_TYPE =
@@ -52,6 +66,7 @@ record QueryTree(String nodeText, String canonicalSql) {
                 Command.of("BEGIN"),
                 LocalSettings.createCommand(settings),
                 Command.of(definition),
+                Command.of(CLOCK_SQL).withCaching(),
                 LocalSettings.createCanonicalOutputCommand(),
                 Command.of(
                         "SELECT prosqlbody, pg_get_function_sqlbody(oid) FROM pg_proc"
@@ -59,14 +74,19 @@ record QueryTree(String nodeText, String canonicalSql) {
                         function)
                     .withCaching(),
                 Command.of("ROLLBACK")));
-    CommandResult.Row row = results.get(4).getFirstRow();
+    CommandResult.Row clock = results.get(3).getFirstRow();
+    CommandResult.Row row = results.get(5).getFirstRow();
     String body = row.getString(1);
     if (!body.endsWith(BODY_SUFFIX)) {
       throw new QueryException(SqlState.SYNTAX_ERROR, "the query is empty");
     }
     return new QueryTree(
         row.getString(0),
-        body.substring(BODY_PREFIX.length(), body.length() - BODY_SUFFIX.length()).strip());
+        body.substring(BODY_PREFIX.length(), body.length() - BODY_SUFFIX.length()).strip(),
+        IntStream.range(0, CLOCK_TYPES.size())
+            .mapToObj(
+                index -> new Constant(clock.getString(index), ValueType.of(CLOCK_TYPES.get(index))))
+            .collect(Collectors.toSet()));
   }
 
   /** Returns the value of every integer field named {@code fieldName}, at any depth. */

@@ -1,5 +1,6 @@
 package io.crosswind.server.query;
 
+import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
@@ -12,6 +13,8 @@ import java.util.stream.Stream;
  *
  * @param sql the client's text
  * @param canonicalSql see {@link io.crosswind.planner.optimizer.context.PlanningRequest}
+ * @param relation its algebra, with views expanded; the columns are the result's
+ * @param nextVariableId above the ID of every variable in {@code relation}
  * @param tables the logical tables that it reads; if empty, the query needs no source
  * @param relations the tables and views that its text names
  * @param catalog the catalog version that it was analyzed against
@@ -19,6 +22,8 @@ import java.util.stream.Stream;
 public record AnalyzedQuery(
     String sql,
     String canonicalSql,
+    Relation relation,
+    int nextVariableId,
     List<ResultColumn> columns,
     List<Integer> parameterTypeOids,
     List<ValueType> parameterTypes,
@@ -29,6 +34,8 @@ public record AnalyzedQuery(
     return new AnalyzedQuery(
         sql,
         canonicalSql,
+        relation,
+        nextVariableId,
         columns,
         parameterTypeOids,
         parameterTypes,

@@ -224,6 +224,8 @@ final class RequestFactory {
         new AnalyzedQuery(
             query.sql(),
             replacement.canonicalSql(),
+            replacement.relation(),
+            replacement.nextVariableId(),
             query.columns(),
             replacement.parameterTypeOids(),
             replacement.parameterTypes(),

@@ -78,7 +78,7 @@ class QueryAnalysisTest {
     var settings = new SessionSettings("Asia/Kolkata", "SQL, DMY", "postgres", -5, "hex", "crm");
     String sql = "select '1/2/2020'::timestamptz, '0.1234567890123'::float8, user, 'USER'";
     assertThat(database.analyzeQuery(sql, List.of(), settings, "o'hara").canonicalSql())
-        .contains("2020-02-01 00:00:00+05:30", "0.1234567890123", "'o''hara'::name", "'USER'");
+        .contains("2020-01-31 18:30:00+00", "0.1234567890123", "'o''hara'::name", "'USER'");
   }
 
   @Test

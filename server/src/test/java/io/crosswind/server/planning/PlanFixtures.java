@@ -52,6 +52,8 @@ final class PlanFixtures {
     return QueryPlanner.createPlanSpace(
         new PlanningRequest(
             query.canonicalSql(),
+            query.relation(),
+            query.nextVariableId(),
             List.of(),
             query.columns().stream().map(column -> column.type()).toList(),
             settings,

@@ -1,5 +1,6 @@
 package io.crosswind.planner.optimizer.context;
 
+import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SemanticResolver;
 import io.crosswind.planner.schema.SessionSettings;
@@ -14,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param canonicalSql PostgreSQL's deparsed text under {@code search_path = pg_catalog}, with views
  *     expanded and with parameters as {@code $n}
+ * @param relation the analyzed query, whose scans are not yet bound to partitions
+ * @param nextVariableId above the ID of every variable in {@code relation}
  * @param now the value of {@code now()} at every site
  */
 public record PlanningRequest(
     String canonicalSql,
+    Relation relation,
+    int nextVariableId,
     List<Parameter> parameters,
     List<ValueType> resultTypes,
     SessionSettings settings,

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A query with its plan space and the plan to start with. */
 record PlannedQuery(
@@ -58,11 +59,14 @@ record PlannedQuery(
       QueryRequest request, Instant now, CoordinatorServices services) {
     long startNanos = System.nanoTime();
     AnalyzedQuery query = request.query();
+    List<@Nullable String> values =
+        services
+            .localDatabase()
+            .normalizeParameters(query, request.parameterValues(), request.settings());
     List<PlanningRequest.Parameter> parameters = new ArrayList<>();
     for (int index = 0; index < query.parameterTypes().size(); index++) {
       parameters.add(
-          new PlanningRequest.Parameter(
-              query.parameterTypes().get(index), request.parameterValues().get(index)));
+          new PlanningRequest.Parameter(query.parameterTypes().get(index), values.get(index)));
     }
     PlannerOptions options = request.options();
     if (options.forceSwitches() && options.randomPlanSeed() == 0) {
@@ -72,6 +76,8 @@ record PlannedQuery(
         QueryPlanner.createPlanSpace(
             new PlanningRequest(
                 query.canonicalSql(),
+                query.relation(),
+                query.nextVariableId(),
                 parameters,
                 query.columns().stream().map(ResultColumn::type).toList(),
                 request.settings(),

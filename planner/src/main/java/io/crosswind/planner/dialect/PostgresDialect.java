@@ -1,0 +1,103 @@
+package io.crosswind.planner.dialect;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.dialect.Requirement.Collation;
+import io.crosswind.planner.dialect.Requirement.Extension;
+import io.crosswind.planner.dialect.Requirement.Feature;
+import io.crosswind.planner.dialect.Requirement.NamedType;
+import io.crosswind.planner.dialect.Requirement.TimeZone;
+import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SourceProfile;
+import io.crosswind.planner.schema.TimeZoneAgreement;
+import io.crosswind.planner.schema.ValueType;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** PostgreSQL 14 and later. */
+public final class PostgresDialect implements Dialect {
+  private final Catalog catalog;
+  private final SessionSettings settings;
+  private final TimeZoneAgreement timeZones;
+
+  /** By expression or operator, so that each further source costs only a look at its profile. */
+  private final Map<Object, Set<Requirement>> requirements =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+
+  public PostgresDialect(PlanningRequest request) {
+    this(request.catalog(), request.settings(), request.timeZones());
+  }
+
+  public PostgresDialect(Catalog catalog, SessionSettings settings, TimeZoneAgreement timeZones) {
+    this.catalog = catalog;
+    this.settings = settings;
+    this.timeZones = timeZones;
+  }
+
+  /** Returns the text of an {@link io.crosswind.planner.plan.Operation.LocalSql}. */
+  public static String printLocalSql(Relation relation) {
+    return new RelationPrinter(new LocalTarget()).printStatement(relation);
+  }
+
+  @Override
+  public String printSourceSql(Relation relation, String source, List<Integer> inputColumnCounts) {
+    var target = new SourceTarget(catalog, source, inputColumnCounts);
+    String sql = new RelationPrinter(target).printStatement(relation);
+    // The second pass qualifies the names that were printed before the view was reached.
+    return target.hasUnknownSearchPath()
+        ? new RelationPrinter(target).printStatement(relation)
+        : sql;
+  }
+
+  @Override
+  public boolean canEvaluate(Scalar scalar, String source) {
+    return meetsAll(
+        requirements.computeIfAbsent(scalar, _ -> new Portability(settings).addScalar(scalar)),
+        source);
+  }
+
+  @Override
+  public boolean canEvaluateOperator(Relation operator, String source) {
+    return meetsAll(
+        requirements.computeIfAbsent(
+            operator, _ -> new Portability(settings).addOperator(operator)),
+        source);
+  }
+
+  @Override
+  public boolean canSendValues(ValueType type, String source) {
+    return meetsAll(new Portability(settings).addParameter(type), source);
+  }
+
+  private boolean meetsAll(Set<Requirement> required, String source) {
+    SourceProfile profile = catalog.sources().get(source);
+    if (profile == null || required.contains(Feature.PRIVATE_SERVER)) {
+      return required.isEmpty();
+    }
+    for (Requirement requirement : required) {
+      if (!meetsRequirement(requirement, source, profile)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean meetsRequirement(Requirement requirement, String source, SourceProfile profile) {
+    return switch (requirement) {
+      case Feature.PRIVATE_SERVER -> false;
+      case Feature.UTF8 -> profile.encoding().equals("UTF8");
+      case Feature.SAME_VERSION -> catalog.hasSameMajorVersion(source);
+      case Feature.SESSION_SETTINGS ->
+          settings.equals(settings.toPortable()) && profile.environment().hasDefaultSettings();
+      case Collation(var name) -> catalog.hasSameCollation(source, name);
+      case TimeZone(var name) -> timeZones.agreeOn(List.of(source), name);
+      case NamedType(var type) -> SourceTarget.findTypeName(catalog, source, type).isPresent();
+      case Extension(var name) -> profile.environment().extensionSchemas().containsKey(name);
+    };
+  }
+}

@@ -1,0 +1,508 @@
+package io.crosswind.planner.dialect;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.AggregateCall;
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.CommonTableScan;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Input;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Recursion;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.TableFunction;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Call;
+import io.crosswind.planner.algebra.Scalar.Case;
+import io.crosswind.planner.algebra.Scalar.Coalesce;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Not;
+import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.SubqueryKind;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.WindowCall;
+import io.crosswind.planner.dialect.Binding.Kind;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.sql.SqlText;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
+
+/**
+ * Prints one statement. Each operator adds its clause to the SELECT of its input if that keeps the
+ * meaning, and otherwise first nests that SELECT in the FROM clause of a new one.
+ */
+final class RelationPrinter {
+  /** A longer expression is not repeated, so that the text grows linearly with the relation. */
+  private static final int MAX_REPEATED_LENGTH = 300;
+
+  private final SqlTarget target;
+  private final ScalarPrinter scalars;
+  private final CallPrinter calls;
+  private final Map<Variable, Binding> bindings = new HashMap<>();
+  private final Map<Integer, String> tableNames = new HashMap<>();
+  private int aliasCount;
+  private int depth;
+
+  RelationPrinter(SqlTarget target) {
+    this.target = target;
+    scalars = new ScalarPrinter(target, this::getBinding, this::printSubquery);
+    calls = new CallPrinter(scalars);
+  }
+
+  String printStatement(Relation relation) {
+    SelectBlock block = printRelation(relation);
+    List<Variable> columns = relation.columns();
+    return block.formatSelect(columns.isEmpty() ? List.of("1") : listTexts(columns));
+  }
+
+  private String printSubquery(Relation relation, boolean needsColumns) {
+    depth++;
+    SelectBlock block = printRelation(relation);
+    depth--;
+    return block.formatSelect(
+        needsColumns || block.returnsSets ? listTexts(relation.columns()) : List.of());
+  }
+
+  private String printSelect(Relation relation) {
+    return printRelation(relation).formatSelect(listTexts(relation.columns()));
+  }
+
+  private SelectBlock printRelation(Relation relation) {
+    return switch (relation) {
+      case Scan scan -> printScan(scan);
+      case Values values -> printValues(values);
+      case TableFunction(var columns, var item) -> createBlock(scalars.printScalar(item), columns);
+      case Input input -> createBlock(target.formatInput(input), input.columns());
+      case CommonTableScan(int id, var columns) ->
+          createBlock(requireNonNull(tableNames.get(id)), columns);
+      case Filter filter -> printFilter(filter);
+      case Project project -> printProject(project);
+      case Join join -> printJoin(join);
+      case Aggregate aggregate -> printAggregate(aggregate);
+      case Window window -> printWindow(window);
+      case DistinctOn distinct -> printDistinctOn(distinct);
+      case Sort sort -> printSort(sort.input(), sort.order());
+      case Limit limit -> printLimit(limit);
+      case SetOperation(var operator, var inputs, var columns) -> {
+        var select = new StringJoiner(") " + operator.name().replace('_', ' ') + " (", "((", "))");
+        inputs.forEach(input -> select.add(printSelect(input)));
+        yield createBlock(select.toString(), columns);
+      }
+      case With(int id, var definition, var body) ->
+          printWith(id, "MATERIALIZED (" + printSelect(definition) + ")", body);
+      case Recursion recursion -> printRecursion(recursion);
+    };
+  }
+
+  private SelectBlock printScan(Scan scan) {
+    List<SourceTable> tables = target.listTables(scan);
+    String sample = scan.sample() == null ? "" : scalars.printScalar(scan.sample());
+    String alias = createAlias();
+    List<String> texts =
+        scan.columnNames().stream()
+            .map(name -> alias + "." + SqlText.quoteIdentifier(name))
+            .toList();
+    List<SelectBlock> blocks = new ArrayList<>();
+    for (SourceTable table : tables) {
+      blocks.add(new SelectBlock());
+      blocks.getLast().fromItems.add(table.formatFromItem(alias, scan.isOnly(), sample));
+    }
+    if (tables.size() > 1) {
+      return createBlock(
+          blocks.stream()
+              .map(block -> block.formatSelect(texts))
+              .collect(joining(" UNION ALL ", "(", ")")),
+          scan.columns());
+    }
+    for (int index = 0; index < texts.size(); index++) {
+      String comparisonSql =
+          tables
+              .getFirst()
+              .findComparisonColumn(scan.columnNames().get(index))
+              .map(name -> alias + "." + SqlText.quoteIdentifier(name))
+              .orElse(texts.get(index));
+      bindings.put(
+          scan.columns().get(index),
+          new Binding(texts.get(index), comparisonSql, Kind.COLUMN, depth));
+    }
+    return blocks.getFirst();
+  }
+
+  private SelectBlock printValues(Values values) {
+    if (values.equals(Values.SINGLE_ROW)) {
+      return new SelectBlock();
+    }
+    List<List<Scalar>> rows = values.rows();
+    if (rows.isEmpty()) {
+      rows = List.of(Lists.transform(values.columns(), each -> new Constant(null, each.type())));
+    }
+    var list = new StringJoiner("), (", "(VALUES (", "))");
+    rows.forEach(row -> list.add(row.isEmpty() ? "1" : scalars.printList(row, ", ")));
+    SelectBlock block = createBlock(list.toString(), values.columns());
+    if (values.rows().isEmpty()) {
+      block.conditions.add("false");
+    }
+    return block;
+  }
+
+  private SelectBlock printFilter(Filter filter) {
+    SelectBlock block = printInput(filter, SelectBlock::acceptsFilter);
+    for (Scalar conjunct : Scalars.listConjuncts(filter.condition())) {
+      String sql = depth > 0 ? scalars.printJoinCondition(conjunct) : scalars.printScalar(conjunct);
+      (block.groupBy == null ? block.conditions : block.groupConditions).add(sql);
+    }
+    block.hasVolatileCondition |= Scalars.isVolatile(filter.condition());
+    return block;
+  }
+
+  private SelectBlock printProject(Project project) {
+    List<Assignment> computed =
+        project.assignments().stream().filter(each -> !each.isIdentity()).toList();
+    List<Scalar> values = Lists.transform(computed, Assignment::value);
+    SelectBlock block = printRelation(project.input());
+    // PostgreSQL evaluates a select list before DISTINCT and LIMIT.
+    if (block.returnsSets
+        || (block.removesRowsLate()
+            && (project.returnsSets() || values.stream().anyMatch(Scalars::canFail)))
+        || !canInline(block, values)) {
+      block = nestBlock(block, project.input());
+    }
+    for (Assignment assignment : computed) {
+      Scalar value = assignment.value();
+      if (value instanceof Variable variable && isLocal(variable, Kind.COLUMN)) {
+        bindings.put(assignment.variable(), getBinding(variable));
+      } else {
+        String sql = scalars.printScalar(value);
+        bind(assignment.variable(), sql, classifyExpression(value, sql));
+      }
+    }
+    block.returnsSets = project.returnsSets();
+    return block;
+  }
+
+  private static Kind classifyExpression(Scalar value, String sql) {
+    if (sql.length() > MAX_REPEATED_LENGTH
+        || Scalars.contains(value, ScalarPrinter::hasNestedSelect)
+        || Scalars.isVolatile(value)
+        || Scalars.returnsSet(value)) {
+      return Kind.SINGLE_USE;
+    }
+    boolean isCall = value instanceof Call || value instanceof Case || value instanceof Coalesce;
+    return isCall && value.type().collation() == null && !sql.contains(" COLLATE ")
+        ? Kind.GROUPABLE
+        : Kind.EXPRESSION;
+  }
+
+  private SelectBlock printJoin(Join join) {
+    if (join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI) {
+      Relation matches = Relations.filter(join.right(), Scalars.listConjuncts(join.condition()));
+      Scalar exists = new Subquery(SubqueryKind.EXISTS, matches, null, Types.BOOLEAN);
+      return printFilter(
+          new Filter(join.left(), join.kind() == JoinKind.SEMI ? exists : new Not(exists)));
+    }
+    boolean isFull = join.kind() == JoinKind.FULL;
+    SelectBlock left = printJoinOperand(join.left(), isFull, isFull);
+    SelectBlock right =
+        Relations.isDependent(join)
+            ? createBlock(
+                "LATERAL (" + printSubquery(join.right(), true) + ")", join.right().columns())
+            : printJoinOperand(join.right(), join.kind() != JoinKind.INNER, isFull);
+    List<String> conditions = new ArrayList<>(right.conditions);
+    for (Scalar conjunct : Scalars.listConjuncts(join.condition())) {
+      conditions.add(scalars.printJoinCondition(conjunct));
+    }
+    left.commonTables.addAll(right.commonTables);
+    if (join.kind() == JoinKind.INNER) {
+      left.fromItems.addAll(right.fromItems);
+      left.conditions.addAll(conditions);
+      left.hasVolatileCondition = Scalars.isVolatile(join.condition());
+    } else {
+      String item =
+          "(%s %s JOIN %s ON %s)"
+              .formatted(
+                  left.formatJoinOperand(),
+                  join.kind(),
+                  right.formatJoinOperand(),
+                  conditions.isEmpty() ? "true" : String.join(" AND ", conditions));
+      left.fromItems.clear();
+      left.fromItems.add(item);
+    }
+    return left;
+  }
+
+  private SelectBlock printJoinOperand(Relation operand, boolean isNullable, boolean isFull) {
+    SelectBlock block = printRelation(operand);
+    boolean isMergeable =
+        block.isPlain()
+            && !block.fromItems.isEmpty()
+            && !block.hasVolatileCondition
+            && !(isFull && !block.conditions.isEmpty());
+    for (Variable column : operand.columns()) {
+      Kind kind = getBinding(column).kind();
+      isMergeable &= isNullable ? kind == Kind.COLUMN : kind != Kind.SINGLE_USE;
+    }
+    return isMergeable ? block : nestBlock(block, operand);
+  }
+
+  private SelectBlock printAggregate(Aggregate aggregate) {
+    List<Variable> keys = aggregate.keys();
+    boolean hasSets = !aggregate.groupingSets().isEmpty();
+    SelectBlock block = printInput(aggregate, SelectBlock::isPlain);
+    boolean hasEqualKeys = new HashSet<>(listTexts(keys)).size() < keys.size();
+    if (hasEqualKeys
+        || !keys.stream()
+            .allMatch(
+                key -> isLocal(key, Kind.COLUMN) || (!hasSets && isLocal(key, Kind.GROUPABLE)))) {
+      // Grouping sets tell keys apart by their expressions, also after PostgreSQL merges a
+      // subquery.
+      block.limit = hasSets && block.limit.isEmpty() ? " OFFSET 0" : block.limit;
+      block = nestBlock(block, aggregate.input());
+    }
+    block.groupBy =
+        hasSets
+            ? aggregate.groupingSets().stream()
+                .map(set -> "(" + scalars.printList(set, ", ") + ")")
+                .collect(joining(", ", "GROUPING SETS (", ")"))
+            : scalars.printList(keys, ", ");
+    for (AggregateCall call : aggregate.calls()) {
+      Aggregate alone = new Aggregate(aggregate.input(), List.of(), List.of(), List.of(call));
+      String sql = calls.printAggregate(call, needsAnchor(alone) ? addAnchor(block) : null);
+      boolean isRepeatable =
+          sql.length() <= MAX_REPEATED_LENGTH
+              && Relations.listScalars(alone).stream()
+                  .noneMatch(each -> Scalars.isVolatile(each) || Scalars.hasSubquery(each));
+      block.aggregateCalls.add(sql);
+      bind(call.variable(), sql, isRepeatable ? Kind.EXPRESSION : Kind.SINGLE_USE);
+    }
+    keys.forEach(key -> bind(key, getBinding(key).sql(), getBinding(key).kind()));
+    return block;
+  }
+
+  /** PostgreSQL assigns an aggregate of only outer columns to the outer SELECT. */
+  private boolean needsAnchor(Aggregate aggregate) {
+    if (depth == 0) {
+      return false;
+    }
+    Set<Variable> used = Relations.listUsedVariables(aggregate);
+    return !used.isEmpty() && used.stream().noneMatch(each -> isLocal(each, Kind.COLUMN));
+  }
+
+  /** Returns a condition that is always true and reads a FROM item of {@code block}. */
+  private String addAnchor(SelectBlock block) {
+    String alias = createAlias();
+    block.fromItems.add("(SELECT true) " + alias + "(c0)");
+    return alias + ".c0";
+  }
+
+  private SelectBlock printWindow(Window window) {
+    SelectBlock block = printInput(window, each -> each.acceptsWindow() && each.orderBy.isEmpty());
+    for (WindowCall call : window.calls()) {
+      bind(call.variable(), calls.printWindowCall(call, window), Kind.SINGLE_USE);
+    }
+    block.hasWindows = true;
+    return block;
+  }
+
+  private SelectBlock printDistinctOn(DistinctOn distinct) {
+    SelectBlock block =
+        printInput(distinct, each -> each.acceptsWindow() && each.orderBy.isEmpty());
+    // ORDER BY must start with the keys.
+    Map<Variable, SortKey> order = new LinkedHashMap<>();
+    distinct.order().stream()
+        .takeWhile(key -> distinct.keys().contains(key.variable()))
+        .forEach(key -> order.putIfAbsent(key.variable(), key));
+    distinct.keys().forEach(key -> order.putIfAbsent(key, new SortKey(key, false, false)));
+    distinct.order().forEach(key -> order.putIfAbsent(key.variable(), key));
+    if (!order.keySet().stream().allMatch(this::isSortable)) {
+      block = nestBlock(block, distinct.input());
+    }
+    block.distinctKeys =
+        distinct.keys().stream().map(key -> getBinding(key).comparisonSql()).toList();
+    block.orderBy = distinct.order().isEmpty() ? List.of() : listSortTexts(order.values());
+    return block;
+  }
+
+  private SelectBlock printSort(Relation input, List<SortKey> order) {
+    SelectBlock block = printRelation(input);
+    boolean hasOrder =
+        order.size() <= block.orderBy.size()
+            && block.orderBy.subList(0, order.size()).equals(listSortTexts(order));
+    if (!hasOrder) {
+      if (block.removesRowsLate() || !order.stream().allMatch(key -> isSortable(key.variable()))) {
+        block = nestBlock(block, input);
+      }
+      block.orderBy = listSortTexts(order);
+    }
+    return block;
+  }
+
+  /** ORDER BY reads a bare constant as a position, and merges equal volatile expressions. */
+  private boolean isSortable(Variable variable) {
+    Binding binding = getBinding(variable);
+    return binding.kind() != Kind.SINGLE_USE
+        && (binding.kind() == Kind.COLUMN || binding.sql().contains("("));
+  }
+
+  private SelectBlock printLimit(Limit limit) {
+    SelectBlock block = printSort(limit.input(), limit.order());
+    if (!block.limit.isEmpty()
+        || (limit.hasTies() && block.orderBy.size() > limit.order().size())) {
+      block = nestBlock(block, limit.input());
+      block.orderBy = listSortTexts(limit.order());
+    }
+    boolean hasCount = !limit.count().equals(Limit.NO_COUNT);
+    if (!hasCount || !limit.offset().equals(Limit.NO_OFFSET)) {
+      block.limit = " OFFSET " + printCount(limit.offset());
+    }
+    if (hasCount) {
+      String count = printCount(limit.count());
+      block.limit +=
+          limit.hasTies() ? " FETCH FIRST (" + count + ") ROWS WITH TIES" : " LIMIT " + count;
+    }
+    return block;
+  }
+
+  private String printCount(Scalar count) {
+    return count instanceof Constant(String text, var _)
+            && text != null
+            && ScalarPrinter.isShortNumber(text)
+        ? text
+        : scalars.printScalar(count);
+  }
+
+  private SelectBlock printWith(int tableId, String definition, Relation body) {
+    String name = "w" + ++aliasCount;
+    tableNames.put(tableId, name);
+    SelectBlock block = printRelation(body);
+    block.commonTables.addFirst(name + " AS " + definition);
+    return block;
+  }
+
+  /**
+   * The step reads the working table through a common table of its own, because PostgreSQL allows
+   * only one direct reference, outside subqueries and outer joins.
+   */
+  private SelectBlock printRecursion(Recursion recursion) {
+    String name = "r" + ++aliasCount;
+    String base = printRelation(recursion.base()).formatSelect(listCasts(recursion.base()));
+    String step =
+        printWith(recursion.tableId(), "(TABLE " + name + ")", recursion.step())
+            .formatSelect(listCasts(recursion.step()));
+    return createBlock(
+        "(WITH RECURSIVE %s AS ((%s) UNION %s(%s)) TABLE %s)"
+            .formatted(name, base, recursion.isDistinct() ? "" : "ALL ", step, name),
+        recursion.columns());
+  }
+
+  /** The two terms of a recursion must have equal type modifiers. */
+  private List<String> listCasts(Relation term) {
+    return term.columns().stream()
+        .map(each ->
+            getBinding(each).sql() + "::" + target.formatType(Types.removeModifier(each.type())))
+        .toList();
+  }
+
+  /** Prints the input of {@code operator}, nested unless it can take the operator's clause. */
+  private SelectBlock printInput(Relation operator, Predicate<SelectBlock> acceptsClause) {
+    Relation input = Relations.listInputs(operator).getFirst();
+    SelectBlock block = printRelation(input);
+    return acceptsClause.test(block)
+            && canInline(block, Relations.listScalars(operator))
+            && canInline(block, Relations.listKeyVariables(operator))
+        ? block
+        : nestBlock(block, input);
+  }
+
+  /** Returns whether {@code expressions} can repeat the texts of their variables. */
+  private boolean canInline(SelectBlock block, List<? extends Scalar> expressions) {
+    for (Scalar expression : expressions) {
+      // A nested SELECT can read only the plain columns of a grouped one.
+      boolean needsColumns =
+          block.groupBy != null
+              && Scalars.contains(
+                  expression,
+                  node ->
+                      ScalarPrinter.hasNestedSelect(node)
+                          && !Scalars.listVariables(node).stream()
+                              .allMatch(each -> getBinding(each).kind() == Kind.COLUMN));
+      if (needsColumns
+          || Scalars.listVariables(expression).stream()
+              .anyMatch(variable -> isLocal(variable, Kind.SINGLE_USE))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private SelectBlock nestBlock(SelectBlock block, Relation relation) {
+    List<Variable> columns = relation.columns();
+    return createBlock("(" + block.formatSelect(listTexts(columns)) + ")", columns);
+  }
+
+  /** Returns a SELECT from {@code fromItem}, whose first columns are {@code columns}. */
+  private SelectBlock createBlock(String fromItem, List<Variable> columns) {
+    String alias = createAlias();
+    var names = new StringJoiner(", ", "(", ")").setEmptyValue("");
+    for (int index = 0; index < columns.size(); index++) {
+      names.add("c" + index);
+      bind(columns.get(index), alias + ".c" + index, Kind.COLUMN);
+    }
+    var block = new SelectBlock();
+    block.fromItems.add(fromItem + " " + alias + names);
+    return block;
+  }
+
+  private String createAlias() {
+    return "t" + ++aliasCount;
+  }
+
+  private void bind(Variable variable, String sql, Kind kind) {
+    bindings.put(variable, new Binding(sql, sql, kind, depth));
+  }
+
+  private Binding getBinding(Variable variable) {
+    return requireNonNull(bindings.get(variable), () -> "no operator supplies " + variable);
+  }
+
+  private boolean isLocal(Variable variable, Kind kind) {
+    Binding binding = getBinding(variable);
+    return binding.kind() == kind && binding.depth() == depth;
+  }
+
+  private List<String> listTexts(List<Variable> variables) {
+    List<String> texts = new ArrayList<>(variables.size());
+    variables.forEach(variable -> texts.add(getBinding(variable).sql()));
+    return texts;
+  }
+
+  private List<String> listSortTexts(Collection<SortKey> order) {
+    return order.stream()
+        .map(key -> getBinding(key.variable()).comparisonSql() + CallPrinter.formatDirection(key))
+        .toList();
+  }
+}

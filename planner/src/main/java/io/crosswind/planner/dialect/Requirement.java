@@ -1,0 +1,25 @@
+package io.crosswind.planner.dialect;
+
+import io.crosswind.planner.schema.ValueType;
+import org.jspecify.annotations.Nullable;
+
+/** Something that a source must share with the private PostgreSQL. */
+sealed interface Requirement {
+  enum Feature implements Requirement {
+    /** No source meets it. */
+    PRIVATE_SERVER,
+    UTF8,
+    SAME_VERSION,
+    /** The source parses and prints values under the settings of the client's session. */
+    SESSION_SETTINGS
+  }
+
+  /** {@code name} is null for the default collation. */
+  record Collation(@Nullable String name) implements Requirement {}
+
+  record TimeZone(String name) implements Requirement {}
+
+  record NamedType(ValueType type) implements Requirement {}
+
+  record Extension(String name) implements Requirement {}
+}

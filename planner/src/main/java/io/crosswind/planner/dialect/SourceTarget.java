@@ -1,0 +1,126 @@
+package io.crosswind.planner.dialect;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.Relation.Input;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar.InputArray;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SourceProfile;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.ValueType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** One PostgreSQL source, which receives the inputs of a statement as array parameters. */
+final class SourceTarget implements SqlTarget {
+  private final Catalog catalog;
+  private final String source;
+  private final List<Integer> inputColumnCounts;
+  private boolean readsView;
+
+  SourceTarget(Catalog catalog, String source, List<Integer> inputColumnCounts) {
+    this.catalog = catalog;
+    this.source = source;
+    this.inputColumnCounts = inputColumnCounts;
+  }
+
+  /** Returns the name at {@code source} of a user-defined type or of an array of one. */
+  static Optional<String> findTypeName(Catalog catalog, String source, ValueType type) {
+    String elementName = Types.getElementType(type).name().replace("\"", "");
+    return catalog.userTypes().stream()
+        .filter(each -> each.name().replace("\"", "").equals(elementName))
+        .findFirst()
+        .map(each -> each.sourceNames().get(source))
+        .map(name -> Types.isArray(type) ? name + "[]" : name);
+  }
+
+  @Override
+  public List<SourceTable> listTables(Scan scan) {
+    LogicalTable table = requireNonNull(catalog.tables().get(scan.table()));
+    List<SourceTable> tables = new ArrayList<>();
+    for (int index : scan.partitionIndexes()) {
+      SourceTable partition = table.partitions().get(index).table();
+      if (partition.source().equals(source)) {
+        tables.add(partition);
+      }
+    }
+    if (tables.isEmpty()) {
+      tables.add(
+          table.copies().stream()
+              .filter(copy -> copy.source().equals(source))
+              .findFirst()
+              .orElseThrow(
+                  () -> new IllegalArgumentException(source + " has no rows of " + scan.table())));
+    }
+    readsView |= tables.stream().anyMatch(each -> each.traits().isView());
+    return tables;
+  }
+
+  /** Calls in the select list, unlike those in FROM, do not copy their rows to a tuple store. */
+  @Override
+  public String formatInput(Input input) {
+    String function = readsView ? "pg_catalog.unnest" : "unnest";
+    List<ValueType> types =
+        input.columns().isEmpty()
+            ? List.of(Types.TEXT)
+            : Lists.transform(input.columns(), Variable::type);
+    var targets = new StringJoiner(", ", "(SELECT ", ")");
+    for (int index = 0; index < types.size(); index++) {
+      ValueType type = types.get(index);
+      String parameter = formatParameter(input.index(), index);
+      // An array cannot hold arrays, and some types' arrays have another delimiter.
+      String value =
+          Types.isOrderedScalar(type)
+              ? "%s(%s::%s[])".formatted(function, parameter, type.name())
+              : "%s(%s::text[])::%s".formatted(function, parameter, formatType(type));
+      targets.add(type.collation() == null ? value : value + " COLLATE " + type.collation());
+    }
+    return targets.toString();
+  }
+
+  @Override
+  public String formatInputArray(InputArray array) {
+    return formatParameter(array.inputIndex(), array.columnIndex())
+        + "::"
+        + formatType(Types.arrayOf(array.type()));
+  }
+
+  private String formatParameter(int inputIndex, int columnIndex) {
+    int number = 1 + columnIndex;
+    for (int count : inputColumnCounts.subList(0, inputIndex)) {
+      number += count;
+    }
+    return "$" + number;
+  }
+
+  @Override
+  public String formatType(ValueType type) {
+    return Types.isUserDefined(type)
+        ? findTypeName(catalog, source, type).orElseThrow()
+        : type.name();
+  }
+
+  @Override
+  public @Nullable String findSchema(Routine routine) {
+    if (routine.extension() == null) {
+      return readsView && routine.schema() == null ? "pg_catalog" : routine.schema();
+    }
+    SourceProfile profile = requireNonNull(catalog.sources().get(source));
+    return requireNonNull(profile.environment().extensionSchemas().get(routine.extension()));
+  }
+
+  /** It is known only after every scan has been printed. */
+  @Override
+  public boolean hasUnknownSearchPath() {
+    return readsView;
+  }
+}

@@ -1,0 +1,182 @@
+package io.crosswind.planner.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.CommonTableScan;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Call;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Parameter;
+import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.SubqueryKind;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.ValueType;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the parameters and the clock with constants, and gives each scan its partitions. */
+public final class QueryBinder {
+  /** A parameter whose copies would be longer in total is read from a common table. */
+  private static final int MAX_REPEATED_CHARACTER_COUNT = 4 << 20;
+
+  private static final DateTimeFormatter TIMESTAMP_FORMAT =
+      new DateTimeFormatterBuilder()
+          .appendPattern("uuuu-MM-dd HH:mm:ss")
+          .appendFraction(ChronoField.MICRO_OF_SECOND, 0, 6, true)
+          .appendLiteral("+00")
+          .toFormatter(Locale.ROOT)
+          .withZone(ZoneOffset.UTC);
+  private static final Set<String> NOW_FUNCTIONS =
+      Set.of("now", "transaction_timestamp", "statement_timestamp");
+  private static final Map<String, String> CLOCK_CAST_FUNCTIONS =
+      Map.of(
+          "date", "date",
+          "time without time zone", "time",
+          "time with time zone", "timetz",
+          "timestamp without time zone", "timestamp",
+          "timestamp with time zone", "timestamptz");
+
+  private final PlanningRequest request;
+  private final VariableAllocator allocator;
+  private final Constant now;
+  private final Map<Parameter, Integer> sharedTableIds = new LinkedHashMap<>();
+
+  private QueryBinder(PlanningRequest request, VariableAllocator allocator) {
+    this.request = request;
+    this.allocator = allocator;
+    now = new Constant(TIMESTAMP_FORMAT.format(request.now()), Types.TIMESTAMPTZ);
+  }
+
+  public static Relation bindQuery(PlanningRequest request, VariableAllocator allocator) {
+    var binder = new QueryBinder(request, allocator);
+    binder.findSharedParameters();
+    Relation relation =
+        Relations.rewrite(
+            Relations.rewriteScalars(request.relation(), binder::bindNode), binder::bindScan);
+    for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
+      Scalar value = binder.bindParameter(shared.getKey());
+      var row =
+          new Values(List.of(allocator.createVariable(value.type())), List.of(List.of(value)));
+      relation = new With(shared.getValue(), row, relation);
+    }
+    return relation;
+  }
+
+  /** Returns whether a parameter's text stands for the query's {@code now()}. */
+  public static boolean isClockParameter(String text, ValueType type) {
+    return CLOCK_CAST_FUNCTIONS.containsKey(type.name()) && text.strip().equalsIgnoreCase("now");
+  }
+
+  private void findSharedParameters() {
+    if (request.parameters().isEmpty()) {
+      return;
+    }
+    Map<Parameter, Long> characterCounts = new HashMap<>();
+    Relations.rewriteScalars(
+        request.relation(),
+        node -> {
+          if (node instanceof Parameter parameter) {
+            long length = Objects.requireNonNullElse(findText(parameter), "").length();
+            if (characterCounts.merge(parameter, length, Long::sum)
+                > Math.max(length, MAX_REPEATED_CHARACTER_COUNT)) {
+              sharedTableIds.computeIfAbsent(parameter, _ -> allocator.createTableId());
+            }
+          }
+          return node;
+        });
+  }
+
+  private @Nullable String findText(Parameter parameter) {
+    return request.parameters().get(parameter.number() - 1).text();
+  }
+
+  private Scalar bindNode(Scalar node) {
+    return switch (node) {
+      case Parameter parameter when sharedTableIds.containsKey(parameter) -> {
+        List<Variable> columns = List.of(allocator.createVariable(parameter.type()));
+        var scan = new CommonTableScan(requireNonNull(sharedTableIds.get(parameter)), columns);
+        yield new Subquery(SubqueryKind.SCALAR, scan, null, parameter.type());
+      }
+      case Parameter parameter -> bindParameter(parameter);
+      case Call(var routine, var arguments, var type) when routine.schema() == null -> {
+        if (NOW_FUNCTIONS.contains(routine.name())) {
+          yield now;
+        }
+        yield routine.name().equals("age") && arguments.size() == 1 && type.equals(Types.INTERVAL)
+            ? bindAge(arguments.getFirst())
+            : node;
+      }
+      default -> node;
+    };
+  }
+
+  private Scalar bindParameter(Parameter parameter) {
+    String text = findText(parameter);
+    return text != null && isClockParameter(text, parameter.type())
+        ? castTime(now, parameter.type())
+        : new Constant(text, parameter.type());
+  }
+
+  /** With one argument, {@code age} counts from today's midnight. */
+  private Scalar bindAge(Scalar operand) {
+    ValueType type = Types.removeModifier(operand.type());
+    var age =
+        new Routine(
+            Routine.Syntax.FUNCTION,
+            "age",
+            "age",
+            List.of(type.name(), type.name()),
+            Volatility.STABLE,
+            true);
+    return new Call(
+        age, List.of(castTime(castTime(now, Types.DATE), type), operand), Types.INTERVAL);
+  }
+
+  private static Scalar castTime(Scalar operand, ValueType type) {
+    String function = requireNonNull(CLOCK_CAST_FUNCTIONS.get(type.name()));
+    return type.equals(operand.type())
+        ? operand
+        : new Call(
+            Routine.ofCast(function, operand.type().name(), Volatility.STABLE),
+            List.of(operand),
+            type);
+  }
+
+  private Relation bindScan(Relation operator) {
+    if (!(operator instanceof Scan scan)) {
+      return operator;
+    }
+    List<LogicalTable.Partition> partitions =
+        requireNonNull(request.catalog().tables().get(scan.table())).partitions();
+    return new Scan(
+        scan.table(),
+        scan.columnNames(),
+        scan.columns(),
+        IntStream.range(0, partitions.size()).boxed().toList(),
+        scan.isOnly(),
+        scan.sample(),
+        partitions.stream().anyMatch(each -> !each.table().traits().isDeterministic()));
+  }
+}

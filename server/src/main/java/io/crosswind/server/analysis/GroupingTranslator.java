@@ -1,0 +1,193 @@
+package io.crosswind.server.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import io.crosswind.planner.algebra.AggregateCall;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Parameter;
+import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.schema.ValueType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Translates GROUP BY, and makes the expressions above it read its keys. */
+final class GroupingTranslator {
+  // The values of GroupingSetKind.
+  private static final int EMPTY = 0;
+  private static final int SIMPLE = 1;
+  private static final int ROLLUP = 2;
+  private static final int CUBE = 3;
+
+  private final TreeTranslator translator;
+  private final Scope scope;
+  private final Map<Scalar, Variable> keysByValue = new HashMap<>();
+
+  /** The columns that a grouped primary key determines, with their values above the grouping. */
+  private final Map<Variable, Scalar> dependentColumns = new LinkedHashMap<>();
+
+  private Relation input = Values.SINGLE_ROW;
+  private Set<Variable> ungroupedColumns = Set.of();
+
+  GroupingTranslator(TreeTranslator translator, Scope scope) {
+    this.translator = translator;
+    this.scope = scope;
+  }
+
+  /** Each clause has its own key, because grouping sets tell equal expressions apart. */
+  void translateKeys() {
+    Map<TreeNode, Variable> keysWithSubqueries = new LinkedHashMap<>();
+    for (TreeNode clause : scope.query.getNodes("groupClause")) {
+      int reference = clause.getInt("tleSortGroupRef");
+      TreeNode node =
+          scope.query.getNodes("targetList").stream()
+              .filter(target -> target.getInt("ressortgroupref") == reference)
+              .findFirst()
+              .orElseThrow()
+              .getNode("expr");
+      Scalar value = translator.expressions.translate(node, scope);
+      Variable key = new CallTranslator(translator, scope).addAggregateInput(value, scope);
+      if (scope.groupKeys.containsValue(key)) {
+        scope.aggregateInputs.add(translator.createAssignment(value));
+        key = scope.aggregateInputs.getLast().variable();
+      }
+      scope.groupKeys.put(reference, key);
+      if (Scalars.hasSubquery(value)) {
+        keysWithSubqueries.putIfAbsent(node, key);
+      } else if (!(value instanceof Constant || value instanceof Parameter)) {
+        keysByValue.putIfAbsent(value, key);
+      }
+    }
+    scope.keysWithSubqueries.putAll(keysWithSubqueries);
+  }
+
+  void setInput(Relation relation) {
+    input = relation;
+    ungroupedColumns = new HashSet<>(relation.columns());
+    ungroupedColumns.removeAll(scope.groupKeys.values());
+  }
+
+  /** Returns {@code scalar} over the columns of the aggregation. */
+  Scalar resolveKeys(Scalar scalar) {
+    Scalar resolved = replaceKeys(scalar);
+    for (Variable column : Scalars.listVariables(resolved)) {
+      if (ungroupedColumns.contains(column)) {
+        dependentColumns.computeIfAbsent(column, this::carryDependentColumn);
+      }
+    }
+    return Scalars.substitute(resolved, dependentColumns);
+  }
+
+  private Scalar replaceKeys(Scalar scalar) {
+    Variable key = keysByValue.get(scalar);
+    if (key != null) {
+      return key;
+    }
+    if (scalar instanceof Subquery(var kind, var relation, var test, var type) && test != null) {
+      return new Subquery(kind, relation, replaceKeys(test), type);
+    }
+    return Scalars.mapOperands(scalar, this::replaceKeys);
+  }
+
+  /** The column becomes a key, or an aggregate if its type may have no equality. */
+  private Scalar carryDependentColumn(Variable column) {
+    ValueType type = column.type();
+    if (Types.isOrderedScalar(Types.getElementType(type))) {
+      return column;
+    }
+    // array_agg refuses empty and NULL arrays, so an array is wrapped in a record.
+    Scalar element =
+        Types.isArray(type)
+            ? RowValues.createRow(List.of(column), List.of(), Types.RECORD)
+            : column;
+    Variable values = translator.allocator.createVariable(Types.arrayOf(element.type()));
+    scope.aggregateCalls.add(
+        AggregateCall.of(values, Routine.ofFunction("array_agg", "anynonarray"), element));
+    Scalar first =
+        new TemplateBuilder("(").addOperand(values).addText(")[1]").build(element.type());
+    return Types.isArray(type)
+        ? RowValues.selectByPosition(first, List.of(column), 1, type)
+        : first;
+  }
+
+  Relation createAggregate() {
+    List<Variable> dependentKeys =
+        dependentColumns.keySet().stream()
+            .filter(column -> column.equals(dependentColumns.get(column)))
+            .toList();
+    Collection<Set<Variable>> sets = List.of(Set.of());
+    for (TreeNode node : scope.query.getNodes("groupingSets")) {
+      sets = multiplySets(sets, expandSets(node));
+    }
+    if (scope.query.isTrue("groupDistinct")) {
+      sets = new LinkedHashSet<>(sets);
+    }
+    boolean hasSets =
+        sets.size() > 1
+            || scope.aggregateCalls.stream()
+                .anyMatch(call -> call.routine().equals(Routine.GROUPING));
+    return new Aggregate(
+        Relations.extend(input, scope.aggregateInputs),
+        ImmutableList.copyOf(Iterables.concat(scope.groupKeys.values(), dependentKeys)),
+        hasSets
+            ? sets.stream()
+                .<List<Variable>>map(
+                    set -> ImmutableList.copyOf(Iterables.concat(set, dependentKeys)))
+                .toList()
+            : List.of(),
+        scope.aggregateCalls);
+  }
+
+  private List<Set<Variable>> expandSets(TreeNode node) {
+    int kind = node.getInt("kind");
+    if (kind == EMPTY || kind == SIMPLE) {
+      Set<Variable> keys = new LinkedHashSet<>();
+      node.getNumbers("content")
+          .forEach(
+              reference -> keys.add(requireNonNull(scope.groupKeys.get(reference.intValue()))));
+      return List.of(keys);
+    }
+    List<Set<Variable>> sets = new ArrayList<>();
+    if (kind == ROLLUP || kind == CUBE) {
+      sets.add(Set.of());
+    }
+    for (TreeNode element : node.getNodes("content")) {
+      List<Set<Variable>> expanded = expandSets(element);
+      sets.addAll(
+          0,
+          switch (kind) {
+            case ROLLUP -> multiplySets(sets.subList(0, 1), expanded);
+            case CUBE -> multiplySets(sets, expanded);
+            default -> expanded;
+          });
+    }
+    return sets;
+  }
+
+  private static List<Set<Variable>> multiplySets(
+      Collection<Set<Variable>> firsts, List<Set<Variable>> seconds) {
+    List<Set<Variable>> product = new ArrayList<>();
+    for (Set<Variable> first : firsts) {
+      seconds.forEach(second -> product.add(Sets.union(first, second).immutableCopy()));
+    }
+    return product;
+  }
+}

@@ -1,0 +1,224 @@
+package io.crosswind.server.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.WindowCall;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Translates one {@code QUERY}, clause by clause in the order of evaluation. */
+final class QueryTranslator {
+  private static final int WITH_TIES = 1;
+
+  private final TreeTranslator translator;
+  private final Scope scope;
+  private final TreeNode query;
+  private final CallTranslator calls;
+  private final List<TreeNode> targets;
+
+  /** The value of each target over the columns of {@link #relation}. */
+  private final List<Scalar> values = new ArrayList<>();
+
+  private Relation relation = Values.SINGLE_ROW;
+
+  QueryTranslator(TreeTranslator translator, Scope scope) {
+    this.translator = translator;
+    this.scope = scope;
+    query = scope.query;
+    calls = new CallTranslator(translator, scope);
+    targets = query.getNodes("targetList");
+  }
+
+  Relation translateQuery() {
+    var setOperations = new SetTranslator(translator, scope);
+    return new CommonTableTranslator(translator, scope)
+        .translateWith(() -> {
+          relation =
+              query.hasField("setOperations")
+                  ? setOperations.translateRoot(query.getNode("setOperations"))
+                  : new FromTranslator(translator, scope)
+                      .translateJoinTree(query.getNode("jointree"));
+          translateTargets();
+          addWindows();
+          return addOrderAndLimit();
+        });
+  }
+
+  private void translateTargets() {
+    var grouping = new GroupingTranslator(translator, scope);
+    grouping.translateKeys();
+    for (TreeNode target : targets) {
+      Variable key = scope.groupKeys.get(target.getInt("ressortgroupref"));
+      values.add(
+          key != null ? key : translator.expressions.translate(target.getNode("expr"), scope));
+    }
+    Scalar having = translator.expressions.translateOptional(query.findNode("havingQual"), scope);
+    if (!query.isTrue("hasAggs")
+        && having == null
+        && !query.hasField("groupClause")
+        && !query.hasField("groupingSets")) {
+      return;
+    }
+    grouping.setInput(relation);
+    values.replaceAll(grouping::resolveKeys);
+    for (List<WindowCall> windowCalls : scope.windowCalls.values()) {
+      windowCalls.replaceAll(call ->
+          new WindowCall(
+              call.variable(),
+              call.routine(),
+              call.arguments().stream().map(grouping::resolveKeys).toList(),
+              call.filter() == null ? null : grouping.resolveKeys(call.filter())));
+    }
+    List<Scalar> conditions =
+        having == null ? List.of() : Scalars.listConjuncts(grouping.resolveKeys(having));
+    relation = Relations.filter(grouping.createAggregate(), conditions);
+  }
+
+  private void addWindows() {
+    List<TreeNode> clauses =
+        query.getNodes("windowClause").stream()
+            .filter(clause -> scope.windowCalls.containsKey(clause.getInt("winref")))
+            .toList();
+    computeTargets(
+        clauses.stream()
+            .flatMap(clause -> Stream.of("partitionClause", "orderClause").map(clause::getNodes))
+            .flatMap(List::stream)
+            .map(this::findTargetIndex)
+            .toList());
+    for (TreeNode clause : clauses) {
+      List<SortKey> order = translateOrder(clause.getNodes("orderClause"));
+      relation =
+          new Window(
+              relation,
+              listKeys(clause.getNodes("partitionClause")),
+              order,
+              calls.translateFrame(clause),
+              requireNonNull(scope.windowCalls.get(clause.getInt("winref"))));
+    }
+  }
+
+  /** Outputs that are not keys are computed last, so that rows beyond LIMIT raise no error. */
+  private Relation addOrderAndLimit() {
+    List<Integer> sortIndexes =
+        Lists.transform(query.getNodes("sortClause"), this::findTargetIndex);
+    List<TreeNode> distinctClauses = query.getNodes("distinctClause");
+    boolean hasTies = query.getInt("limitOption") == WITH_TIES && query.hasField("limitCount");
+    List<Integer> setIndexes =
+        IntStream.range(0, values.size())
+            .filter(index -> Scalars.returnsSet(values.get(index)))
+            .boxed()
+            .toList();
+    // All set-returning calls advance together. They follow the sort unless a key needs them.
+    Set<Integer> earlyIndexes = new TreeSet<>(sortIndexes);
+    distinctClauses.forEach(clause -> earlyIndexes.add(findTargetIndex(clause)));
+    boolean expandsLate =
+        !setIndexes.isEmpty()
+            && !hasTies
+            && distinctClauses.isEmpty()
+            && Collections.disjoint(setIndexes, sortIndexes);
+    if (!expandsLate) {
+      earlyIndexes.addAll(setIndexes);
+    }
+    computeTargets(earlyIndexes);
+    if (query.isTrue("hasDistinctOn")) {
+      List<SortKey> order = translateOrder(query.getNodes("sortClause"));
+      relation = new DistinctOn(relation, listKeys(distinctClauses), order);
+    } else if (!distinctClauses.isEmpty()) {
+      relation = new Aggregate(relation, listKeys(distinctClauses), List.of(), List.of());
+    }
+    List<SortKey> order = translateOrder(query.getNodes("sortClause"));
+    boolean hasLimit = query.hasField("limitCount") || query.hasField("limitOffset");
+    if (!order.isEmpty() && (expandsLate || !hasLimit)) {
+      relation = new Sort(relation, order);
+      order = List.of();
+    }
+    computeTargets(setIndexes);
+    if (hasLimit) {
+      relation =
+          new Limit(
+              relation,
+              order,
+              translateCount("limitOffset", Limit.NO_OFFSET),
+              translateCount("limitCount", Limit.NO_COUNT),
+              hasTies);
+    }
+    List<Scalar> outputs =
+        IntStream.range(0, values.size())
+            .filter(index -> !targets.get(index).isTrue("resjunk"))
+            .mapToObj(values::get)
+            .toList();
+    return translator.createProjection(relation, outputs);
+  }
+
+  private Scalar translateCount(String field, Scalar defaultValue) {
+    return Objects.requireNonNullElse(
+        translator.expressions.translateOptional(query.findNode(field), scope), defaultValue);
+  }
+
+  /** Makes the targets at {@code indexes} columns of {@link #relation}, in one projection. */
+  private void computeTargets(Collection<Integer> indexes) {
+    if (indexes.isEmpty()) {
+      return;
+    }
+    Set<Scalar> columns = new HashSet<>(relation.columns());
+    List<Assignment> additions = new ArrayList<>();
+    for (int index : indexes) {
+      if (!(values.get(index) instanceof Variable) || !columns.contains(values.get(index))) {
+        additions.add(translator.createAssignment(values.get(index)));
+        values.set(index, additions.getLast().variable());
+        columns.add(values.get(index));
+      }
+    }
+    relation = Relations.extend(relation, additions);
+  }
+
+  private List<Variable> listKeys(List<TreeNode> clauses) {
+    return clauses.stream()
+        .map(clause -> (Variable) values.get(findTargetIndex(clause)))
+        .distinct()
+        .toList();
+  }
+
+  /** It may add a column to {@link #relation}. */
+  private List<SortKey> translateOrder(List<TreeNode> clauses) {
+    List<SortKey> order = new ArrayList<>();
+    for (TreeNode clause : clauses) {
+      Scalar key = calls.applyOrdering(values.get(findTargetIndex(clause)), clause);
+      if (!(key instanceof Variable)) {
+        Assignment assignment = translator.createAssignment(key);
+        relation = Relations.extend(relation, List.of(assignment));
+        key = assignment.variable();
+      }
+      order.add(calls.createSortKey((Variable) key, clause));
+    }
+    return order;
+  }
+
+  private int findTargetIndex(TreeNode clause) {
+    String reference = clause.getString("tleSortGroupRef");
+    return Iterables.indexOf(targets, each -> each.getString("ressortgroupref").equals(reference));
+  }
+}
