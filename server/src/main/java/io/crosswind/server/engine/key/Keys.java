@@ -114,6 +114,19 @@ public final class Keys {
     return compareWords(row, other.words, other.getStart(otherRow));
   }
 
+  /** Returns the first word of the keys of some rows, or none if the keys are empty. It brings the keys into the cache. */
+  public long[] loadFirstWords(int[] rows, int count) {
+    long[] firstWords = new long[words.length == 0 ? 0 : count];
+    for (int index = 0; index < firstWords.length; index++) {
+      firstWords[index] = getFirstWord(rows[index]);
+    }
+    return firstWords;
+  }
+
+  public long getFirstWord(int row) {
+    return words[getStart(row)];
+  }
+
   /** Returns a copy of one key. */
   public Keys copyRow(int row) {
     long[] copy = Arrays.copyOfRange(words, getStart(row), getStart(row + 1));

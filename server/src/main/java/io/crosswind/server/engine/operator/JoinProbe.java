@@ -63,24 +63,31 @@ final class JoinProbe {
     // Without a residual, whoever matched a row of the table goes on to match its duplicates.
     boolean stopsAtMatchedRow =
         !returnsPairs && matchedTableRows.length > 0 && definition.residual() == null;
+    int[] matchRows = new int[count];
+    int[] matchTableRows = new int[count];
     while (count > 0) {
+      int matchCount = 0;
       int remainingCount = 0;
+      // No branch here depends on a load from the table, so that the loads overlap.
       for (int index = 0; index < count; index++) {
         int row = rows[index];
         int tableRow = links[index] - 1;
         int link = table.links[tableRow];
-        if (table.hashes[tableRow] == hashes[row] && table.hasEqualKey(tableRow, keys, row)) {
-          if ((needsFirstMatchOnly && pairs.matchedRows[row])
-              || (stopsAtMatchedRow && matchedTableRows[tableRow])) {
-            continue;
-          }
-          pairs.addPair(row, tableRow);
+        long difference = table.hashes[tableRow] ^ hashes[row];
+        int isMatch = (int) (~(difference | -difference) >>> 63);
+        if ((needsFirstMatchOnly && pairs.matchedRows[row])
+            || (stopsAtMatchedRow && isMatch == 1 && matchedTableRows[tableRow] && table.hasEqualKey(tableRow, keys, row))) {
+          continue;
         }
+        matchRows[matchCount] = row;
+        matchTableRows[matchCount] = tableRow;
+        matchCount += isMatch;
         rows[remainingCount] = row;
         links[remainingCount] = link;
-        remainingCount += link == 0 ? 0 : 1;
+        remainingCount += -link >>> 31;
       }
       count = remainingCount;
+      pairs.addPairs(matchRows, matchTableRows, table.retainEqualKeys(matchTableRows, keys, matchRows, matchCount));
       if (needsFirstMatchOnly && definition.residual() == null) {
         pairs.flush();
       }
@@ -120,7 +127,7 @@ final class JoinProbe {
       int link = links[row];
       rows[count] = row;
       links[count] = link;
-      count += link == 0 ? 0 : 1;
+      count += -link >>> 31;
     }
     return count;
   }
@@ -186,14 +193,17 @@ final class JoinProbe {
       tableRows = new int[rows.length];
     }
 
-    void addPair(int row, int tableRow) {
-      rows[count] = row;
-      tableRows[count] = tableRow;
-      if (++count == rows.length) {
-        flush();
-        if (rows.length < maxCount) {
-          rows = new int[Math.min(maxCount, 2 * rows.length)];
-          tableRows = new int[rows.length];
+    void addPairs(int[] newRows, int[] newTableRows, int newCount) {
+      for (int start = 0; start < newCount; ) {
+        int length = Math.min(newCount - start, rows.length - count);
+        System.arraycopy(newRows, start, rows, count, length);
+        System.arraycopy(newTableRows, start, tableRows, count, length);
+        start += length;
+        count += length;
+        if (count == rows.length) {
+          flush();
+          rows = rows.length < maxCount ? new int[Math.min(maxCount, 2 * rows.length)] : rows;
+          tableRows = tableRows.length < rows.length ? new int[rows.length] : tableRows;
         }
       }
     }

@@ -81,6 +81,22 @@ final class JoinTable {
         : keys.compareRows(row, probeKeys, probeRow) == 0;
   }
 
+  /** Moves the pairs with equal keys, of {@code count} pairs with equal hashes, to the front. */
+  int retainEqualKeys(int[] tableRows, Keys probeKeys, int[] probeRows, int count) {
+    if (keys == null && probeKeys.hasSingleWords()) {
+      return count;
+    }
+    long[] firstWords = keys == null ? new long[0] : keys.loadFirstWords(tableRows, count);
+    int equalCount = 0;
+    for (int index = 0; index < count; index++) {
+      if ((firstWords.length == 0 || firstWords[index] == probeKeys.getFirstWord(probeRows[index])) && hasEqualKey(tableRows[index], probeKeys, probeRows[index])) {
+        tableRows[equalCount] = tableRows[index];
+        probeRows[equalCount++] = probeRows[index];
+      }
+    }
+    return equalCount;
+  }
+
   private void insertRows(long[] rowHashes, BitSet nullKeys, int firstRow) {
     System.arraycopy(rowHashes, 0, hashes, firstRow, rowHashes.length);
     int mask = slots.length - 1;
