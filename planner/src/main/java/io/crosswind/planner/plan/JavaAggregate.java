@@ -13,13 +13,13 @@ public enum JavaAggregate {
   MIN,
   /** Also {@code bool_or}. */
   MAX,
-  PERCENTILE_CONT,
+  VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT,
   PERCENTILE_DISC,
   GROUPING;
 
   public static Optional<JavaAggregate> resolveRoutine(Routine routine) {
     return Optional.ofNullable(
-        switch (routine.name().toLowerCase(Locale.ROOT)) {
+        switch (routine.extension() == null ? routine.name().toLowerCase(Locale.ROOT) : "") {
           case "count" -> COUNT;
           case "sum" -> SUM;
           case "avg" -> AVG;
@@ -27,7 +27,8 @@ public enum JavaAggregate {
           case "max", "bool_or" -> MAX;
           case "percentile_cont" -> PERCENTILE_CONT;
           case "percentile_disc" -> PERCENTILE_DISC;
-          case "grouping" -> GROUPING;
+          case "var_samp", "variance" -> VAR_SAMP; case "var_pop" -> VAR_POP; case "stddev_samp", "stddev" -> STDDEV_SAMP; case "stddev_pop" -> STDDEV_POP;
+case "grouping" -> GROUPING;
           default -> null;
         });
   }

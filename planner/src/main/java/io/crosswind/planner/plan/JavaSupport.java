@@ -1,4 +1,7 @@
 package io.crosswind.planner.plan;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
@@ -38,6 +41,21 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
   private static final Set<String> BYTEWISE_COLLATIONS =
       Set.of("pg_catalog.C", "pg_catalog.POSIX", "pg_catalog.ucs_basic");
 
+  private static final String DATE_FORM = "-?infinity|\\d{4,}-\\d\\d-\\d\\d";
+  private static final String TIMESTAMP_FORM = DATE_FORM + " \\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?";
+  private static final String FLOAT_FORM = "NaN|-?Infinity|-?\\d+(\\.\\d+)?(e[-+]\\d+)?";
+  private static final Map<VectorType, Pattern> OUTPUT_FORMS =
+      Map.of(
+          VectorType.BOOLEAN, Pattern.compile("[tf]"),
+          VectorType.INTEGER, Pattern.compile("0|-?[1-9]\\d*"),
+          VectorType.DECIMAL, Pattern.compile("NaN|-?Infinity|-?(0|[1-9]\\d*)(\\.\\d+)?"),
+          VectorType.FLOAT4, Pattern.compile(FLOAT_FORM),
+          VectorType.FLOAT8, Pattern.compile(FLOAT_FORM),
+          VectorType.DATE, Pattern.compile(DATE_FORM + "( BC)?"),
+          VectorType.TIMESTAMP, Pattern.compile(TIMESTAMP_FORM + "( BC)?"),
+          VectorType.TIMESTAMPTZ, Pattern.compile(TIMESTAMP_FORM + "[-+]\\d\\d(:\\d\\d){0,2}( BC)?"),
+          VectorType.INTERVAL, Pattern.compile("([-+]?\\d+ (year|mon|day)s? ?)*([-+]?\\d+:\\d\\d:\\d\\d(\\.\\d{1,6})?)?"));
+
   /** Returns whether Java hashes and matches values of {@code type} as SQL's equality does. */
   public boolean canHash(ValueType type) {
     return switch (VectorType.of(type)) {
@@ -73,12 +91,12 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
   public boolean canEvaluate(Scalar scalar) {
     return switch (scalar) {
       case Scalar.Variable _ -> true;
-      case Scalar.Constant(var text, _) -> text == null || text.length() <= MAX_CONSTANT_LENGTH;
-      case Scalar.Call call -> canEvaluateAll(call.arguments()) && canEvaluateCall(call);
+      case Scalar.Constant(var text, var type) -> text == null || (VectorType.of(type).isPrintable(settings) && canRead(scalar));
+case Scalar.Template template -> JavaTemplates.lowerTemplate(template).filter(this::canEvaluate).isPresent();
+      case Scalar.Call call -> call.arguments().stream().allMatch(this::canRead) && canEvaluateCall(call);
       case Scalar.Comparison(var comparator, var left, var right) ->
           canCompare(comparator, left.type(), right.type())
-              && canEvaluate(left)
-              && canEvaluate(right);
+              && canRead(left) && canRead(right);
       case Scalar.ArrayComparison comparison -> canEvaluateInList(comparison);
       case Scalar.And(var operands) -> canEvaluateAll(operands);
       case Scalar.Or(var operands) -> canEvaluateAll(operands);
@@ -126,6 +144,19 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
           operation.operator() == Relation.SetOperator.UNION_ALL || canHashAll(operation.columns());
       default -> false;
     };
+  }
+
+  /** Like {@link #canEvaluate}, for an operand whose text never reaches the result. */
+  private boolean canRead(Scalar operand) {
+    return operand instanceof Scalar.Constant(var text, var type)
+        ? text == null || (text.length() <= MAX_CONSTANT_LENGTH && isOutputText(text, type))
+        : canEvaluate(operand);
+  }
+
+  /** PostgreSQL accepts many spellings of a value, and Java parses only the one that it prints. */
+  private static boolean isOutputText(@Nullable String text, ValueType type) {
+    Pattern form = OUTPUT_FORMS.get(VectorType.of(type));
+    return text == null || form == null || form.matcher(text).matches();
   }
 
   private boolean canEvaluateCall(Scalar.Call call) {
@@ -184,7 +215,7 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
             comparison.array().type().collation());
     return canHashAlike(comparison.left().type(), elementType)
         && canEvaluate(comparison.left())
-        && ConstantArrays.listElements(comparison.array()).isPresent();
+        && ConstantArrays.listElements(comparison.array()).filter(texts -> texts.stream().allMatch(text -> isOutputText(text, elementType))).isPresent();
   }
 
   private boolean canEvaluateAggregate(AggregateCall call) {
@@ -219,7 +250,8 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
               && (vectorType.isFloat()
                   || Set.of(VectorType.INTEGER, VectorType.DECIMAL, VectorType.INTERVAL)
                       .contains(vectorType));
-      case MIN, MAX -> canSort(type);
+      case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP -> vectorType == VectorType.INTEGER || vectorType == VectorType.DECIMAL;
+case MIN, MAX -> canSort(type);
       default -> false;
     };
   }
@@ -233,7 +265,7 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
     if (aggregate.isPresent()) {
       // Java adds a sliding frame in another order than PostgreSQL, which changes a float sum.
       return canAccumulate(aggregate.get(), arguments)
-          && (frame.start().kind() == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
+          && (aggregate.get() == JavaAggregate.MIN || aggregate.get() == JavaAggregate.MAX || frame.start().kind() == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
               || !VectorType.of(call.variable().type()).isFloat());
     }
     // PostgreSQL evaluates the value only in the rows that it returns, so it must not fail.

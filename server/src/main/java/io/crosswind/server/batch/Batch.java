@@ -34,8 +34,7 @@ public record Batch(int rowCount, List<ColumnVector> vectors, byte @Nullable [] 
   }
 
   /**
-   * Returns a view of the columns as text. It prints a typed vector on each access, so a caller
-   * that reads a column repeatedly calls {@link #toText} first.
+   * Returns a view of the columns as text.
    */
   public List<TextColumn> columns() {
     return Lists.transform(vectors, ColumnVector::toText);

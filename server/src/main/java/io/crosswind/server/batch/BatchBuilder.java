@@ -91,7 +91,7 @@ public final class BatchBuilder {
   /** Appends and finishes a row of a batch that has the same columns, as text. */
   public void copyRow(Batch source, int sourceRow) {
     for (int column = 0; column < bytes.length; column++) {
-      copyValue(column, (TextColumn) source.vectors().get(column), sourceRow);
+      copyValue(column, source.vectors().get(column).toText(), sourceRow);
     }
     finishRow();
   }

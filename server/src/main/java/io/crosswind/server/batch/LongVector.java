@@ -1,6 +1,8 @@
 package io.crosswind.server.batch;
+import org.jspecify.annotations.Nullable;
 
 import io.crosswind.planner.schema.VectorType;
+import java.lang.ref.WeakReference;
 import java.util.BitSet;
 
 /**
@@ -17,6 +19,9 @@ public final class LongVector implements ColumnVector {
 
   /** 0 until it is computed. Threads that race store the same value. */
   private int textByteCount;
+
+  /** Spares printing the values for each row that is read, and holds no memory beyond a budget. */
+  private volatile @Nullable WeakReference<TextColumn> recentText;
 
   /** Takes ownership of {@code values}, which has one element for each row, and {@code nulls}. */
   public LongVector(VectorType type, long[] values, BitSet nulls) {
@@ -51,7 +56,13 @@ public final class LongVector implements ColumnVector {
 
   @Override
   public TextColumn toText() {
-    return VectorText.printValues(this);
+    WeakReference<TextColumn> reference = recentText;
+    TextColumn text = reference == null ? null : reference.get();
+    if (text == null) {
+      text = VectorText.printValues(this);
+      recentText = new WeakReference<>(text);
+    }
+    return text;
   }
 
   @Override

@@ -20,7 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Conversions among numbers, among dates and timestamps in UTC, and to text. */
-final class Casts {
+public final class Casts {
   private static final Pattern NUMERIC_MODIFIER = Pattern.compile("numeric\\((\\d+),(-?\\d+)\\)");
 
   /** The significant digits that PostgreSQL keeps when it converts a float to a decimal. */
@@ -144,7 +144,7 @@ final class Casts {
     return width.checkRange((long) rounded);
   }
 
-  private static ColumnVector castToDecimal(ColumnVector operand, VectorType source) {
+  public static ColumnVector castToDecimal(ColumnVector operand, VectorType source) {
     if (source == VectorType.DECIMAL) {
       return operand;
     }

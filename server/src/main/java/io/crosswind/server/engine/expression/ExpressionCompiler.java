@@ -1,4 +1,5 @@
 package io.crosswind.server.engine.expression;
+import io.crosswind.planner.plan.JavaTemplates;
 
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.plan.ConstantArrays;
@@ -86,7 +87,8 @@ public record ExpressionCompiler(List<Scalar.Variable> layout, SessionSettings s
           Conditionals.createCase(compileScalars(conditions), compileScalars(results));
       case Scalar.Coalesce(var operands, _) ->
           Conditionals.createCoalesce(compileScalars(operands));
-      default -> throw createUnsupportedError(scalar);
+      case Scalar.Template template -> compileScalar(JavaTemplates.lowerTemplate(template).orElseThrow(() -> createUnsupportedError(template)));
+default -> throw createUnsupportedError(scalar);
     };
   }
 

@@ -119,7 +119,7 @@ public final class Words {
   }
 
   /** {@code packed} may return NOT_PACKED, upon which {@code exact} computes the value. */
-  static ColumnVector mapDecimals(
+  public static ColumnVector mapDecimals(
       ColumnVector operand, LongUnaryOperator packed, UnaryOperator<Number> exact) {
     ColumnVector decimals = Vectors.convert(operand, VectorType.DECIMAL);
     return createDecimals(

@@ -75,9 +75,14 @@ final class JoinProbe {
         int link = table.links[tableRow];
         long difference = table.hashes[tableRow] ^ hashes[row];
         int isMatch = (int) (~(difference | -difference) >>> 63);
-        if ((needsFirstMatchOnly && pairs.matchedRows[row])
-            || (stopsAtMatchedRow && isMatch == 1 && matchedTableRows[tableRow] && table.hasEqualKey(tableRow, keys, row))) {
+        if (needsFirstMatchOnly && pairs.matchedRows[row]) {
           continue;
+        }
+        if (stopsAtMatchedRow && isMatch == 1 && table.hasEqualKey(tableRow, keys, row)) {
+          if (matchedTableRows[tableRow]) {
+            continue;
+          }
+          matchedTableRows[tableRow] = true;
         }
         matchRows[matchCount] = row;
         matchTableRows[matchCount] = tableRow;
