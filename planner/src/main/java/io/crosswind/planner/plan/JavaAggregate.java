@@ -13,7 +13,11 @@ public enum JavaAggregate {
   MIN,
   /** Also {@code bool_or}. */
   MAX,
-  VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT,
+  VAR_SAMP,
+  VAR_POP,
+  STDDEV_SAMP,
+  STDDEV_POP,
+  PERCENTILE_CONT,
   PERCENTILE_DISC,
   GROUPING;
 
@@ -27,8 +31,11 @@ public enum JavaAggregate {
           case "max", "bool_or" -> MAX;
           case "percentile_cont" -> PERCENTILE_CONT;
           case "percentile_disc" -> PERCENTILE_DISC;
-          case "var_samp", "variance" -> VAR_SAMP; case "var_pop" -> VAR_POP; case "stddev_samp", "stddev" -> STDDEV_SAMP; case "stddev_pop" -> STDDEV_POP;
-case "grouping" -> GROUPING;
+          case "var_samp", "variance" -> VAR_SAMP;
+          case "var_pop" -> VAR_POP;
+          case "stddev_samp", "stddev" -> STDDEV_SAMP;
+          case "stddev_pop" -> STDDEV_POP;
+          case "grouping" -> GROUPING;
           default -> null;
         });
   }

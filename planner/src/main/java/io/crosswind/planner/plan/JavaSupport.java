@@ -1,7 +1,4 @@
 package io.crosswind.planner.plan;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
@@ -19,10 +16,13 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.schema.VectorType;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a Java stage evaluates with exactly PostgreSQL's results and errors.
@@ -53,8 +53,11 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
           VectorType.FLOAT8, Pattern.compile(FLOAT_FORM),
           VectorType.DATE, Pattern.compile(DATE_FORM + "( BC)?"),
           VectorType.TIMESTAMP, Pattern.compile(TIMESTAMP_FORM + "( BC)?"),
-          VectorType.TIMESTAMPTZ, Pattern.compile(TIMESTAMP_FORM + "[-+]\\d\\d(:\\d\\d){0,2}( BC)?"),
-          VectorType.INTERVAL, Pattern.compile("([-+]?\\d+ (year|mon|day)s? ?)*([-+]?\\d+:\\d\\d:\\d\\d(\\.\\d{1,6})?)?"));
+          VectorType.TIMESTAMPTZ,
+              Pattern.compile(TIMESTAMP_FORM + "[-+]\\d\\d(:\\d\\d){0,2}( BC)?"),
+          VectorType.INTERVAL,
+              Pattern.compile(
+                  "([-+]?\\d+ (year|mon|day)s? ?)*([-+]?\\d+:\\d\\d:\\d\\d(\\.\\d{1,6})?)?"));
 
   /** Returns whether Java hashes and matches values of {@code type} as SQL's equality does. */
   public boolean canHash(ValueType type) {
@@ -91,12 +94,14 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
   public boolean canEvaluate(Scalar scalar) {
     return switch (scalar) {
       case Scalar.Variable _ -> true;
-      case Scalar.Constant(var text, var type) -> text == null || (VectorType.of(type).isPrintable(settings) && canRead(scalar));
-case Scalar.Template template -> JavaTemplates.lowerTemplate(template).filter(this::canEvaluate).isPresent();
-      case Scalar.Call call -> call.arguments().stream().allMatch(this::canRead) && canEvaluateCall(call);
+      case Scalar.Constant(var text, var type) ->
+          text == null || (VectorType.of(type).isPrintable(settings) && canRead(scalar));
+      case Scalar.Template template ->
+          JavaTemplates.lowerTemplate(template).filter(this::canEvaluate).isPresent();
+      case Scalar.Call call ->
+          call.arguments().stream().allMatch(this::canRead) && canEvaluateCall(call);
       case Scalar.Comparison(var comparator, var left, var right) ->
-          canCompare(comparator, left.type(), right.type())
-              && canRead(left) && canRead(right);
+          canCompare(comparator, left.type(), right.type()) && canRead(left) && canRead(right);
       case Scalar.ArrayComparison comparison -> canEvaluateInList(comparison);
       case Scalar.And(var operands) -> canEvaluateAll(operands);
       case Scalar.Or(var operands) -> canEvaluateAll(operands);
@@ -215,7 +220,9 @@ case Scalar.Template template -> JavaTemplates.lowerTemplate(template).filter(th
             comparison.array().type().collation());
     return canHashAlike(comparison.left().type(), elementType)
         && canEvaluate(comparison.left())
-        && ConstantArrays.listElements(comparison.array()).filter(texts -> texts.stream().allMatch(text -> isOutputText(text, elementType))).isPresent();
+        && ConstantArrays.listElements(comparison.array())
+            .filter(texts -> texts.stream().allMatch(text -> isOutputText(text, elementType)))
+            .isPresent();
   }
 
   private boolean canEvaluateAggregate(AggregateCall call) {
@@ -250,8 +257,9 @@ case Scalar.Template template -> JavaTemplates.lowerTemplate(template).filter(th
               && (vectorType.isFloat()
                   || Set.of(VectorType.INTEGER, VectorType.DECIMAL, VectorType.INTERVAL)
                       .contains(vectorType));
-      case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP -> vectorType == VectorType.INTEGER || vectorType == VectorType.DECIMAL;
-case MIN, MAX -> canSort(type);
+      case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
+          vectorType == VectorType.INTEGER || vectorType == VectorType.DECIMAL;
+      case MIN, MAX -> canSort(type);
       default -> false;
     };
   }
@@ -265,7 +273,9 @@ case MIN, MAX -> canSort(type);
     if (aggregate.isPresent()) {
       // Java adds a sliding frame in another order than PostgreSQL, which changes a float sum.
       return canAccumulate(aggregate.get(), arguments)
-          && (aggregate.get() == JavaAggregate.MIN || aggregate.get() == JavaAggregate.MAX || frame.start().kind() == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
+          && (aggregate.get() == JavaAggregate.MIN
+              || aggregate.get() == JavaAggregate.MAX
+              || frame.start().kind() == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
               || !VectorType.of(call.variable().type()).isFloat());
     }
     // PostgreSQL evaluates the value only in the rows that it returns, so it must not fail.

@@ -1,8 +1,10 @@
 package io.crosswind.planner.plan;
+
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalars;
 import java.util.List;
 import java.util.Optional;
-import io.crosswind.planner.algebra.Scalars;
-import io.crosswind.planner.algebra.Scalar;
+
 /** Rewrites the syntax that the algebra keeps as templates into scalars that Java evaluates. */
 public final class JavaTemplates {
   private JavaTemplates() {}
@@ -10,14 +12,21 @@ public final class JavaTemplates {
   /** Returns an equivalent scalar, in which an operand may occur twice. */
   public static Optional<Scalar> lowerTemplate(Scalar.Template template) {
     // Nested templates would double their operands at each level.
-    if (template.operands().isEmpty() || template.operands().stream().anyMatch(operand -> Scalars.contains(operand, Scalar.Template.class::isInstance))) {
+    if (template.operands().isEmpty()
+        || template.operands().stream()
+            .anyMatch(operand -> Scalars.contains(operand, Scalar.Template.class::isInstance))) {
       return Optional.empty();
     }
     Scalar first = template.operands().getFirst();
     Scalar last = template.operands().getLast();
     return Optional.ofNullable(
         switch (String.join("?", template.texts())) {
-          case "NULLIF(?, ?)" -> choose(new Scalar.Comparison(Scalar.Comparator.EQUAL, first, last), new Scalar.Constant(null, template.type()), first, template);
+          case "NULLIF(?, ?)" ->
+              choose(
+                  new Scalar.Comparison(Scalar.Comparator.EQUAL, first, last),
+                  new Scalar.Constant(null, template.type()),
+                  first,
+                  template);
           case "GREATEST(?, ?)" -> chooseExtreme(Scalar.Comparator.GREATER_OR_EQUAL, template);
           case "LEAST(?, ?)" -> chooseExtreme(Scalar.Comparator.LESS_OR_EQUAL, template);
           case "(? IS TRUE)" -> testTruth(first, Scalar.Constant.TRUE);
@@ -32,10 +41,17 @@ public final class JavaTemplates {
   private static Scalar chooseExtreme(Scalar.Comparator comparator, Scalar.Template template) {
     Scalar first = template.operands().getFirst();
     Scalar last = template.operands().getLast();
-    return choose(new Scalar.Or(List.of(new Scalar.Comparison(comparator, first, last), new Scalar.NullTest(last, true))), first, last, template);
+    return choose(
+        new Scalar.Or(
+            List.of(
+                new Scalar.Comparison(comparator, first, last), new Scalar.NullTest(last, true))),
+        first,
+        last,
+        template);
   }
 
-  private static Scalar choose(Scalar condition, Scalar result, Scalar otherResult, Scalar.Template template) {
+  private static Scalar choose(
+      Scalar condition, Scalar result, Scalar otherResult, Scalar.Template template) {
     return new Scalar.Case(List.of(condition), List.of(result, otherResult), template.type());
   }
 

@@ -33,9 +33,7 @@ public record Batch(int rowCount, List<ColumnVector> vectors, byte @Nullable [] 
     return Vectors.concatenate(batches.stream().map(batch -> batch.vectors.get(column)).toList());
   }
 
-  /**
-   * Returns a view of the columns as text.
-   */
+  /** Returns a view of the columns as text. */
   public List<TextColumn> columns() {
     return Lists.transform(vectors, ColumnVector::toText);
   }

@@ -1,9 +1,9 @@
 package io.crosswind.server.batch;
-import org.jspecify.annotations.Nullable;
 
 import io.crosswind.planner.schema.VectorType;
 import java.lang.ref.WeakReference;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Values of one type as 64-bit words: a boolean as 0 or 1, an integer as itself, a float of either

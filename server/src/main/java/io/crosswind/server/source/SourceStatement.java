@@ -4,6 +4,7 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param expectedIdleSeconds the expected CPU time
  * @param chunking null unless the statement runs once for each range of a table
  * @param range the two last parameters of one chunk; otherwise empty
+ * @param columnTypes the types of the columns to read in binary; empty to read text
  */
 public record SourceStatement(
     String sql,
@@ -31,7 +33,8 @@ public record SourceStatement(
     long timeoutMillis,
     List<PageReads> pageReads,
     Operation.@Nullable Chunking chunking,
-    List<String> range) {
+    List<String> range,
+    List<ValueType> columnTypes) {
   /** Creates a statement that is not chunked, and whose page reads are unknown. */
   public SourceStatement(
       String sql,
@@ -57,11 +60,19 @@ public record SourceStatement(
         timeoutMillis,
         List.of(),
         null,
+        List.of(),
         List.of());
   }
 
   public SourceStatement withPages(
       List<PageReads> newPageReads, Operation.@Nullable Chunking newChunking) {
+    return withPlanDetails(newPageReads, newChunking, columnTypes);
+  }
+
+  public SourceStatement withPlanDetails(
+      List<PageReads> newPageReads,
+      Operation.@Nullable Chunking newChunking,
+      List<ValueType> newColumnTypes) {
     return new SourceStatement(
         sql,
         tables,
@@ -75,7 +86,8 @@ public record SourceStatement(
         timeoutMillis,
         newPageReads,
         newChunking,
-        range);
+        range,
+        newColumnTypes);
   }
 
   /** Returns one of {@code partCount} statements, which gets {@code partInputs}. */
@@ -93,7 +105,8 @@ public record SourceStatement(
         timeoutMillis,
         pageReads.stream().map(reads -> reads.scalePages(1.0 / partCount)).toList(),
         null,
-        range);
+        range,
+        columnTypes);
   }
 
   /** Returns the statement for the row addresses from {@code start} up to {@code end}. */
@@ -111,7 +124,8 @@ public record SourceStatement(
         timeoutMillis,
         List.of(),
         null,
-        List.of(start, end));
+        List.of(start, end),
+        columnTypes);
   }
 
   /** The complete rows of one input. */

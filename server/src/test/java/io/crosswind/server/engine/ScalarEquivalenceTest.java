@@ -150,10 +150,20 @@ class ScalarEquivalenceTest {
       }
       var other = new Variable(2, left.type());
       for (String name : List.of("NULLIF(", "GREATEST(", "LEAST(")) {
-        checkedCount += checkScalar(new Scalar.Template(List.of(name, ", ", ")"), List.of(left, other), List.of(), left.type()), name + formatOperand(left) + ", " + formatOperand(other) + ")");
+        checkedCount +=
+            checkScalar(
+                new Scalar.Template(
+                    List.of(name, ", ", ")"), List.of(left, other), List.of(), left.type()),
+                name + formatOperand(left) + ", " + formatOperand(other) + ")");
       }
-      for (String test : type.equals("boolean") ? List.of(" IS TRUE)", " IS FALSE)", " IS NOT TRUE)", " IS NOT FALSE)") : List.<String>of()) {
-        checkedCount += checkScalar(new Scalar.Template(List.of("(", test), List.of(left), List.of(), left.type()), "(v1" + test);
+      for (String test :
+          type.equals("boolean")
+              ? List.of(" IS TRUE)", " IS FALSE)", " IS NOT TRUE)", " IS NOT FALSE)")
+              : List.<String>of()) {
+        checkedCount +=
+            checkScalar(
+                new Scalar.Template(List.of("(", test), List.of(left), List.of(), left.type()),
+                "(v1" + test);
       }
       for (int size : List.of(0, 3, 40)) {
         var literal = new StringJoiner(", ", "ARRAY[", "]::" + type + "[]");

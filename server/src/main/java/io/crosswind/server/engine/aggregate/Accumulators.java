@@ -29,8 +29,13 @@ public final class Accumulators {
             case INTERVAL -> () -> new IntervalSumAccumulator(isAverage);
             default -> () -> new FloatSumAccumulator(type, VectorType.of(resultType), isAverage);
           };
-      case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP -> () -> new VarianceAccumulator(type, function == JavaAggregate.VAR_SAMP || function == JavaAggregate.STDDEV_SAMP, function == JavaAggregate.STDDEV_SAMP || function == JavaAggregate.STDDEV_POP);
-case MIN, MAX ->
+      case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
+          () ->
+              new VarianceAccumulator(
+                  type,
+                  function == JavaAggregate.VAR_SAMP || function == JavaAggregate.STDDEV_SAMP,
+                  function == JavaAggregate.STDDEV_SAMP || function == JavaAggregate.STDDEV_POP);
+      case MIN, MAX ->
           () ->
               new ExtremumAccumulator(
                   type, type.isPrintable(settings), function == JavaAggregate.MAX);

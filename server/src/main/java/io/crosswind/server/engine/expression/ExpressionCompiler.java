@@ -1,9 +1,9 @@
 package io.crosswind.server.engine.expression;
-import io.crosswind.planner.plan.JavaTemplates;
 
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.plan.ConstantArrays;
 import io.crosswind.planner.plan.JavaFunction;
+import io.crosswind.planner.plan.JavaTemplates;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.schema.VectorType;
@@ -87,8 +87,11 @@ public record ExpressionCompiler(List<Scalar.Variable> layout, SessionSettings s
           Conditionals.createCase(compileScalars(conditions), compileScalars(results));
       case Scalar.Coalesce(var operands, _) ->
           Conditionals.createCoalesce(compileScalars(operands));
-      case Scalar.Template template -> compileScalar(JavaTemplates.lowerTemplate(template).orElseThrow(() -> createUnsupportedError(template)));
-default -> throw createUnsupportedError(scalar);
+      case Scalar.Template template ->
+          compileScalar(
+              JavaTemplates.lowerTemplate(template)
+                  .orElseThrow(() -> createUnsupportedError(template)));
+      default -> throw createUnsupportedError(scalar);
     };
   }
 

@@ -114,7 +114,10 @@ public final class Keys {
     return compareWords(row, other.words, other.getStart(otherRow));
   }
 
-  /** Returns the first word of the keys of some rows, or none if the keys are empty. It brings the keys into the cache. */
+  /**
+   * Returns the first word of the keys of some rows, or none if the keys are empty. It brings the
+   * keys into the cache.
+   */
   public long[] loadFirstWords(int[] rows, int count) {
     long[] firstWords = new long[words.length == 0 ? 0 : count];
     for (int index = 0; index < firstWords.length; index++) {

@@ -92,7 +92,10 @@ final class JoinProbe {
         remainingCount += -link >>> 31;
       }
       count = remainingCount;
-      pairs.addPairs(matchRows, matchTableRows, table.retainEqualKeys(matchTableRows, keys, matchRows, matchCount));
+      pairs.addPairs(
+          matchRows,
+          matchTableRows,
+          table.retainEqualKeys(matchTableRows, keys, matchRows, matchCount));
       if (needsFirstMatchOnly && definition.residual() == null) {
         pairs.flush();
       }

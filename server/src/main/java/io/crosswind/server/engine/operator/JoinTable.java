@@ -89,7 +89,8 @@ final class JoinTable {
     long[] firstWords = keys == null ? new long[0] : keys.loadFirstWords(tableRows, count);
     int equalCount = 0;
     for (int index = 0; index < count; index++) {
-      if ((firstWords.length == 0 || firstWords[index] == probeKeys.getFirstWord(probeRows[index])) && hasEqualKey(tableRows[index], probeKeys, probeRows[index])) {
+      if ((firstWords.length == 0 || firstWords[index] == probeKeys.getFirstWord(probeRows[index]))
+          && hasEqualKey(tableRows[index], probeKeys, probeRows[index])) {
         tableRows[equalCount] = tableRows[index];
         probeRows[equalCount++] = probeRows[index];
       }

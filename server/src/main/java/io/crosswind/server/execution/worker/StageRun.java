@@ -216,7 +216,8 @@ final class StageRun {
                 stage.work().expected().idleSeconds(),
                 stage.work().expected().byteCount(),
                 context.timeoutMillis())
-            .withPages(stage.work().expected().pageReads(), sql.chunking());
+            .withPlanDetails(
+                stage.work().expected().pageReads(), sql.chunking(), stage.columnTypes());
     clock.applyTiming(lease.execute(statement, clock, this::appendBatch, cancellation));
     Objects.requireNonNull(snapshot).recordReport();
   }

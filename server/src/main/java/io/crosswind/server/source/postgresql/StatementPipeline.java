@@ -9,6 +9,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.RowReader;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
@@ -173,6 +174,8 @@ final class StatementPipeline {
     Command select =
         Command.of(formatComment() + statement.sql())
             .withPortal(PORTAL_NAME)
+            .withBinaryColumns(
+                RowReader.selectBinaryColumns(statement.columnTypes(), statement.settings()))
             .withOutput(this::acceptBatch);
     parameters.forEach(select::withParameter);
     statement
