@@ -15,23 +15,8 @@ Polling alone left one gap: a query that names a new column failed in analysis, 
 could notice. An unknown name now triggers a rate-limited refresh of the sources that the text mentions.
 
 ## Decisions where sources disagree
-- **A column in only some partitions.** Failing the table would make every rolling migration an outage,
-  and NULL for the missing ones would invent data. The logical table has the common columns.
-- **Different types.** An error that names both sources. Widening would need a cast in every pushed
-  expression, and `integer` and `bigint` differ in overflow.
-- **Types of extensions.** Mapping `citext` to `text` would change what `=` means, leaving the column
-  out would change `SELECT *`, and refusing the table is too much for one geometry column. The private
-  PostgreSQL gets a base type with text's input and output functions and no operators.
-- **Domains** lose their constraints. A NOT NULL domain could not hold the result of an outer join, and
-  a CHECK may call functions that exist only at the source.
-
-## Declared partition values
-Statistics can show a violation but not its absence, and a check inside each statement never sees the
-pruned partitions, which are the ones that matter. So each partition is scanned, and it is not pruned
-until the scan has passed. The first publication waits up to 5 s for that, so small sources never
-have a period without pruning. Repeating the scan after 500 times its duration costs 0.2% of a core.
-That leaves a window for a stray write. Only a CHECK constraint at the source closes it, and with
-`constraint_exclusion = on` the same query then reads nothing.
+The first version refused partitions of different types, gave extension types no operators and scanned partitions for stray
+rows. catalog-mapping.md and catalog-proofs.md say what replaced that, and why.
 
 ## 300 sources: an attempt that measured the wrong thing
 One node was given 300 sources of 10 tables that were all the same PostgreSQL server, with everything

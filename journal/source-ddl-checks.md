@@ -29,5 +29,20 @@ snapshot report, settings and both checks of a ten-column table. The checks are 
 under `plan_cache_mode = force_generic_plan`, warmed when the connection opens. The stage's own
 statement switches to a custom plan, because a generic plan searches a key array linearly.
 
+The first hash covered a type's name and an enum's labels only, so a changed composite, domain or collation gave wrong values.
+It now covers types to any depth, constraints, unique indexes, view bodies and their functions, by OID and `xmin`, which is
+possible because replicas are physical. One check of an eight-column table, with pgbench on a shared machine, where a query that
+only finds the `pg_class` row takes 0.09 to 0.10 ms:
+
+| Query | ms |
+|---|---|
+| First hash | 0.16 to 0.17 |
+| Wider hash, one query for all kinds of table | 0.21 to 0.26 |
+| Wider hash without the subplans for views and partitions (chosen for stored tables) | 0.17 |
+| The same without the subplan for types | 0.16 to 0.18 |
+| Only the `xmin` of the catalog rows (a GRANT would then force an import) | 0.14 to 0.16 |
+
+The executor starts every subplan, even under a CASE that skips it. A view costs 0.42 ms, from 0.22.
+
 ## Not covered
 Tables that a view reads only through a function, and the remote side of a foreign table.

@@ -13,6 +13,7 @@ import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.PartitionGuard;
 import io.crosswind.server.source.SourceSchema;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -53,8 +54,14 @@ final class PartitionMerger {
     }
     List<Column> columns = mergeColumns();
     if (config.isCopied()) {
+      // The default copy is a reachable one.
       List<SourceTable> copies =
-          imported.values().stream().map(copy -> copy.createTable(columns, widening)).toList();
+          imported.values().stream()
+              .map(copy -> copy.createTable(columns, widening))
+              .sorted(
+                  Comparator.comparing(
+                      copy -> requireNonNull(states.get(copy.source())).error() != null))
+              .toList();
       List<String> key = copies.getFirst().primaryKey();
       boolean hasKey = copies.stream().allMatch(copy -> copy.primaryKey().equals(key));
       return new LogicalTable(name, columns, hasKey ? key : List.of(), null, List.of(), copies)

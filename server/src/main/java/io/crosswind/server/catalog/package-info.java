@@ -1,11 +1,13 @@
 /**
  * Builds the logical catalog from the sources' schemas, and keeps it current on every node.
  *
- * <p>The gateway of a source's primary imports and checks it. Other nodes fetch the result when its
- * version changes, and every node merges the results in the same way.
+ * <p>The gateway of a source's primary imports it, binds its table names and has it prove the
+ * declared partition values. Other nodes fetch the result when its version changes, and every node
+ * merges the results in the same way.
  *
  * <p>Invariants: a source that cannot be read affects only its own tables. A stale catalog costs a
- * retry, never an answer, because each statement checks its tables' definitions at the source.
+ * retry, never an answer, because each statement checks its tables' definitions at the source. The
+ * exception is a skipped partition, whose constraint is as of the last poll.
  *
  * <p>Thread safety: {@link io.crosswind.server.catalog.CatalogService} may be called from any
  * thread; its listeners run one at a time.
