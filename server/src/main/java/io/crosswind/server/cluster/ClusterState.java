@@ -217,9 +217,10 @@ final class ClusterState implements ReplicatedState {
     SavedQuery summary =
         saved
             .summary()
-            .withReport(
+            .withResult(
                 Reports.replaceContent(report, saved.getReport().sql(), List.of()),
-                finish.resultNodes());
+                finish.resultNodes(),
+                finish.inlineResult());
     byte[] compressedStages =
         Objects.requireNonNullElseGet(
             finish.compressedStages(), () -> LoggedQuery.compressStages(report.stages()));

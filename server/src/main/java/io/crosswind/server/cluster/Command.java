@@ -1,6 +1,7 @@
 package io.crosswind.server.cluster;
 
 import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.ResultPage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +18,24 @@ sealed interface Command {
    *
    * @param compressedStages null if {@code report} has the stages, as in entries of earlier builds
    */
-  record Finish(QueryReport report, List<String> resultNodes, byte @Nullable [] compressedStages)
+  record Finish(
+      QueryReport report,
+      List<String> resultNodes,
+      byte @Nullable [] compressedStages,
+      @Nullable ResultPage inlineResult)
       implements Command {
-    /** Compresses the stages once, which keeps the entry small and spares each voter that work. */
     static Finish create(QueryReport report, List<String> resultNodes) {
+      return create(report, resultNodes, null);
+    }
+
+    /** Compresses the stages once, which keeps the entry small and spares each voter that work. */
+    static Finish create(
+        QueryReport report, List<String> resultNodes, @Nullable ResultPage inlineResult) {
       return new Finish(
           Reports.shrinkSummary(report, ""),
           resultNodes,
-          LoggedQuery.compressStages(Reports.shrinkStages(report.stages())));
+          LoggedQuery.compressStages(Reports.shrinkStages(report.stages())),
+          inlineResult);
     }
   }
 

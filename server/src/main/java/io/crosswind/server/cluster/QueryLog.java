@@ -1,6 +1,7 @@
 package io.crosswind.server.cluster;
 
 import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.ResultPage;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,13 @@ public interface QueryLog {
    * if another attempt owns the query or another final state came first. May be called while the
    * save is still in flight.
    */
-  CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes);
+  CompletableFuture<Boolean> finishQuery(
+      QueryReport finalReport, List<String> resultNodes, @Nullable ResultPage inlineResult);
+
+  default CompletableFuture<Boolean> finishQuery(
+      QueryReport finalReport, List<String> resultNodes) {
+    return finishQuery(finalReport, resultNodes, null);
+  }
 
   /**
    * Returns whether the log has failed this attempt or given it to another node. It answers at once

@@ -12,6 +12,7 @@ import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
+import io.crosswind.server.query.ResultPage;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -107,9 +108,10 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   @Override
-  public CompletableFuture<Boolean> finishQuery(QueryReport finalReport, List<String> resultNodes) {
+  public CompletableFuture<Boolean> finishQuery(
+      QueryReport finalReport, List<String> resultNodes, @Nullable ResultPage inlineResult) {
     return CompletableFuture.supplyAsync(
-        () -> commitFinish(finalReport, resultNodes), Thread::startVirtualThread);
+        () -> commitFinish(finalReport, resultNodes, inlineResult), Thread::startVirtualThread);
   }
 
   @Override
@@ -316,20 +318,21 @@ final class ReplicatedQueryLog implements QueryLog {
     }
   }
 
-  private boolean commitFinish(QueryReport report, List<String> resultNodes) {
+  private boolean commitFinish(
+      QueryReport report, List<String> resultNodes, @Nullable ResultPage inlineResult) {
     CompletableFuture<SavedQuery> save = unfinishedSaves.get(report.id());
     SavedQuery saved = save == null ? null : save.exceptionally(_ -> null).join();
     try {
       if (save != null && saved == null) {
         return false;
       }
-      Command.Finish finish = Command.Finish.create(report, resultNodes);
+      Command.Finish finish = Command.Finish.create(report, resultNodes, inlineResult);
       boolean isAccepted = commitUntilClosed(finish).isAccepted();
       if (isAccepted && saved != null && saved.isStored()) {
         QueryReport logged =
             Reports.replaceContent(
                 finish.report(), report.sql(), Reports.shrinkStages(report.stages()));
-        finishedQueries.put(report.id(), saved.withReport(logged, resultNodes));
+        finishedQueries.put(report.id(), saved.withResult(logged, resultNodes, inlineResult));
       }
       return isAccepted;
     } finally {

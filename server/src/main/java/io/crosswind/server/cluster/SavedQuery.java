@@ -2,6 +2,7 @@ package io.crosswind.server.cluster;
 
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.ResultPage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param resultNodes the nodes that hold the stored result of a succeeded query
  * @param parameterValues what another node needs to run a stored query again; empty otherwise
  * @param timeoutMillis the query's {@code statement_timeout}, or 0 for none
+ * @param inlineResult a succeeded query's result if it is small enough to need no {@code
+ *     resultNodes}
  */
 public record SavedQuery(
     QueryReport report,
@@ -21,8 +24,34 @@ public record SavedQuery(
     @Nullable String idempotencyKey,
     List<String> resultNodes,
     List<@Nullable String> parameterValues,
-    long timeoutMillis) {
+    long timeoutMillis,
+    @Nullable ResultPage inlineResult) {
+  /** Creates a query that has no result yet. */
+  public SavedQuery(
+      QueryReport report,
+      SessionSettings settings,
+      boolean isStored,
+      @Nullable String idempotencyKey,
+      List<String> resultNodes,
+      List<@Nullable String> parameterValues,
+      long timeoutMillis) {
+    this(
+        report,
+        settings,
+        isStored,
+        idempotencyKey,
+        resultNodes,
+        parameterValues,
+        timeoutMillis,
+        null);
+  }
+
   SavedQuery withReport(QueryReport newReport, List<String> newResultNodes) {
+    return withResult(newReport, newResultNodes, inlineResult);
+  }
+
+  SavedQuery withResult(
+      QueryReport newReport, List<String> newResultNodes, @Nullable ResultPage newInlineResult) {
     return new SavedQuery(
         newReport,
         settings,
@@ -30,12 +59,16 @@ public record SavedQuery(
         idempotencyKey,
         newResultNodes,
         newReport.state().isFinal() ? List.of() : parameterValues,
-        timeoutMillis);
+        timeoutMillis,
+        newInlineResult);
   }
 
   /** Counts the text whose length the client controls. */
   long countCharacters() {
     return report.sql().length()
+        + (inlineResult == null
+            ? 0
+            : inlineResult.encodedBatches().stream().mapToLong(batch -> batch.length).sum())
         + parameterValues.stream().mapToLong(value -> value == null ? 0 : value.length()).sum()
         + report.stages().stream().mapToLong(stage -> stage.sql().length()).sum();
   }

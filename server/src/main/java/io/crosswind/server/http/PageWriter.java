@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,12 +45,13 @@ final class PageWriter {
     }
     output.write("{\"columns\":%s,\"rows\":[".formatted(columns).getBytes(StandardCharsets.UTF_8));
     var skippedByteCount = new AtomicInteger(1); // The first row has no comma before it.
+    Function<byte[], ByteBuffer> formatter =
+        encoded -> formatRows(BatchCodec.decodeBatch(encoded).toText());
+    Stream<byte[]> batches = page.encodedBatches().stream();
     try {
-      page.encodedBatches().stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  MAX_PARALLEL_BATCH_COUNT,
-                  encoded -> formatRows(BatchCodec.decodeBatch(encoded).toText())))
+      (page.encodedBatches().size() > 1
+              ? batches.gather(Gatherers.mapConcurrent(MAX_PARALLEL_BATCH_COUNT, formatter))
+              : batches.map(formatter))
           .forEachOrdered(rows -> writeRows(rows.position(skippedByteCount.getAndSet(0)), output));
     } catch (UncheckedIOException failure) {
       throw failure.getCause();

@@ -85,6 +85,11 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   }
 
   @Override
+  public void checkWritable() {
+    directory.checkWritable();
+  }
+
+  @Override
   public ResultWriter createResult(String queryId, int attempt, List<ResultColumn> columns) {
     try {
       return new FileResultWriter(

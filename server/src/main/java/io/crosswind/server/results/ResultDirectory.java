@@ -67,6 +67,13 @@ final class ResultDirectory {
         getPath(name).getFileName() + "." + Long.toHexString(writerId) + TEMPORARY_SUFFIX);
   }
 
+  void checkWritable() {
+    // The trailing element requires a directory.
+    if (!Files.isWritable(directory.resolve("."))) {
+      throw createStorageError(new IOException(directory + " is not a writable directory"));
+    }
+  }
+
   List<String> listNames() {
     return List.copyOf(commitNanos.keySet());
   }

@@ -11,6 +11,9 @@ public interface ResultStore {
   /** Refuses with 57P03 if this node has no room for a result, so that the client tries another. */
   void checkFreeSpace();
 
+  /** Throws 53100 if the result directory cannot be written. */
+  void checkWritable();
+
   ResultWriter createResult(String queryId, int attempt, List<ResultColumn> columns);
 
   /**

@@ -104,7 +104,8 @@ class ClusterStateTest {
     state.executeCommand(new Command.Save(createQuery("q0", "n0", "key"), 7));
     state.executeCommand(new Command.AdvanceClock(5_000, 1_000));
     state.executeCommand(
-        new Command.Finish(createReport("q0", "n0", 1, QueryState.SUCCEEDED), List.of(), null));
+        new Command.Finish(
+            createReport("q0", "n0", 1, QueryState.SUCCEEDED), List.of(), null, null));
 
     state.executeCommand(new Command.AdvanceClock(6_000, 1_000));
     assertThat(state.findQuery("q0")).isPresent();

@@ -10,6 +10,8 @@ import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,7 +27,7 @@ class QueryPolicyTest {
                 .replace(
                     "tables:\n",
                     "tables:\n  - {name: events, partitions: [{source: crm}, {source: sales}]}\n")
-                .replace("limits: {", "limits: {max_estimate_ms: 60000, "));
+                .replace("limits: {", "limits: {max_estimate_ms: 60000, result_retention_s: 5,  "));
     cluster.getSource().executeScript("crm", "CREATE TABLE events AS SELECT 1 AS id");
     cluster
         .getSource()
@@ -104,6 +106,22 @@ class QueryPolicyTest {
                   .firstValue("Crosswind-Skipped-Sources"))
           .contains("crm");
       setCrmReachable(true, client);
+    }
+  }
+
+  @Test
+  void expiresSmallAndLargeResults() throws Exception {
+    try (var client = new ApiClient(cluster, 0, "ana", "")) {
+      List<String> paths = new ArrayList<>();
+      for (int rowCount : List.of(0, 1, 5000)) {
+        String path =
+            client.waitForQuery(client.postSql("SELECT id FROM orders WHERE id <= " + rowCount))
+                + "/results";
+        assertThat(client.getPath(path).parseJson().get("rows")).hasSize(rowCount);
+        assertThat(client.getPath(path + "?cursor=1").status()).isEqualTo(400);
+        paths.add(path);
+      }
+      paths.forEach(path -> TestPostgres.waitUntil(() -> client.getPath(path).status() == 410));
     }
   }
 

@@ -152,9 +152,11 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   @Override
   public Optional<ResultPage> readResultPage(String id, @Nullable String cursor) {
-    return services
-        .queryLog()
-        .findQuery(id)
+    Optional<SavedQuery> query = services.queryLog().findQuery(id);
+    if (query.isPresent() && query.get().inlineResult() != null) {
+      return StoredQuery.readInlineResult(query.get(), cursor, services.config().get().limits());
+    }
+    return query
         .filter(saved -> !saved.resultNodes().isEmpty())
         .flatMap(saved ->
             services

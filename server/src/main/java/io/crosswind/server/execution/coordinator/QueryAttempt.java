@@ -13,6 +13,7 @@ import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.RequestBuilder;
 import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.StageReport;
 import java.time.Instant;
 import java.util.List;
@@ -180,15 +181,21 @@ final class QueryAttempt {
 
   /** A client must not get a complete answer whose ID another node has failed. */
   void succeed(List<String> resultNodes) {
+
     if (context.storedAttempt() == 0
         && services.queryLog().isSuperseded(savedReport, query.request().receivedNanos())) {
       discard(SupersessionMonitor.SUPERSEDED);
     }
-    publishOutcome(QueryState.SUCCEEDED, null, resultNodes);
+
+    publishOutcome(QueryState.SUCCEEDED, null, resultNodes, null);
+  }
+
+  void succeedInline(ResultPage result) {
+    publishOutcome(QueryState.SUCCEEDED, null, List.of(), result);
   }
 
   void fail(QueryError error) {
-    publishOutcome(getFailureState(error), error, List.of());
+    publishOutcome(getFailureState(error), error, List.of(), null);
   }
 
   static QueryState getFailureState(QueryError error) {
@@ -266,7 +273,10 @@ final class QueryAttempt {
   }
 
   private void publishOutcome(
-      QueryState state, @Nullable QueryError error, List<String> resultNodes) {
+      QueryState state,
+      @Nullable QueryError error,
+      List<String> resultNodes,
+      @Nullable ResultPage inlineResult) {
     if (!setOutcome(state, error)) {
       return;
     }
@@ -282,7 +292,7 @@ final class QueryAttempt {
               var _ =
                   services
                       .queryLog()
-                      .finishQuery(report, resultNodes)
+                      .finishQuery(report, resultNodes, inlineResult)
                       .whenComplete((_, _) -> publication.complete(report));
             },
             Thread::startVirtualThread);

@@ -2,18 +2,40 @@ package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.cluster.SavedQuery;
+import io.crosswind.server.config.LimitsConfig;
 import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.results.ResultStore;
 import io.crosswind.server.results.ResultWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Delivers an attempt's rows to the result store. Nothing is visible until all of them are there.
+ * Delivers an attempt's rows to the result store, or to the log if they are few. Nothing is visible
+ * until all of them are there.
  */
 final class StoredQuery {
+  /**
+   * A result up to this size, with its column descriptions, is part of the log entry that finishes
+   * the query. That spares two files, four syncs and a round trip. See
+   * journal/clients-http-lookups.md.
+   */
+  private static final int MAX_INLINE_BYTE_COUNT = 2048;
+
+  /** Covers the commit after the last row, and the usual difference between nodes' clocks. */
+  private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(2);
+
   private StoredQuery() {}
 
   /** Blocks until the attempt has an outcome. {@code save} is the query's entry into the log. */
@@ -22,9 +44,7 @@ final class StoredQuery {
     try {
       while (true) {
         try {
-          List<String> resultNodes = writeResult(attempt, services.resultStore());
-          attempt.getCancellation().await(save);
-          attempt.succeed(resultNodes);
+          deliverResult(attempt, save, services.resultStore());
           return;
         } catch (QueryException failure) {
           attempt.restartExecution(failure);
@@ -44,11 +64,59 @@ final class StoredQuery {
     }
   }
 
-  private static List<String> writeResult(QueryAttempt attempt, ResultStore resultStore) {
+  /** Returns empty once the result has expired; the log keeps its entry somewhat longer. */
+  static Optional<ResultPage> readInlineResult(
+      SavedQuery query, @Nullable String cursor, LimitsConfig limits) {
+    if (cursor != null && !cursor.equals("0")) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "cursor must be a next_cursor of this result");
+    }
+    QueryReport report = query.report();
+    Instant expiry =
+        Instant.ofEpochMilli(
+                report.submittedEpochMs() + Objects.requireNonNullElse(report.actualMs(), 0L))
+            .plusSeconds(limits.resultRetentionSeconds())
+            .plus(EXPIRY_MARGIN);
+    return Optional.ofNullable(query.inlineResult()).filter(_ -> Instant.now().isBefore(expiry));
+  }
+
+  private static void deliverResult(
+      QueryAttempt attempt, CompletableFuture<?> save, ResultStore resultStore) {
+    // The size is not known yet, and a handover is cheapest before the work is done.
+    resultStore.checkWritable();
+    BatchSource rows = attempt.openResult();
+    List<Batch> firstBatches = new ArrayList<>();
+    long byteCount =
+        attempt.getColumns().stream()
+            .mapToLong(column -> column.name().length() + column.type().name().length())
+            .sum();
+    while (byteCount <= MAX_INLINE_BYTE_COUNT) {
+      Batch batch = rows.readBatch();
+      if (batch == null) {
+        var _ = attempt.finishExecution();
+        attempt.getCancellation().await(save);
+        List<byte[]> encoded =
+            firstBatches.stream().map(each -> BatchCodec.encodeBatch(each, 0)).toList();
+        attempt.succeedInline(new ResultPage(attempt.getColumns(), encoded, null));
+        return;
+      }
+      if (batch.rowCount() > 0) {
+        firstBatches.add(batch);
+        byteCount += batch.getByteCount() + batch.rowCount();
+      }
+    }
+    List<String> resultNodes = writeResult(attempt, firstBatches, rows, resultStore);
+    attempt.getCancellation().await(save);
+    attempt.succeed(resultNodes);
+  }
+
+  private static List<String> writeResult(
+      QueryAttempt attempt, List<Batch> firstBatches, BatchSource rows, ResultStore resultStore) {
     QueryReport report = attempt.getSavedReport();
     try (ResultWriter writer =
         resultStore.createResult(report.id(), report.attempt(), attempt.getColumns())) {
-      BatchSource rows = attempt.openResult();
+      firstBatches.forEach(writer::appendBatch);
+      firstBatches.clear();
       for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
         writer.appendBatch(batch);
       }
