@@ -13,6 +13,7 @@ import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.postgres.BinaryType;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.RowReader;
@@ -151,11 +152,26 @@ final class StageStatement {
             Command.of(
                 "CREATE UNLOGGED TABLE %s (%s)%s"
                     .formatted(table, columns, isOrdered ? " WITH (parallel_workers = 0)" : "")),
-            Command.of("COPY " + table + " FROM STDIN (FREEZE)")
-                .withCopyInput(writer ->
-                    input.forEachBatch(cancellation, new CopyEncoder(writer)::writeBatch)),
+            createCopyCommand(table, types, input, settings),
             Command.of("ANALYZE " + table)),
         cancellation);
+  }
+
+  private Command createCopyCommand(
+      String table, List<ValueType> types, InputRows input, SessionSettings settings) {
+    List<BinaryType> binaryTypes =
+        types.stream().flatMap(type -> BinaryType.findEncodable(type, settings).stream()).toList();
+    if (binaryTypes.size() < types.size() || !settings.equals(settings.toPortable())) {
+      return Command.of("COPY " + table + " FROM STDIN (FREEZE)")
+          .withCopyInput(
+              writer -> input.forEachBatch(cancellation, new CopyEncoder(writer)::writeBatch));
+    }
+    return Command.of("COPY " + table + " FROM STDIN (FREEZE, FORMAT binary)")
+        .withCopyInput(writer -> {
+          var encoder = new BinaryCopyEncoder(writer, binaryTypes);
+          input.forEachBatch(cancellation, encoder::writeBatch);
+          encoder.finish();
+        });
   }
 
   private void createIndexes(String table, List<List<Integer>> lookupColumns) {

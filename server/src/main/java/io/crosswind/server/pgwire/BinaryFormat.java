@@ -3,7 +3,12 @@ package io.crosswind.server.pgwire;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.TextColumn;
+import io.crosswind.server.batch.TextColumnBuilder;
+import io.crosswind.server.postgres.BinaryEncoder;
+import io.crosswind.server.postgres.BinaryType;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.session.LocalEvaluator;
 import java.nio.ByteBuffer;
@@ -123,7 +128,7 @@ final class BinaryFormat {
   /** Returns the rows from {@code startRow} up to {@code endRow} in binary format. */
   TextColumn encodeColumn(
       ResultColumn definition,
-      TextColumn text,
+      ColumnVector column,
       int startRow,
       int endRow,
       SessionSettings settings) {
@@ -134,18 +139,33 @@ final class BinaryFormat {
           "binary results of type %s require DateStyle ISO and extra_float_digits of at least 1"
               .formatted(definition.type().name()));
     }
-    var encoder = new ColumnEncoder(text, startRow, endRow);
-    Optional<TextColumn> encoded = encoder.encodeValues(definition.typeOid());
-    if (encoded.isPresent()) {
-      return encoded.get();
+    ColumnVector values =
+        new Batch(column.getRowCount(), List.of(column))
+            .sliceRows(startRow, endRow)
+            .vectors()
+            .getFirst();
+    Optional<BinaryType> type = BinaryType.findEncodable(definition.type(), settings);
+    if (type.isPresent()) {
+      return BinaryEncoder.encodeValues(type.get(), values);
     }
-    List<String> values =
-        IntStream.range(startRow, endRow)
+    TextColumn text = values.toText();
+    List<String> texts =
+        IntStream.range(0, text.getRowCount())
             .mapToObj(text::getString)
             .filter(Objects::nonNull)
             .toList();
     Iterator<byte[]> converted =
-        evaluator.convertToBinary(definition.type(), values, settings).iterator();
-    return encoder.collectValues(() -> encoder.appendBytes(converted.next()));
+        evaluator.convertToBinary(definition.type(), texts, settings).iterator();
+    var encoded = new TextColumnBuilder(text.getRowCount());
+    for (int row = 0; row < text.getRowCount(); row++) {
+      if (text.isNull(row)) {
+        encoded.addString(null);
+      } else {
+        byte[] value = converted.next();
+        encoded.appendBytes(value, 0, value.length);
+        encoded.finishValue();
+      }
+    }
+    return encoded.build();
   }
 }

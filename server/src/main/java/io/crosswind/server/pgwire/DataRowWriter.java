@@ -1,6 +1,7 @@
 package io.crosswind.server.pgwire;
 
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.server.query.ResultColumn;
@@ -43,13 +44,13 @@ final class DataRowWriter implements RowSink {
     TextColumn[] columns = new TextColumn[columnCount];
     int[] firstRows = new int[columnCount];
     for (int index = 0; index < columnCount; index++) {
-      TextColumn column = batch.columns().get(index);
+      ColumnVector column = batch.vectors().get(index);
       ResultColumn definition = portal.getColumns().get(index);
       if (portal.isBinary(index) && !BinaryFormat.isText(definition.typeOid())) {
         columns[index] =
             binaryFormat.encodeColumn(definition, column, startRow, endRow, portal.getSettings());
       } else {
-        columns[index] = column;
+        columns[index] = column.toText();
         firstRows[index] = startRow;
       }
     }

@@ -16,12 +16,13 @@ final class BinaryValues {
   /** A numeric is its group count, weight, sign and scale, then groups of four decimal digits. */
   private static final int NUMERIC_HEADER_LENGTH = 8;
 
-  private static final int GROUP_DIGIT_COUNT = 4;
+  static final int GROUP_DIGIT_COUNT = 4;
   private static final int GROUP_BASE = 10_000;
   private static final int MAX_PACKED_GROUP_COUNT = 4;
-  private static final short NEGATIVE = 0x4000;
-  private static final short NAN = (short) 0xC000;
-  private static final short POSITIVE_INFINITY = (short) 0xD000;
+  static final short NEGATIVE = 0x4000;
+  static final short NAN = (short) 0xC000;
+  static final short POSITIVE_INFINITY = (short) 0xD000;
+  static final short NEGATIVE_INFINITY = (short) 0xF000;
 
   private BinaryValues() {}
 

@@ -48,43 +48,6 @@ public final class RowReader {
   private int rowCount;
   private long largeByteCount;
 
-  /** The types that are read in binary, with their OIDs. */
-  private enum BinaryType {
-    BOOL(16, VectorType.BOOLEAN),
-    INT2(21, VectorType.INTEGER),
-    INT4(23, VectorType.INTEGER),
-    INT8(20, VectorType.INTEGER),
-    NUMERIC(1700, VectorType.DECIMAL),
-    FLOAT4(700, VectorType.FLOAT4),
-    FLOAT8(701, VectorType.FLOAT8),
-    DATE(1082, VectorType.DATE),
-    TIMESTAMP(1114, VectorType.TIMESTAMP),
-    TIMESTAMPTZ(1184, VectorType.TIMESTAMPTZ),
-    INTERVAL(1186, VectorType.INTERVAL),
-    UUID(2950, VectorType.TEXT),
-    TEXT(25, VectorType.TEXT);
-
-    private final int oid;
-    private final VectorType vectorType;
-
-    BinaryType(int oid, VectorType vectorType) {
-      this.oid = oid;
-      this.vectorType = vectorType;
-    }
-
-    static BinaryType ofField(CommandResult.Field field) {
-      for (BinaryType type : values()) {
-        if (type.oid == field.typeOid()) {
-          return type;
-        }
-      }
-      throw new QueryException(
-          SqlState.DATATYPE_MISMATCH,
-          "column \"%s\" has the type OID %d, which the plan does not expect"
-              .formatted(field.name(), field.typeOid()));
-    }
-  }
-
   RowReader(List<CommandResult.Field> fields, List<Boolean> binaryColumns, Consumer<Batch> output) {
     this.output = output;
     types = new BinaryType[fields.size()];
@@ -95,7 +58,7 @@ public final class RowReader {
     for (int column = 0; column < types.length; column++) {
       types[column] =
           !binaryColumns.isEmpty() && binaryColumns.get(column)
-              ? BinaryType.ofField(fields.get(column))
+              ? findType(fields.get(column))
               : BinaryType.TEXT;
       textIndexes[column] = types[column].vectorType == VectorType.TEXT ? textCount++ : -1;
       words[column] = new long[textIndexes[column] < 0 ? rowCapacity : 0];
@@ -153,6 +116,15 @@ public final class RowReader {
 
   void flush() {
     textColumns.flush();
+  }
+
+  private static BinaryType findType(CommandResult.Field field) {
+    return BinaryType.findByOid(field.typeOid())
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.DATATYPE_MISMATCH,
+                "column \"%s\" has the type OID %d, which the plan does not expect"
+                    .formatted(field.name(), field.typeOid())));
   }
 
   private void readText(int column, ByteBuffer buffer, int offset, int length) {

@@ -21,6 +21,8 @@ import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.engine.expression.ExpressionCompiler;
 import io.crosswind.server.engine.expression.VectorExpression;
+import io.crosswind.server.postgres.BinaryEncoder;
+import io.crosswind.server.postgres.BinaryType;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -29,6 +31,7 @@ import io.crosswind.server.postgres.TestPostgres;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
@@ -38,6 +41,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -186,6 +190,34 @@ class ScalarEquivalenceTest {
     }
     assertThat(mismatches).isEmpty();
     assertThat(checkedCount).isGreaterThan(300);
+  }
+
+  @Test
+  void encodesValuesAsPostgresSendsThem() {
+    useTimeZone("America/St_Johns");
+    for (String type : RandomValues.TYPES) {
+      String sendFunction =
+          connection
+              .execute("SELECT typsend FROM pg_type WHERE oid = $1::regtype", type)
+              .getFirstRow()
+              .getString(0);
+      BinaryType binaryType = BinaryType.findEncodable(ValueType.of(type), settings).orElseThrow();
+      for (int count = 0; count < 4 * ROW_COUNT; count++) {
+        CommandResult.Row row =
+            connection
+                .execute(
+                    "SELECT $1::%1$s, encode(%2$s($1::%1$s), 'hex')".formatted(type, sendFunction),
+                    values.createValue(type))
+                .getFirstRow();
+        TextColumn encoded = BinaryEncoder.encodeValues(binaryType, row.columns().getFirst());
+        assertThat(
+                encoded.isNull(0)
+                    ? null
+                    : HexFormat.of().formatHex(encoded.getBytes(), 0, encoded.getLength(0)))
+            .as("%s %s", type, row.getNullableString(0))
+            .isEqualTo(row.getNullableString(1));
+      }
+    }
   }
 
   private void useTimeZone(String timeZone) {

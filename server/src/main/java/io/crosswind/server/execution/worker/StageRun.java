@@ -1,11 +1,13 @@
 package io.crosswind.server.execution.worker;
 
+import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
@@ -176,9 +178,10 @@ final class StageRun {
       }
       case Operation.LocalSql sql -> {
         if (awaitInputs(inputs)) {
-          executeLocally(sql, inputs);
+          executeLocally(sql, inputs, context.settings());
         }
       }
+      case Operation.Evaluate evaluation -> evaluateRelation(evaluation, inputs);
       default -> executeStreamingOperator(inputs);
     }
   }
@@ -222,7 +225,28 @@ final class StageRun {
     Objects.requireNonNull(snapshot).recordReport();
   }
 
-  private void executeLocally(Operation.LocalSql sql, List<List<Spool>> inputs) {
+  /** PostgreSQL can spill the few states that the engine cannot, such as one window partition. */
+  private void evaluateRelation(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
+    try {
+      executeStreamingOperator(inputs);
+    } catch (QueryException failure) {
+      QueryError cause = failure.getError();
+      if (!cause.sqlState().equals(SqlState.OUT_OF_MEMORY)
+          || cause.retryAfterMillis() > 0
+          || output.getRowCount() > 0) {
+        throw failure;
+      }
+      if (awaitInputs(inputs)) {
+        executeLocally(
+            new Operation.LocalSql(PostgresDialect.printLocalSql(evaluation.relation())),
+            inputs,
+            context.settings().toPortable());
+      }
+    }
+  }
+
+  private void executeLocally(
+      Operation.LocalSql sql, List<List<Spool>> inputs, SessionSettings settings) {
     try (var slot =
         services.localSlots().requestSlot(context.user(), stage.work().expected().idleSeconds())) {
       cancellation.await(slot.granted);
@@ -233,7 +257,7 @@ final class StageRun {
               stage.inputs(),
               inputs,
               stage.columnTypes(),
-              context.settings(),
+              settings,
               clock::markRunning,
               this::appendBatch,
               cancellation);
