@@ -25,11 +25,14 @@ public final class DiskEstimator {
   private static final double MAX_CURRENT_RATE_AGE_SECONDS = 3;
   private static final int SAMPLE_COUNT = 9;
 
+  /** Enough that the partly cached stretches of a table remain a minority. */
+  private static final int IDLE_WINDOW_COUNT = 128;
+
   private record Table(long pageCount, double cachedShare) {}
 
   private final Map<TableName, Table> tables = new HashMap<>();
   private final SampleWindow randomPageSeconds = new SampleWindow(SAMPLE_COUNT);
-  private final SampleWindow idlePageSeconds = new SampleWindow(SAMPLE_COUNT);
+  private final SampleWindow idlePageSeconds = new SampleWindow(IDLE_WINDOW_COUNT);
   private final SampleWindow currentPageSeconds = new SampleWindow(SAMPLE_COUNT);
   private double windowSeconds;
   private double windowPageCount;
@@ -65,6 +68,21 @@ public final class DiskEstimator {
         table,
         new Table(pageCount, old == null || isChange ? share : (share + old.cachedShare()) / 2));
     updateState();
+  }
+
+  /** Returns the fraction of a table at which the longest run of uncached sample pages starts. */
+  public static double findUncachedStart(List<Double> pageSeconds) {
+    int bestStart = 0;
+    int bestLength = 0;
+    int length = 0;
+    for (int index = 0; index < pageSeconds.size(); index++) {
+      length = pageSeconds.get(index) > MIN_MISS_SECONDS ? length + 1 : 0;
+      if (length > bestLength) {
+        bestLength = length;
+        bestStart = index + 1 - length;
+      }
+    }
+    return (bestStart + Math.min(1, bestLength / 4.0)) / pageSeconds.size();
   }
 
   /** Forgets every table but {@code names}. */

@@ -17,19 +17,17 @@ public final class Reservation implements AutoCloseable {
   private final UserLedger ledger;
   private final String user;
 
-  private final Runnable onClose;
   private final Map<Long, List<Demand>> demandsByStage = new HashMap<>();
   private final Map<Long, Telemetry.StageReservation> stageReservations = new HashMap<>();
   private final Set<Long> releasedStageIds = new HashSet<>();
   private boolean isClosed;
 
-  Reservation(Telemetry telemetry, UserLedger ledger, String user, Runnable onClose) {
+  Reservation(Telemetry telemetry, UserLedger ledger, String user) {
 
     this.telemetry = telemetry;
     this.ledger = ledger;
     this.user = user;
 
-    this.onClose = onClose;
     ledger.addQueries(user, 1);
   }
 
@@ -71,7 +69,6 @@ public final class Reservation implements AutoCloseable {
       isClosed = true;
       List.copyOf(demandsByStage.keySet()).forEach(this::removeCharge);
       ledger.addQueries(user, -1);
-      onClose.run();
     }
   }
 

@@ -34,6 +34,10 @@ final class UserLedger {
         });
   }
 
+  synchronized int getUserCount() {
+    return queryCountsByUser.size();
+  }
+
   synchronized int getQueryCount() {
     return queryCount;
   }

@@ -59,7 +59,7 @@ record WaitPredictor(
   private double predictSiteWait(Resource resource, Site site, double idleSeconds) {
     LoadState load = model.getLoad(site);
     double waitSeconds = computeWait(load, idleSeconds);
-    if (waitSeconds <= OverloadTracker.OVERLOAD_WAIT_FRACTION * maxQueueSeconds
+    if (waitSeconds <= DelayController.OVERLOAD_WAIT_FRACTION * maxQueueSeconds
         || !(site instanceof Site.Server server)) {
       return waitSeconds;
     }

@@ -2,8 +2,6 @@ package io.crosswind.server.config;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** The configuration file, which is the same on every node. */
 public record ClusterConfig(
@@ -25,13 +23,6 @@ public record ClusterConfig(
 
   public Optional<SourceConfig> findSource(String name) {
     return sources.stream().filter(source -> source.name().equals(name)).findFirst();
-  }
-
-  public Set<String> listPartitionValues() {
-    return tables.stream()
-        .flatMap(table -> table.partitions().stream())
-        .flatMap(partition -> partition.values().stream())
-        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Returns every primary and replica. */

@@ -32,7 +32,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +49,7 @@ public final class Node implements AutoCloseable {
   private static final double SCRATCH_DISK_FRACTION = 0.3;
 
   private volatile ClusterConfig config;
-  private volatile Set<String> partitionValues;
+
   private final Closer closer = Closer.create();
   private final ReplicatedResultStore resultStore;
   private final Cluster cluster;
@@ -63,7 +62,7 @@ public final class Node implements AutoCloseable {
 
   private Node(ClusterConfig initialConfig, String nodeId, Path dataDirectory) throws IOException {
     config = initialConfig;
-    partitionValues = initialConfig.listPartitionValues();
+
     NodeConfig nodeConfig = initialConfig.getNode(nodeId);
     long scratchBytes =
         (long)
@@ -121,9 +120,7 @@ public final class Node implements AutoCloseable {
                 balancer),
             () -> config);
     closer.register(worker::close);
-    var admission =
-        new AdmissionController(
-            telemetry, () -> config.limits(), value -> partitionValues.contains(value));
+    var admission = new AdmissionController(telemetry, () -> config.limits());
     coordinator =
         new Coordinator(
             new CoordinatorServices(
@@ -200,7 +197,7 @@ public final class Node implements AutoCloseable {
   /** Applies a changed configuration file. */
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
-    partitionValues = newConfig.listPartitionValues();
+
     cluster.updateConfig(newConfig);
     resultStore.updateConfig(newConfig);
     gateway.updateConfig(newConfig);

@@ -41,8 +41,8 @@ public interface QueryService {
   /** Returns a page of a succeeded query; empty if the result is lost, expired or was streamed. */
   Optional<ResultPage> readResultPage(String id, @Nullable String cursor);
 
-  /** Runs the analysis of {@code sql}, or refuses at once if overload is already known. */
-  default AnalyzedQuery admitAnalysis(String user, String sql, Supplier<AnalyzedQuery> analysis) {
+  /** Runs an analysis, or refuses at once if overload is already known. */
+  default AnalyzedQuery admitAnalysis(String user, Supplier<AnalyzedQuery> analysis) {
     return analysis.get();
   }
 

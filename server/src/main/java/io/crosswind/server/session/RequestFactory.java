@@ -83,7 +83,6 @@ final class RequestFactory {
       query =
           queryService.admitAnalysis(
               user,
-              text.sql(),
               () ->
                   analyzeWithRefresh(
                       text.sql(),

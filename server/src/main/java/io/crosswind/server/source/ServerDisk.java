@@ -3,6 +3,7 @@ package io.crosswind.server.source;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.estimation.DiskEstimator;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.WorkEstimate;
@@ -191,17 +192,19 @@ final class ServerDisk {
     if (!schedule.hasSequentialRate()
         && !schedule.hasScans()
         && state.getCache(table, sample.pageCount()).cachedShare() < 0.5) {
-      calibrateSequentialRate(table, sample.pageCount());
+      calibrateSequentialRate(table, sample);
     }
   }
 
   /** Ignores the first quarter, in which a volume with a rate limit spends its burst allowance. */
-  private void calibrateSequentialRate(TableName table, long tablePageCount) {
-    long maxPageCount = Math.min(MAX_CALIBRATION_PAGE_COUNT, tablePageCount / 2);
+  private void calibrateSequentialRate(TableName table, StorageReader.CacheSample cache) {
+    long startPage =
+        (long) (DiskEstimator.findUncachedStart(cache.pageSeconds()) * (double) cache.pageCount());
+    long maxPageCount = Math.min(MAX_CALIBRATION_PAGE_COUNT, (cache.pageCount() - startPage) / 2);
     long readPageCount = 0;
     double seconds = 0;
     while (readPageCount < maxPageCount && seconds < MAX_CALIBRATION_SECONDS) {
-      long firstPage = readPageCount;
+      long firstPage = startPage + readPageCount;
       long pageCount = schedule.chooseReadPageCount();
       ReadSample sample =
           access.readStorage(reader -> reader.readPages(table, firstPage, pageCount));
@@ -210,6 +213,7 @@ final class ServerDisk {
             disk.recordSequentialRead(
                 readSeconds(), table, pageCount, sample.seconds(), !sample.isOtherWaitingAfter()));
       }
+      LOGGER.debug("read {} pages at server {}: {}", pageCount, server, sample);
       readPageCount += pageCount;
       seconds += sample.seconds();
     }

@@ -1,7 +1,6 @@
 package io.crosswind.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
@@ -9,21 +8,24 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.LimitsConfig;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,10 +38,8 @@ class AdmissionControllerTest {
   private final AtomicLong nowNanos = new AtomicLong();
   private final AdmissionController admission =
       new AdmissionController(
-          telemetry,
-          () -> new LimitsConfig(10_000, 1, 1, 1, 1, 0),
-          Set.of("eu", "us")::contains,
-          nowNanos::get);
+          telemetry, () -> new LimitsConfig(10_000, 1, 1, 1, 1, 0), nowNanos::get);
+
   private final List<Reservation> reservations = new ArrayList<>();
 
   @BeforeEach
@@ -58,8 +58,8 @@ class AdmissionControllerTest {
     assertThat(admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100)).message())
         .contains("server \"orders\"");
     assertThat(reservations).hasSize(41);
-    assertThat(findRefusal("ann", "SELECT 2 FROM customers", createPlan(CRM, 0.25, 100))).isNull();
-    assertThat(findRefusal("ann", "SELECT 3 AS lookup", createPlan(ORDERS, 0.001, 100))).isNull();
+    assertThat(findRefusal("ann", createPlan(CRM, 0.25, 100))).isNull();
+    assertThat(findRefusal("ann", createPlan(ORDERS, 0.001, 100))).isNull();
   }
 
   @Test
@@ -73,8 +73,8 @@ class AdmissionControllerTest {
   void admitsOtherUserWhileOneUserFillsTheQueue() {
     Plan plan = createPlan(ORDERS, 0.25, 100);
     var _ = admitUntilRefusal("ann", plan);
-    assertThat(findRefusal("bob", "SELECT 1", plan)).isNull();
-    assertThat(findRefusal("ann", "SELECT 1", plan)).isNotNull();
+    assertThat(findRefusal("bob", plan)).isNull();
+    assertThat(findRefusal("ann", plan)).isNotNull();
   }
 
   @Test
@@ -82,54 +82,39 @@ class AdmissionControllerTest {
     Plan plan = createPlan(ORDERS, 0.25, 100);
     var _ = admitUntilRefusal("ann", plan);
     for (int index = 0; index < 3; index++) {
-      assertThat(findRefusal("bob", "SELECT 1", plan)).isNull();
+      assertThat(findRefusal("bob", plan)).isNull();
     }
     telemetry.backlogFactor = 4;
-    assertThat(findRefusal("bob", "SELECT 1", plan)).isNotNull();
+    assertThat(findRefusal("bob", plan)).isNotNull();
   }
 
   @Test
   void admitsLongStageBesideAnotherLongStage() {
     Plan plan = createPlan(ORDERS, 1e9, 100);
-    assertThat(findRefusal("ann", "SELECT 1", plan)).isNull();
-    assertThat(findRefusal("ann", "SELECT 1", plan)).isNull();
+    assertThat(findRefusal("ann", plan)).isNull();
+    assertThat(findRefusal("ann", plan)).isNull();
   }
 
   @Test
-  void refusesSimilarStatementWithoutPreparationUntilTheQueueHasDrained() {
-    var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100));
-    Set<Long> hints = new HashSet<>();
-    for (int index = 0; index < 20; index++) {
-      QueryError error =
-          catchThrowableOfType(
-                  QueryException.class,
-                  () -> admission.runAnalysis("ann", "SELECT 99", () -> "prepared"))
-              .getError();
-      assertThat(error.sqlState()).isEqualTo("53000");
-      assertThat(error.retryAfterMillis()).isBetween(5000L, 16_000L);
-      hints.add(error.retryAfterMillis());
-    }
-    assertThat(hints).hasSizeGreaterThan(10);
-    nowNanos.addAndGet(Duration.ofSeconds(4).toNanos());
-    assertThat(admission.runAnalysis("ann", "SELECT 99", () -> "prepared")).isEqualTo("prepared");
-  }
-
-  @Test
-  void plansSimilarStatementWhoseConstantsChooseTheSource() {
-    assertThat(findRefusal("ann", "SELECT 7", createPlan(CRM, 0.25, 100))).isNull();
-    var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100));
-    assertThat(findRefusal("ann", "SELECT 7", createPlan(CRM, 0.25, 100))).isNull();
-  }
-
-  @Test
-  void plansStatementWithAnotherDeclaredPartitionValue() {
+  void spreadsRetryHintsAroundThePredictedWait() {
     Plan plan = createPlan(ORDERS, 0.25, 100);
-    var _ = admitUntilRefusal("ann", "SELECT 1 WHERE region = 'eu'", plan);
+    var _ = admitUntilRefusal("ann", plan);
+    Set<Long> hints =
+        Stream.generate(() -> findRefusal("ann", plan).retryAfterMillis())
+            .limit(20)
+            .collect(Collectors.toSet());
+    assertThat(hints).hasSizeGreaterThan(10).allMatch(hint -> hint >= 5_000 && hint <= 16_000);
+  }
 
-    assertThat(findRefusal("ann", "SELECT 2 WHERE region = 'eu'", createPlan(CRM, 0.25, 100)))
-        .isNotNull();
-    assertThat(findRefusal("ann", "SELECT 1 WHERE region = 'us'", createPlan(CRM, 0.25, 100)))
-        .isNull();
+  @Test
+  void admitsChunkedScansThatWouldOnlyShareTheServer() {
+    var reads =
+        new PageReads(
+            new TableName("public", "t"), 1 << 22, PageReads.Access.CHUNKED_SCAN, 1 << 22, 0);
+    Plan plan = createPlan(ORDERS, new WorkEstimate.Work(10, 100, 20, List.of(reads)));
+    for (int index = 0; index < 20; index++) {
+      assertThat(findRefusal("ann", plan)).isNull();
+    }
   }
 
   @Test
@@ -138,38 +123,25 @@ class AdmissionControllerTest {
     var _ = admitUntilRefusal("ann", plan);
 
     reservations.subList(0, 10).forEach(Reservation::close);
-    assertThat(findRefusal("ann", "SELECT a", plan).message()).contains("while an overload lasts");
+    assertThat(findRefusal("ann", plan).message()).contains("while an overload lasts");
     reservations.subList(10, 21).forEach(Reservation::close);
-    assertThat(findRefusal("ann", "SELECT b", plan)).isNull();
-    assertThat(findRefusal("ann", "SELECT c", plan)).isNotNull();
+    assertThat(findRefusal("ann", plan)).isNull();
+    assertThat(findRefusal("ann", plan)).isNotNull();
 
     nowNanos.addAndGet(Duration.ofSeconds(4).toNanos());
-    assertThat(findRefusal("ann", "SELECT d", plan)).isNull();
-  }
-
-  @Test
-  void preparesOneStatementAtATimeAfterARefusalHasExpired() {
-    var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100));
-    nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
-
-    assertThat(
-            admission.runAnalysis(
-                "ann",
-                "SELECT 2",
-                () -> findRefusal("ann", "SELECT 3", createPlan(CRM, 0.25, 100))))
-        .isNotNull();
-    assertThat(admission.runAnalysis("ann", "SELECT 4", () -> "prepared")).isEqualTo("prepared");
+    assertThat(findRefusal("ann", plan)).isNull();
   }
 
   @Test
   void limitsUnfinishedQueriesOnlyWhileTheCpuIsSaturated() {
-    Plan plan = createPlan(ORDERS, 0.001, 100);
+    Plan plan = createPlan(ORDERS, 0, 100);
     telemetry.isCpuSaturated = true;
     assertThat(admitUntilRefusal("ann", plan).message()).contains("this node");
-    assertThat(reservations).hasSize(CoordinatorLoad.computeBurstCount(10));
-    assertThat(findRefusal("bob", "SELECT 1", plan)).isNull();
+    assertThat(reservations).hasSize((int) (10 * CoordinatorQueue.QUERIES_PER_SECOND) + 1);
+    assertThat(findRefusal("bob", plan)).isNull();
     telemetry.isCpuSaturated = false;
-    assertThat(findRefusal("ann", "SELECT 1", plan)).isNull();
+    nowNanos.addAndGet(Duration.ofSeconds(4).toNanos());
+    assertThat(findRefusal("ann", plan)).isNull();
   }
 
   @Test
@@ -188,21 +160,16 @@ class AdmissionControllerTest {
   }
 
   private QueryError admitUntilRefusal(String user, Plan plan) {
-    return admitUntilRefusal(user, "SELECT 1", plan);
-  }
-
-  private QueryError admitUntilRefusal(String user, String sql, Plan plan) {
-    return IntStream.range(0, 3_000)
-        .mapToObj(_ -> findRefusal(user, sql, plan))
+    return IntStream.range(0, 5_000)
+        .mapToObj(_ -> findRefusal(user, plan))
         .filter(Objects::nonNull)
         .findFirst()
         .orElseThrow();
   }
 
-  private QueryError findRefusal(String user, String sql, Plan plan) {
+  private QueryError findRefusal(String user, Plan plan) {
     try {
-      reservations.add(
-          admission.admitQuery(user, sql, admission.runPlanning(user, sql, () -> plan)));
+      reservations.add(admission.admitQuery(user, admission.prepareQuery(user, () -> plan)));
       return null;
     } catch (QueryException refusal) {
       return refusal.getError();
@@ -210,7 +177,10 @@ class AdmissionControllerTest {
   }
 
   private static Plan createPlan(Site site, double idleSeconds, double byteCount) {
-    var work = new WorkEstimate.Work(10, byteCount, idleSeconds);
+    return createPlan(site, new WorkEstimate.Work(10, byteCount, idleSeconds));
+  }
+
+  private static Plan createPlan(Site site, WorkEstimate.Work work) {
     Stage stage =
         Stage.create(
             site,

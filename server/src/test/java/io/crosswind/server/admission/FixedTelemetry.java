@@ -43,7 +43,11 @@ final class FixedTelemetry implements Telemetry {
                                   .load()
                                   .backlog()
                                   .addBacklog(
-                                      Backlog.of(1, stage.work().expected().idleSeconds()))),
+                                      Backlog.of(
+                                          1,
+                                          server
+                                              .load()
+                                              .computeSlotSeconds(stage.work().expected())))),
                       server.path()));
     }
     return new ClusterCostModel("us", state, new WorkModel());

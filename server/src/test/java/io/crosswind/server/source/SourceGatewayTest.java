@@ -484,13 +484,15 @@ class SourceGatewayTest {
         CREATE EXTENSION postgres_fdw;
         CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'postgres');
         CREATE USER MAPPING FOR reader SERVER remote OPTIONS (password_required 'false');
-        CREATE FOREIGN TABLE f (a int) SERVER remote OPTIONS (table_name 't')\
+        CREATE FOREIGN TABLE f (a int) SERVER remote OPTIONS (table_name 't');
+        CREATE FUNCTION read_f() RETURNS SETOF f LANGUAGE plpgsql STABLE AS 'BEGIN RETURN QUERY TABLE public.f; END';
+        CREATE VIEW hidden AS SELECT * FROM read_f()\
         """
             .formatted(server.getPort()));
-    TableVersion table = gateway.readVersion("f");
-    String sql = "SELECT count(*) FROM public.f";
+    TableVersion table = gateway.readVersion("hidden");
+    String sql = "SELECT count(*) FROM public.hidden";
     try (SnapshotLease lease = gateway.openSnapshot()) {
-      // The session learns from this statement that the table is foreign.
+      // The session learns from this statement that the view reads a foreign table.
       assertThat(queryValue(lease, sql, table)).isEqualTo("100");
       executeScript("DELETE FROM t WHERE a > 90");
       assertThat(getError(lease, sql, table).kind()).isEqualTo(Kind.TRANSIENT);

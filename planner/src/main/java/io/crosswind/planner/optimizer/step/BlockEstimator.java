@@ -146,14 +146,18 @@ final class BlockEstimator {
         if (lookupSeconds < state.accessSeconds) {
           state.accessSeconds = lookupSeconds;
           state.reads =
-              table.estimateLookupReads(filter.operand(), keyCount, table.rowCount * selectivity);
+              table.estimateLookupReads(
+                  filter.operand(),
+                  keyCount,
+                  table.rowCount * selectivity,
+                  inputs.hasAdjacentKeys());
         }
       }
     }
   }
 
   /** Several key sets on one operand are usually nested, so the smallest decides. */
-  private static void applyKeys(EntryState state, Expression operand, ValueEstimate keys) {
+  private void applyKeys(EntryState state, Expression operand, ValueEstimate keys) {
     TableModel table = state.entry.table();
     if (table != null && table.isCorrelatedWithSkew(operand)) {
       return;
@@ -168,7 +172,8 @@ final class BlockEstimator {
       if (lookupSeconds < state.accessSeconds) {
         state.accessSeconds = lookupSeconds;
         state.reads =
-            table.estimateLookupReads(operand, keys.distinctCount(), table.rowCount * fraction);
+            table.estimateLookupReads(
+                operand, keys.distinctCount(), table.rowCount * fraction, inputs.hasAdjacentKeys());
       }
     }
   }
@@ -222,7 +227,8 @@ final class BlockEstimator {
                   ? table.estimateLookupReads(
                       model.listEqualities(index).getFirst().operand(),
                       rowCount,
-                      Math.max(rowCount, joinedRowCount))
+                      Math.max(rowCount, joinedRowCount),
+                      inputs.hasAdjacentKeys())
                   : reads);
     }
   }

@@ -34,4 +34,11 @@ public record StepInputs(
   List<CompositeKey> listCompositeKeys(List<KeyFilter> filters) {
     return CompositeKey.listCompositeKeys(context, filters, keys);
   }
+
+  /** Returns whether keys come from a clustered range, such as a period. */
+  boolean hasAdjacentKeys() {
+    return keys.values().stream()
+        .map(each -> each.step().vertex().largestTable())
+        .anyMatch(table -> table != null && table.hasClusteredRange());
+  }
 }

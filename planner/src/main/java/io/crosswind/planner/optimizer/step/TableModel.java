@@ -104,7 +104,7 @@ public final class TableModel {
         double lookupSeconds = estimateLookupSeconds(column, 1, matchedRowCount);
         if (lookupSeconds < seconds) {
           seconds = lookupSeconds;
-          reads = estimateLookupReads(column, 1, matchedRowCount);
+          reads = estimateLookupReads(column, 1, matchedRowCount, false);
         }
       }
     }
@@ -112,12 +112,12 @@ public final class TableModel {
     accessReads = reads;
   }
 
-  /** Many keys are assumed to be adjacent, as those of a period are. */
-  PageReads estimateLookupReads(Expression operand, double keyCount, double matchedRowCount) {
+  PageReads estimateLookupReads(
+      Expression operand, double keyCount, double matchedRowCount, boolean areKeysAdjacent) {
     double correlation =
         removeTextCast(operand) instanceof Column column ? getCorrelation(column) : 0;
     return PageReads.ofIndexLookup(
-        table, keyCount, matchedRowCount, correlation, keyCount > 1000 ? 0 : 1);
+        table, keyCount, matchedRowCount, correlation, areKeysAdjacent ? 0 : 1);
   }
 
   /**

@@ -170,9 +170,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   @Override
-  public AnalyzedQuery admitAnalysis(String user, String sql, Supplier<AnalyzedQuery> analysis) {
+  public AnalyzedQuery admitAnalysis(String user, Supplier<AnalyzedQuery> analysis) {
     try {
-      return services.admission().runAnalysis(user, sql, analysis);
+      return services.admission().prepareQuery(user, analysis);
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
@@ -231,17 +231,16 @@ public final class Coordinator implements QueryService, AutoCloseable {
                 QueryError.ofRefusal(
                     SqlState.CANNOT_CONNECT_NOW, reason, UNAVAILABLE_RETRY_MILLIS));
           });
-      String sql = formatSqlWithParameters(request);
+
       query =
           PlannedQuery.planWhenReachable(() ->
               services
                   .admission()
-                  .runPlanning(
+                  .prepareQuery(
                       request.user(),
-                      sql,
                       () -> PlannedQuery.planQuery(request, now, services, cancellation)));
       checkEstimate(query, isStored);
-      reservation = services.admission().admitQuery(request.user(), sql, query.plan());
+      reservation = services.admission().admitQuery(request.user(), query.plan());
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
@@ -352,13 +351,6 @@ public final class Coordinator implements QueryService, AutoCloseable {
             query.prediction(),
             (System.nanoTime() - query.request().receivedNanos()) / 1e9,
             isStored);
-  }
-
-  /** A parameter can select a partition like a constant, so admission must see its value too. */
-  private static String formatSqlWithParameters(QueryRequest request) {
-    var sql = new StringBuilder(request.query().sql());
-    request.parameterValues().forEach(value -> sql.append(" '").append(value).append('\''));
-    return sql.toString();
   }
 
   private static long toMillis(double seconds) {

@@ -262,10 +262,12 @@ final class PostgresSession implements ServerSession {
     return new TableCheck(tables, accessByTable);
   }
 
-  /** Returns whether an earlier statement on one of the tables has read a foreign table. */
+  /** A foreign table behind a function is known only once a statement has read it. */
   boolean readsForeignTable(SourceStatement statement) {
     return statement.tables().stream()
-        .anyMatch(table -> accessByTable.get(table.name()) == TableAccess.FOREIGN);
+        .anyMatch(table ->
+            table.traits().readsForeignTable()
+                || accessByTable.get(table.name()) == TableAccess.FOREIGN);
   }
 
   String formatSessionName(SourceStatement statement) {

@@ -1,0 +1,107 @@
+package io.crosswind.server.admission;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * This node's unfinished queries, as the queue of its cores. No stage's work accounts for analysis,
+ * planning and coordination, so the wait is their number over the rate at which a node handles
+ * them.
+ */
+final class CoordinatorQueue {
+  /** Bounds memory and threads, whatever the predictions say. */
+  private static final int MAX_QUERY_COUNT = 4_000;
+
+  private static final int CORE_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 24);
+
+  /** What a node that has just started still completes. See journal/scale-bursts.md. */
+  static final double QUERIES_PER_SECOND = 16.0 * CORE_COUNT;
+
+  /** The limit never falls below this many queries, whose stages may keep the cores busy. */
+  private static final int MIN_QUERY_COUNT = 16;
+
+  /** A lower target makes refusals faster, but leaves cores idle. */
+  private static final Duration TARGET_SCHEDULING_DELAY = Duration.ofMillis(15);
+
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(10);
+
+  /** One pause of the process must not look like a lasting run queue. */
+  private static final double MAX_SAMPLE_SECONDS = 0.1;
+
+  private final UserLedger ledger;
+  private final BooleanSupplier isCpuSaturated;
+  private final DelayController controller;
+  private final Multiset<String> preparingUsers = ConcurrentHashMultiset.create();
+  private final AtomicInteger preparingCount = new AtomicInteger();
+  private final AtomicBoolean isSampling = new AtomicBoolean();
+
+  CoordinatorQueue(UserLedger ledger, LongSupplier nanoClock, BooleanSupplier isCpuSaturated) {
+    this.ledger = ledger;
+    this.isCpuSaturated = isCpuSaturated;
+    controller = new DelayController(nanoClock);
+  }
+
+  /** Counts a query while it is analyzed or planned. */
+  <T> T runPreparation(String user, Supplier<T> preparation) {
+    preparingUsers.add(user);
+    preparingCount.incrementAndGet();
+    try {
+      return preparation.get();
+    } finally {
+      preparingCount.decrementAndGet();
+      preparingUsers.remove(user);
+    }
+  }
+
+  int countQueries() {
+    return ledger.getQueryCount() + preparingCount.get();
+  }
+
+  int countQueries(String user) {
+    return ledger.getQueryCount(user) + preparingUsers.count(user);
+  }
+
+  /**
+   * Users take turns, so a query waits for no more of each user's queries than its own user has.
+   * Unless the cores are busy, queries that have been planned are waiting for something else.
+   */
+  boolean tryAdmit(String user, double maxQueueSeconds) {
+    int userCount = Math.max(ledger.getUserCount(), preparingUsers.elementSet().size()) + 1;
+    int queuedCount =
+        controller.isOverloaded() || isCpuSaturated.getAsBoolean()
+            ? countQueries()
+            : preparingCount.get();
+    int precedingCount = Math.min(queuedCount, (countQueries(user) + 1) * userCount);
+    if (countQueries() < MAX_QUERY_COUNT
+        && (precedingCount < MIN_QUERY_COUNT
+            || controller.tryAdmit(precedingCount / QUERIES_PER_SECOND, maxQueueSeconds))) {
+      return true;
+    }
+    if (!isSampling.getAndSet(true)) {
+      Thread.ofVirtual().name("scheduling-delay").start(this::sampleDuringOverload);
+    }
+    return false;
+  }
+
+  private void sampleDuringOverload() {
+    while (controller.isOverloaded()) {
+      long startNanos = System.nanoTime();
+      Uninterruptibles.sleepUninterruptibly(SAMPLE_INTERVAL);
+      long elapsedNanos = System.nanoTime() - startNanos;
+      controller.recordDelay(
+          Math.min(MAX_SAMPLE_SECONDS, elapsedNanos / 1e9),
+          (double) Math.max(1, elapsedNanos - SAMPLE_INTERVAL.toNanos())
+              / (double) TARGET_SCHEDULING_DELAY.toNanos(),
+          Math.max(MIN_QUERY_COUNT, countQueries()) / QUERIES_PER_SECOND);
+    }
+    isSampling.set(false);
+  }
+}
