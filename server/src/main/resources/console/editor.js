@@ -81,9 +81,9 @@ export function showQueryInEditor(query) {
     sqlBox.value = query.sql;
     savedSql = sqlBox.value;
   }
-  progressBar.value = isFinal(query) ? 1 : Math.min(0.95, query.elapsed_ms / Math.max(1, query.estimated_ms));
+  progressBar.value = query.progress ?? 0;
   if (!isFinal(query)) {
-    showStatus(`${query.state}: ${formatDuration(query.elapsed_ms)} of about ${formatDuration(query.estimated_ms)}`);
+    showStatus(`${query.state}: ${formatDuration(query.elapsed_ms)} of about ${formatDuration(query.elapsed_ms + query.remaining_ms)}`);
   } else if (query.error) {
     showStatus(formatError(query.error), "error");
   } else {

@@ -417,21 +417,21 @@ public final class SiteMonitor {
     }
     double slowdown = Math.min(sample.computeSlowdown(), sample.maxExternalSlowdown());
     double idleSeconds = computeServerSeconds(sample.progress()) / slowdown;
+    // More than the device could have taken is an error of the plan's page counts.
+    double waitSeconds =
+        Math.min(
+            idleSeconds * sample.storageFraction(),
+            storage.computeMaxWaitSeconds(sample.work().expected()));
     if (isTimeReliable && sample.storageFraction() > 0) {
       // Beside other reads, the error is more likely that of the assumed contention.
       double contention = Math.max(1 + sample.exposure().computeOtherStageCount(), slowdown);
-      storage.recordWait(
-          sample.work().expected(),
-          idleSeconds * sample.storageFraction(),
-          1 / (contention * contention));
+      storage.recordWait(sample.work().expected(), waitSeconds, 1 / (contention * contention));
     }
     var actual =
         new WorkEstimate.Work(
             (double) sample.progress().rowCount(),
             (double) sample.progress().byteCount(),
-            isTimeReliable
-                ? idleSeconds * (1 - sample.storageFraction())
-                : sample.work().expected().idleSeconds());
+            isTimeReliable ? idleSeconds - waitSeconds : sample.work().expected().idleSeconds());
     // The share of our other stages is known better than that of the server's own traffic.
     double timeWeight =
         isTimeReliable

@@ -41,6 +41,10 @@ final class StorageEstimator {
 
   private static final double MIN_MISS_FACTOR = 0.01;
   private static final double MAX_MISS_FACTOR = 4;
+
+  /** The error of the measured page rates that a statement may show. */
+  private static final double MAX_RATE_ERROR_FACTOR = 1.3;
+
   private static final int MAX_TABLE_COUNT = 64;
 
   /** Sessions that stay busy for this long, such as open transactions, stop counting as load. */
@@ -94,6 +98,12 @@ final class StorageEstimator {
 
   DiskState getDisk() {
     return disk;
+  }
+
+  /** Returns the longest that {@code work} can wait for the idle device. */
+  double computeMaxWaitSeconds(WorkEstimate.Work work) {
+    return MAX_RATE_ERROR_FACTOR
+        * work.pageReads().stream().mapToDouble(disk::predictUncachedSeconds).sum();
   }
 
   /** Records that a stage has started which spends {@code storageFraction} of its time on I/O. */

@@ -94,6 +94,33 @@ class PlanSimulatorTest {
   }
 
   @Test
+  void extrapolatesARunningScanFromItsFinishedChunks() {
+    var work =
+        new WorkEstimate.Work(
+            10,
+            100,
+            1,
+            List.of(
+                new PageReads(
+                    new TableName("public", "t"), 1_000, PageReads.Access.CHUNKED_SCAN, 1_000, 0)));
+    Stage scan = createScan(0, 100, 0).withWork(new WorkEstimate(1, 0, work, work));
+    var progress =
+        new StageProgress(
+            StageProgress.State.RUNNING,
+            0,
+            0,
+            0,
+            0,
+            30,
+            0,
+            0,
+            30,
+            new StageProgress.ScanProgress(0.75, 30));
+    assertThat(predictPlan(createProgress(scan, progress, List.of()), scan).seconds())
+        .isCloseTo(10, within(0.2));
+  }
+
+  @Test
   void sharesCoresBetweenChunks() {
     Stage[] chunks = {createScan(0, 100, 0.2), createScan(1, 100, 0.2)};
     assertThat(predictSeconds(chunks)).isCloseTo(0.503, within(0.003));

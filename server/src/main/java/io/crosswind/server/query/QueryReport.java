@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param actualMs from submission to the last row; null until the state is final
  * @param sourceMs the time that its statements ran at sources, in sum
  * @param skippedSources the unreachable sources whose partitions are missing from the result
+ * @param remainingMs the current prediction; null unless it comes from a running attempt, so it is
+ *     never stored
  */
 public record QueryReport(
     String id,
@@ -29,9 +31,49 @@ public record QueryReport(
     List<StageReport> stages,
     List<SwitchReport> switches,
     long sourceMs,
-    List<String> skippedSources) {
+    List<String> skippedSources,
+    @Nullable Long remainingMs) {
   /** A report that an earlier release stored has no {@code skippedSources}. */
   public QueryReport {
     skippedSources = Objects.requireNonNullElse(skippedSources, List.of());
+  }
+
+  public QueryReport(
+      String id,
+      String user,
+      String sql,
+      long submittedEpochMs,
+      QueryState state,
+      String node,
+      int attempt,
+      long estimatedMs,
+      long estimatedP90Ms,
+      @Nullable Long actualMs,
+      long rowCount,
+      @Nullable QueryError error,
+      List<SnapshotReport> snapshots,
+      List<StageReport> stages,
+      List<SwitchReport> switches,
+      long sourceMs,
+      List<String> skippedSources) {
+    this(
+        id,
+        user,
+        sql,
+        submittedEpochMs,
+        state,
+        node,
+        attempt,
+        estimatedMs,
+        estimatedP90Ms,
+        actualMs,
+        rowCount,
+        error,
+        snapshots,
+        stages,
+        switches,
+        sourceMs,
+        skippedSources,
+        null);
   }
 }

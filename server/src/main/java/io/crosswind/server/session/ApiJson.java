@@ -28,11 +28,22 @@ public final class ApiJson {
     json.put("state", Ascii.toLowerCase(report.state().name()));
     json.put("plan_switches", report.switches().size());
     // A client's clock may differ from the cluster's.
-    json.put(
-        "elapsed_ms",
+    long elapsedMillis =
         Objects.requireNonNullElse(
-            report.actualMs(),
-            Math.max(0, System.currentTimeMillis() - report.submittedEpochMs())));
+            report.actualMs(), Math.max(0, System.currentTimeMillis() - report.submittedEpochMs()));
+    long remainingMillis =
+        report.state().isFinal()
+            ? 0
+            : Objects.requireNonNullElse(
+                report.remainingMs(), Math.max(1, report.estimatedMs() - elapsedMillis));
+    json.put("elapsed_ms", elapsedMillis);
+    json.put("remaining_ms", remainingMillis);
+    json.put(
+        "progress",
+        report.state().isFinal()
+            ? 1
+            : Math.floor(1000.0 * elapsedMillis / (elapsedMillis + Math.max(1, remainingMillis)))
+                / 1000);
     for (JsonNode planSwitch : json.path("switches")) {
       if (planSwitch.hasNonNull("kind")) {
         ((ObjectNode) planSwitch).put("kind", Ascii.toLowerCase(planSwitch.get("kind").asText()));

@@ -64,6 +64,8 @@ class HttpApiTest {
     assertThat(report.at("/snapshots/1").fieldNames())
         .toIterable()
         .contains("source", "server", "snapshot", "taken_at");
+    assertThat(report.get("remaining_ms").asLong(-1)).isZero();
+    assertThat(report.get("progress").asDouble()).isOne();
     assertThat(report.at("/stages/0").fieldNames())
         .toIterable()
         .contains(

@@ -145,6 +145,17 @@ final class Execution {
         isStopped);
   }
 
+  /** Simulates the rest of the current plan. */
+  synchronized double predictRemainingSeconds() {
+    return isStopped
+        ? 0
+        : services
+            .telemetry()
+            .getCostModel()
+            .predictPlan(runningPlan.getPlan(), graph.getProgress(System.nanoTime()))
+            .seconds();
+  }
+
   private void stop() {
     if (!isStopped) {
       isStopped = true;

@@ -242,7 +242,8 @@ final class QueryAttempt {
         summary.switches(),
         Math.round(
             summary.stages().stream().mapToDouble(StageReport::computeSourceServerMillis).sum()),
-        savedReport.skippedSources());
+        savedReport.skippedSources(),
+        end == null ? Math.round(execution.predictRemainingSeconds() * 1e3) : null);
   }
 
   private Optional<PlannedQuery> planRestart(QueryError cause) {
