@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
  * What a scan of a source table evaluates, through any depth of views, partitions and row security
  * policies. A table's definition hash covers all of it.
  *
- * @param isView whether the scan evaluates a view or a row security policy. A statement that reads
- *     such a table runs under the source role's own {@code search_path} and settings.
+ * @param isView whether the scan evaluates a view or a row security policy, or its planning may
+ *     inline a user-defined function of an index or constraint. A statement that reads such a table
+ *     runs under the source role's own {@code search_path} and settings.
  * @param isDeterministic whether every scan in one snapshot yields the same rows: false for a
  *     foreign table, and for a volatile function, LIMIT, DISTINCT ON, a window or TABLESAMPLE
  * @param readsClock whether they may call {@code now()} or one of its variants

@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ public final class ConfigLoader {
   private final Set<String> serverNames = new HashSet<>();
   private final Set<String> sourceNames = new HashSet<>();
   private final Set<String> relationNames = new HashSet<>();
+
+  private final Map<String, String> regions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private ConfigLoader() {}
 
@@ -68,7 +72,7 @@ public final class ConfigLoader {
       nodes.add(
           new NodeConfig(
               addUnique(nodeIds, node.getValue("id"), parseLabel(node.getValue("id"))),
-              node.getValue("region").asString(),
+              parseRegion(node),
               host,
               node.findValue("listen_host").map(YamlValue::asString).orElse(host),
               parsePort(node.getValue("sql_port"), host),
@@ -83,6 +87,11 @@ public final class ConfigLoader {
       throw list.createError("expected at least one node that is a voter");
     }
     return List.copyOf(nodes);
+  }
+
+  /** Labels that differ only in letter case are one region, with the first spelling. */
+  private String parseRegion(YamlValue entry) {
+    return regions.computeIfAbsent(entry.getValue("region").asString(), label -> label);
   }
 
   private int parsePort(YamlValue value, String host) {
@@ -123,7 +132,7 @@ public final class ConfigLoader {
     return new ServerConfig(
         name,
         primary == null ? name : primary.name(),
-        server.getValue("region").asString(),
+        parseRegion(server),
         primary != null,
         server.getValue("url").parseWith(SourceUrl::parseUrl),
         inherited != null

@@ -83,6 +83,40 @@ class SourceSemanticsTest {
   }
 
   @Test
+  void functionsOfIndexesAndConstraintsArePlannedUnderTheRolesSearchPath() throws IOException {
+    server.executeScript(
+        "c",
+        """
+        CREATE FUNCTION app.inner_key(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
+        CREATE FUNCTION app.outer_key(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT inner_key($1)';
+        CREATE TABLE indexed AS SELECT 'A' AS name; CREATE INDEX ON indexed (outer_key(name));
+        CREATE TABLE checked (name text NOT NULL CHECK (name = 'A'), CHECK (outer_key(name) <> ''));
+        INSERT INTO checked VALUES ('A')\
+        """);
+    node.configure(
+        "checked",
+        "tables: [{name: checked, partition_column: name, partitions: [{source: c, values: [A]}]}]\n");
+    expectRows("SELECT * FROM c.indexed, checked", "A|A");
+  }
+
+  @Test
+  void parameterMayBeANewEnumLabel() throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE TYPE phase AS ENUM ('draft'); CREATE TABLE drafts AS SELECT 1 AS id, 'draft'::phase AS p");
+    node.awaitTable("a.drafts");
+    try (Connection connection = node.connect("stringtype=unspecified");
+        java.sql.PreparedStatement prepared =
+            connection.prepareStatement("SELECT id FROM a.drafts WHERE p <> ?")) {
+      for (String label : List.of("sent", "read")) {
+        server.executeScript("a", "ALTER TYPE phase ADD VALUE '%s'".formatted(label));
+        prepared.setString(1, label);
+        assertThat(TestCluster.readRows(prepared.executeQuery())).containsExactly("1");
+      }
+    }
+  }
+
+  @Test
   void objectsOnTheRolesPathNeverReplaceBuiltInOnes() {
     server.executeScript(
         "c",

@@ -52,7 +52,7 @@ record PostgresTableInspector(
       SELECT proname FROM pg_proc
       WHERE CASE WHEN oid < 16384 THEN proname = ANY ($1::name[]) AND (provolatile = 'v'
           OR prokind <> 'f' OR proretset OR proname ~ '^now$|^(transaction|statement)_timestamp$')
-        ELSE proname = ANY ($2::name[]) AND provolatile <> 'i' END
+        ELSE proname = ANY ($2::name[]) AND (provolatile <> 'i' OR prolang NOT IN (12, 13)) END
       LIMIT 1\
       """;
 

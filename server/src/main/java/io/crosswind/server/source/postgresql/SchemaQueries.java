@@ -93,8 +93,18 @@ final class SchemaQueries {
             FROM pg_proc p WHERE p.oid = ANY (ARRAY(
               SELECT match[1]::oid FROM tree,
                 regexp_matches(text, ' :(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') AS match))
+          ), planned (class_id, object_id) AS (
+            SELECT 'pg_class'::regclass, indexrelid FROM member JOIN pg_index ON indrelid = id
+            UNION ALL SELECT 'pg_class'::regclass, id FROM member
+            UNION ALL SELECT tableoid, oid FROM member, LATERAL (
+              SELECT tableoid, oid FROM pg_constraint WHERE conrelid = id AND contype = 'c'
+              UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = id) AS objects
           ), foreign_table AS (SELECT FROM member JOIN pg_foreign_table ON ftrelid = id)
-          SELECT json_build_object('isView', c.relrowsecurity OR EXISTS (SELECT FROM tree),
+          SELECT json_build_object('isView', c.relrowsecurity OR EXISTS (SELECT FROM tree)
+              OR EXISTS (SELECT FROM planned, LATERAL (
+                SELECT FROM pg_depend WHERE classid = class_id AND objid = object_id
+                  AND refclassid = 'pg_proc'::regclass
+                  AND (SELECT prolang NOT IN (12, 13) FROM pg_proc WHERE oid = refobjid) OFFSET 0) AS d),
             'isDeterministic', NOT EXISTS (SELECT FROM foreign_table)
               AND NOT EXISTS (SELECT FROM called WHERE provolatile = 'v')
               AND NOT EXISTS (SELECT FROM tree WHERE text ~

@@ -1,0 +1,44 @@
+package io.crosswind.server.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.schema.TableName;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TableBindingsTest {
+  private static final List<TableName> CANDIDATES =
+      Stream.of("public", "ops", "archive")
+          .flatMap(schema -> Stream.of("x", "y").map(name -> new TableName(schema, name)))
+          .toList();
+
+  @Test
+  void configuredNameNeverChangesItsTableAndEveryTableHasAnAlias() {
+    var random = new Random(1);
+    for (int history = 0; history < 300; history++) {
+      TableBindings bindings = TableBindings.EMPTY;
+      Set<TableName> boundTables = new HashSet<>();
+      for (int step = 0; step < 10; step++) {
+        List<TableName> tables = CANDIDATES.stream().filter(_ -> random.nextBoolean()).toList();
+        TableBindings previous = bindings;
+        bindings = bindings.bindTables(tables, Set.of("x"), step);
+        Optional.ofNullable(bindings.bindings().get("x"))
+            .ifPresent(binding -> boundTables.add(binding.table()));
+        assertThat(boundTables).hasSizeLessThan(2);
+        assertThat(bindings.bindings().values())
+            .extracting(TableBindings.Binding::table)
+            .containsAll(tables);
+        // A node with an empty disk binds later, and yields to the others.
+        TableBindings late = TableBindings.EMPTY.bindTables(tables, Set.of("x"), step + 1);
+        if (previous.bindings().containsKey("x")) {
+          assertThat(late.mergeBindings(previous).bindings().get("x").table()).isIn(boundTables);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.crosswind.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TableParserTest {
+  private static final String SOURCES =
+      "sources: [{name: a, region: R0, url: 'postgresql://u@h/a'}, {name: b, region: r1, url: 'postgresql://u@h/b'}]\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void partitionsInheritAndOverrideTheTablesMapping() throws IOException {
+    ClusterConfig config =
+        loadTable(
+            "{name: t, schema: s, columns: {x: 'ARRAY[1, 2]', y: 'null'}, partitions: [{source: a}, {source: b, table: u, columns: {y: 'f(1, 2) -- note'}}]}");
+    assertThat(config.tables().getFirst().partitions())
+        .containsExactly(
+            new TableConfig.Partition(
+                "a", "s", "t", Map.of("x", "ARRAY[1, 2]", "y", "NULL"), List.of()),
+            new TableConfig.Partition(
+                "b", "s", "u", Map.of("x", "ARRAY[1, 2]", "y", "f(1, 2)"), List.of()));
+    assertThat(config.listServers().getFirst().region()).isEqualTo("r0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          source: a, columns: {x: '1) FROM t UNION (SELECT 1'} | columns.x: expected one SQL expression
+          source: a, columns: {x: '1; SELECT 2'}               | columns.x: expected one SQL expression
+          source: a, columns: {x: '1, 2'}                      | columns.x: expected one SQL expression
+          source: a, columns: {x: '-- nothing'}                | columns.x: expected one SQL expression
+          source: a, columns: {x: "'open"}                     | columns.x: expected an SQL expression
+          source: a, columns: {x: }                            | columns.x: expected a single non-null value
+          source: a, columns: {x: a, x: b}                     | columns.x: duplicate key
+          source: a, copies: [{source: b}]                     | exactly one of the keys
+          copies: [{source: a}, {source: a}]                   | "a" is used twice
+          copies: [{source: a}], partition_column: c           | copies cannot have a partition column
+          """)
+  void namesTheKeyOfABadEntry(String keys, String expectedMessage) {
+    assertThatThrownBy(() -> loadTable("{name: t, " + keys + "}"))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("crosswind.yaml:4: tables[0]")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private ClusterConfig loadTable(String entry) throws IOException {
+    return TestConfigs.createConfig(directory, 1, SOURCES + "tables: [" + entry + "]\n");
+  }
+}
