@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryError;
@@ -59,10 +60,7 @@ record PlannedQuery(
       QueryRequest request, Instant now, CoordinatorServices services) {
     long startNanos = System.nanoTime();
     AnalyzedQuery query = request.query();
-    List<@Nullable String> values =
-        services
-            .localDatabase()
-            .normalizeParameters(query, request.parameterValues(), request.settings());
+    List<@Nullable String> values = normalizeParameters(request, services);
     List<PlanningRequest.Parameter> parameters = new ArrayList<>();
     for (int index = 0; index < query.parameterTypes().size(); index++) {
       parameters.add(
@@ -124,6 +122,28 @@ record PlannedQuery(
         }
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
       }
+    }
+  }
+
+  /**
+   * An invalid value of a source's type may be an enum label that the catalog does not have yet.
+   */
+  private static List<@Nullable String> normalizeParameters(
+      QueryRequest request, CoordinatorServices services) {
+    AnalyzedQuery query = request.query();
+    Supplier<List<@Nullable String>> normalization =
+        () ->
+            services
+                .localDatabase()
+                .normalizeParameters(query, request.parameterValues(), request.settings());
+    try {
+      return normalization.get();
+    } catch (QueryException failure) {
+      if (query.parameterTypes().stream().noneMatch(Types::isUserDefined)) {
+        throw failure;
+      }
+      services.catalogService().refreshMentionedSources(query.sql());
+      return normalization.get();
     }
   }
 
