@@ -79,8 +79,11 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
         && haveOneCollation(first, second);
   }
 
-  /** Returns whether Java orders values of {@code type} as PostgreSQL does. */
-  public boolean canSort(ValueType type) {
+  /**
+   * Returns whether Java orders values of {@code type} by itself. To sort other text, or to find
+   * its extremes, it has the private PostgreSQL rank the distinct values.
+   */
+  public boolean isOrderKnown(ValueType type) {
     if (!VectorType.of(type).isTextual() || type.name().equals("uuid")) {
       return canHash(type);
     }
@@ -203,7 +206,7 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
         && haveOneCollation(left, right)
         && switch (comparator) {
           case EQUAL, NOT_EQUAL, NOT_DISTINCT -> canHash(collated);
-          default -> canSort(collated);
+          default -> isOrderKnown(collated);
         };
   }
 
@@ -236,7 +239,7 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
       case GROUPING -> call.arguments().stream().allMatch(Scalar.Variable.class::isInstance);
       case PERCENTILE_CONT, PERCENTILE_DISC ->
           isFraction(call.arguments().getFirst())
-              && canSortBy(call.order())
+              && isOrderKnown(call.order().getFirst().variable().type())
               && VectorType.of(call.variable().type()).isPrintable(settings);
       default ->
           call.order().isEmpty()
@@ -259,7 +262,7 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
                       .contains(vectorType));
       case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
           vectorType == VectorType.INTEGER || vectorType == VectorType.DECIMAL;
-      case MIN, MAX -> canSort(type);
+      case MIN, MAX -> canHash(type);
       default -> false;
     };
   }
@@ -271,11 +274,14 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
     }
     Optional<JavaAggregate> aggregate = JavaAggregate.resolveRoutine(call.routine());
     if (aggregate.isPresent()) {
+      boolean isExtremum =
+          aggregate.get() == JavaAggregate.MIN || aggregate.get() == JavaAggregate.MAX;
+      if (isExtremum) {
+        return isOrderKnown(arguments.getFirst().type());
+      }
       // Java adds a sliding frame in another order than PostgreSQL, which changes a float sum.
       return canAccumulate(aggregate.get(), arguments)
-          && (aggregate.get() == JavaAggregate.MIN
-              || aggregate.get() == JavaAggregate.MAX
-              || frame.start().kind() == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
+          && (frame.start().kind() == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
               || !VectorType.of(call.variable().type()).isFloat());
     }
     // PostgreSQL evaluates the value only in the rows that it returns, so it must not fail.
@@ -331,7 +337,7 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
   }
 
   private boolean canSortBy(List<SortKey> order) {
-    return order.stream().allMatch(key -> canSort(key.variable().type()));
+    return order.stream().allMatch(key -> canHash(key.variable().type()));
   }
 
   private static boolean haveOneCollation(ValueType first, ValueType second) {

@@ -2,7 +2,6 @@ package io.crosswind.planner.schema;
 
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** How Java holds and compares the values of a PostgreSQL type. */
 public enum VectorType {
@@ -22,8 +21,6 @@ public enum VectorType {
   PADDED_TEXT,
   /** Values that Java only moves. Equal bytes imply equal values, but not the reverse. */
   OPAQUE;
-
-  private static final Pattern MODIFIER = Pattern.compile("\\([-0-9, ]*\\)");
 
   private static final Set<String> UTC_NAMES = Set.of("UTC", "ETC/UTC", "GMT", "ETC/GMT");
 
@@ -51,7 +48,10 @@ public enum VectorType {
 
   /** Returns {@code typeName} without its length, precision and scale. */
   public static String removeModifier(String typeName) {
-    return typeName.indexOf('(') < 0 ? typeName : MODIFIER.matcher(typeName).replaceFirst("");
+    int start = typeName.indexOf('(');
+    return start < 0
+        ? typeName
+        : typeName.substring(0, start) + typeName.substring(typeName.lastIndexOf(')') + 1);
   }
 
   /** Returns whether values of this type are never held as 64-bit words. */

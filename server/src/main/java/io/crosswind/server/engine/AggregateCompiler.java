@@ -20,6 +20,7 @@ import io.crosswind.server.engine.expression.ExpressionCompiler;
 import io.crosswind.server.engine.expression.RowFilter;
 import io.crosswind.server.engine.expression.VectorExpression;
 import io.crosswind.server.engine.operator.HashAggregation;
+import io.crosswind.server.engine.operator.TextRanks;
 import io.crosswind.server.engine.runtime.RowSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,8 +41,10 @@ final class AggregateCompiler {
   private final VariableAllocator allocator;
   private final List<Supplier<Accumulator>> factories = new ArrayList<>();
   private final List<AggregateInput> plainInputs = new ArrayList<>();
-  private final Map<List<Scalar>, HashAggregation.DistinctArgument> distinctArguments =
+  private final Map<DistinctKey, HashAggregation.DistinctArgument> distinctArguments =
       new LinkedHashMap<>();
+
+  private record DistinctKey(Scalar argument, @Nullable Scalar filter, boolean isRanked) {}
 
   AggregateCompiler(
       RelationCompiler compiler, Relation.Aggregate aggregate, VariableAllocator allocator) {
@@ -104,6 +107,7 @@ final class AggregateCompiler {
   private void addCall(JavaAggregate function, AggregateCall call, ExpressionCompiler expressions) {
     int index = factories.size();
     Scalar argument;
+    TextRanks ranks = null;
     if (call.isWithinGroup()) {
       argument = call.order().getFirst().variable();
       double fraction =
@@ -113,24 +117,30 @@ final class AggregateCompiler {
               function == JavaAggregate.PERCENTILE_CONT, fraction, call.order().getFirst()));
     } else {
       argument = call.arguments().isEmpty() ? Scalar.Constant.TRUE : call.arguments().getFirst();
+      if (function == JavaAggregate.MIN || function == JavaAggregate.MAX) {
+        ranks = compiler.createRanks(argument.type()).orElse(null);
+      }
       factories.add(
           Accumulators.createFactory(
-              function, argument.type(), call.variable().type(), compiler.getSettings()));
+              function,
+              ranks == null ? argument.type() : ValueType.of("bigint"),
+              call.variable().type(),
+              compiler.getSettings()));
     }
     RowFilter filter =
         call.filter() == null
             ? null
             : expressions.compileFilter(Scalars.listConjuncts(call.filter()));
-    if (call.isDistinct()) {
+    if (call.isDistinct() || ranks != null) {
+      var distinct =
+          new HashAggregation.DistinctArgument(
+              expressions.compileScalar(argument),
+              VectorType.of(argument.type()),
+              filter,
+              ranks,
+              new ArrayList<>());
       distinctArguments
-          .computeIfAbsent(
-              List.of(argument, call.filter() == null ? Scalar.Constant.TRUE : call.filter()),
-              _ ->
-                  new HashAggregation.DistinctArgument(
-                      expressions.compileScalar(argument),
-                      VectorType.of(argument.type()),
-                      filter,
-                      new ArrayList<>()))
+          .computeIfAbsent(new DistinctKey(argument, call.filter(), ranks != null), _ -> distinct)
           .accumulatorIndexes()
           .add(index);
     } else {

@@ -16,6 +16,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.operator.MapOperator;
+import io.crosswind.server.engine.runtime.Collations;
 import io.crosswind.server.engine.runtime.MorselPool;
 import io.crosswind.server.engine.runtime.PartitionedRows;
 import io.crosswind.server.engine.runtime.RowSource;
@@ -49,6 +50,7 @@ public final class Engine implements AutoCloseable {
       List<Input> inputs,
       List<List<Spool>> spools,
       SessionSettings settings,
+      Collations collations,
       String user) {}
 
   /** Runs a stage to its end, with the calling thread as its driver. Tasks call {@code output}. */
@@ -142,7 +144,8 @@ public final class Engine implements AutoCloseable {
     return switch (request.operation()) {
       case Operation.Evaluate(Relation relation) -> {
         RowSource rows =
-            new RelationCompiler(context, request.settings(), spools, relation)
+            new RelationCompiler(
+                    context, request.settings(), request.collations(), spools, relation)
                 .compileRelation(relation, relation.columns(), true);
         yield relation.columns().isEmpty()
             ? new MapOperator(

@@ -13,6 +13,7 @@ import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.plan.JavaFunction;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ColumnVector;
@@ -23,10 +24,13 @@ import io.crosswind.server.engine.expression.VectorExpression;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.operator.LimitOperator;
 import io.crosswind.server.engine.operator.MapOperator;
+import io.crosswind.server.engine.operator.RankAppender;
 import io.crosswind.server.engine.operator.SampleSort;
+import io.crosswind.server.engine.operator.TextRanks;
 import io.crosswind.server.engine.operator.TopN;
 import io.crosswind.server.engine.operator.WindowOperator;
 import io.crosswind.server.engine.runtime.BatchSizes;
+import io.crosswind.server.engine.runtime.Collations;
 import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.SpoolScan;
 import io.crosswind.server.engine.runtime.StageContext;
@@ -35,6 +39,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -47,16 +52,24 @@ final class RelationCompiler {
 
   private final StageContext context;
   private final SessionSettings settings;
+  private final Collations collations;
   private final List<List<Spool>> inputs;
   private final VariableAllocator allocator;
 
   /** Rows, and the variable in each of their columns. */
   record Rows(RowSource source, List<Variable> layout) {}
 
+  private record SortInput(Rows rows, List<KeyColumn> keys) {}
+
   RelationCompiler(
-      StageContext context, SessionSettings settings, List<List<Spool>> inputs, Relation root) {
+      StageContext context,
+      SessionSettings settings,
+      Collations collations,
+      List<List<Spool>> inputs,
+      Relation root) {
     this.context = context;
     this.settings = settings;
+    this.collations = collations;
     this.inputs = inputs;
     var maxId = new AtomicInteger();
     Relations.visit(
@@ -85,6 +98,13 @@ final class RelationCompiler {
 
   SessionSettings getSettings() {
     return settings;
+  }
+
+  /** Returns empty if Java orders values of {@code type} by itself. */
+  Optional<TextRanks> createRanks(ValueType type) {
+    return collations.isOrderKnown(type)
+        ? Optional.empty()
+        : Optional.of(new TextRanks(context, collations, type));
   }
 
   ExpressionCompiler createCompiler(List<Variable> layout) {
@@ -169,12 +189,25 @@ final class RelationCompiler {
       Relation input, List<SortKey> order, List<Variable> required, long maxRowCount) {
     List<Variable> layout = listVariables(required, Lists.transform(order, SortKey::variable));
     RowSource rows = compileRelation(input, layout, false);
-    List<KeyColumn> keys = listSortColumns(order, layout);
+    boolean isTopN = maxRowCount <= TopN.MAX_COUNT;
+    List<SortKey> knownOrder =
+        order.stream().takeWhile(key -> collations.isOrderKnown(key.variable().type())).toList();
+    if (isTopN && !knownOrder.isEmpty() && knownOrder.size() < order.size()) {
+      rows =
+          new TopN(
+              context,
+              rows,
+              rankText(new Rows(rows, layout), knownOrder).keys(),
+              (int) maxRowCount,
+              true);
+    }
+    SortInput sortInput = rankText(new Rows(rows, layout), order);
+    RowSource unsorted = sortInput.rows().source();
     return new Rows(
-        maxRowCount <= TopN.MAX_COUNT
-            ? new TopN(context, rows, keys, (int) maxRowCount)
-            : new SampleSort(context, rows, keys),
-        layout);
+        isTopN
+            ? new TopN(context, unsorted, sortInput.keys(), (int) maxRowCount, false)
+            : new SampleSort(context, unsorted, sortInput.keys()),
+        sortInput.rows().layout());
   }
 
   private Rows compileWindow(Relation.Window window, List<Variable> required) {
@@ -184,19 +217,21 @@ final class RelationCompiler {
             required.stream().filter(variable -> !results.contains(variable)).toList(),
             Relations.listUsedVariables(window));
     ExpressionCompiler compiler = createCompiler(layout);
+    SortInput input =
+        rankText(new Rows(compileRelation(window.input(), layout, false), layout), window.order());
     return new Rows(
         new WindowOperator(
             context,
-            compileRelation(window.input(), layout, false),
+            input.rows().source(),
             window.partitionKeys().stream()
                 .map(key -> new KeyColumn(compiler.findColumn(key), VectorType.of(key.type())))
                 .toList(),
-            listSortColumns(window.order(), layout),
+            input.keys(),
             window.calls().stream()
                 .map(call -> WindowFunctions.compileCall(call, window.frame(), compiler))
                 .toList(),
             0),
-        listVariables(layout, results));
+        listVariables(input.rows().layout(), results));
   }
 
   private Rows compileUnion(Relation.SetOperation union, List<Variable> required) {
@@ -228,16 +263,33 @@ final class RelationCompiler {
     }
   }
 
-  private List<KeyColumn> listSortColumns(List<SortKey> order, List<Variable> layout) {
-    ExpressionCompiler compiler = createCompiler(layout);
-    return order.stream()
-        .map(key ->
-            new KeyColumn(
-                compiler.findColumn(key.variable()),
-                VectorType.of(key.variable().type()),
-                key.isDescending(),
-                key.areNullsFirst()))
-        .toList();
+  /** Replaces each key whose order only PostgreSQL knows by a further column of its ranks. */
+  private SortInput rankText(Rows rows, List<SortKey> order) {
+    List<Variable> layout = new ArrayList<>(rows.layout());
+    List<KeyColumn> keys = new ArrayList<>();
+    List<Integer> textColumns = new ArrayList<>();
+    List<TextRanks> ranks = new ArrayList<>();
+    for (SortKey key : order) {
+      int column = createCompiler(layout).findColumn(key.variable());
+      Optional<TextRanks> keyRanks = createRanks(key.variable().type());
+      if (keyRanks.isPresent()) {
+        textColumns.add(column);
+        ranks.add(keyRanks.get());
+        column = layout.size();
+        layout.add(allocator.createVariable(ValueType.of("bigint")));
+      }
+      keys.add(
+          new KeyColumn(
+              column,
+              VectorType.of(layout.get(column).type()),
+              key.isDescending(),
+              key.areNullsFirst()));
+    }
+    return new SortInput(
+        ranks.isEmpty()
+            ? rows
+            : new Rows(new RankAppender(context, rows.source(), textColumns, ranks), layout),
+        keys);
   }
 
   static RowSource projectRows(RowSource source, List<VectorExpression> expressions) {

@@ -169,6 +169,7 @@ class KeyDistributionTest {
             List.of(input),
             Stream.of(spools).map(List::of).toList(),
             SessionSettings.createDefault("UTC"),
+            null,
             "user"),
         batches::add,
         _ -> {},

@@ -26,6 +26,8 @@ import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.engine.runtime.Collations;
+import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.RowReader;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -62,7 +65,7 @@ class OperatorEquivalenceTest {
     SELECT nullif(floor(k * %3$d)::int, 1) AS c0, (a[1] - 2)::smallint AS c1,
       (ARRAY[0, -1, 7, 9223372036854775807, -9223372036854775808])[a[2] + 1] AS c2,
       (ARRAY[0.00, -1.25, 3.50, 2882303761517117.43, CASE WHEN k < 0.03 THEN round(1e25, 2) ELSE 9.99 END])[a[3] + 1] AS c3,
-      (ARRAY['', 'a', 'abcdefg', 'abcdefgh', 'é and a much longer text'])[a[4] + 1] AS c4, repeat('x', a[5])::char(3) AS c5,
+      (ARRAY['', 'Z', 'abcdefg', 'abcdefgh', 'é and a much longer text'])[a[4] + 1] AS c4, (ARRAY['', 'a', 'B', 'é', 'a b'])[a[5] + 1]::char(3) AS c5,
       (ARRAY['2020-01-01', '1999-12-31', '2000-01-01', 'infinity', '-infinity']::date[])[a[6] + 1] AS c6,
       '2024-03-09 12:00+00'::timestamptz + a[7] * interval '11 hours' AS c7,
       (a[8] - 1) * CASE WHEN k < 0.05 THEN interval '1 mon 0.000001 s' ELSE interval '0.5 s' END AS c8,
@@ -79,24 +82,26 @@ class OperatorEquivalenceTest {
   @TempDir Path spillDirectory;
   private final List<List<Spool>> inputs = new ArrayList<>();
   private SessionSettings settings = SessionSettings.createDefault("UTC");
+  private boolean isIcu;
   private SpoolFactory spoolFactory;
   private Engine engine;
 
   @BeforeAll
   static void startPostgres(@TempDir Path directory) {
     postgres = new TestPostgres(directory);
-    connection = postgres.openConnection("postgres");
-    connection.executeScript("SET jit = off; SET work_mem = '64MB'");
+    postgres.executeScript(
+        "postgres",
+        "CREATE DATABASE icu TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'");
   }
 
   @AfterAll
   static void stopPostgres() {
-    connection.close();
     postgres.close();
   }
 
   @AfterEach
   void checkEverythingIsReleased() {
+    connection.close();
     engine.close();
     inputs.forEach(spools -> spools.forEach(Spool::close));
     assertThat(spoolFactory.getOperatorBudget("user").getUsedByteCount()).isZero();
@@ -108,6 +113,7 @@ class OperatorEquivalenceTest {
   @ValueSource(strings = {"UTC", "America/New_York"})
   void smallRandomTreesMatchPostgres(String timeZone) {
     settings = SessionSettings.createDefault(timeZone);
+    isIcu = !timeZone.equals("UTC");
     loadInputs(1 << 30, 6, 40, 25, timeZone.equals("UTC") ? 60 : 0);
     for (int seed = 0; seed < 500 * SEED_FACTOR; seed++) {
       checkRandomTree(seed, false, 1 + seed % 3);
@@ -117,6 +123,7 @@ class OperatorEquivalenceTest {
   @ParameterizedTest
   @ValueSource(ints = {2 << 20, 1 << 30})
   void largeRandomTreesMatchPostgres(int memoryByteCount) {
+    isIcu = memoryByteCount < 1 << 30;
     loadInputs(memoryByteCount, 50_000, 70_000, 30_000, 10_000);
     int failedCount = 0;
     for (int seed = 0; seed < 16 * SEED_FACTOR; seed++) {
@@ -237,6 +244,30 @@ class OperatorEquivalenceTest {
     assertThatThrownBy(() -> runRelation(quotients)).hasMessage("division by zero");
   }
 
+  private JavaSupport createSupport() {
+    return new JavaSupport(settings, new DatabaseLocale("C", "C", isIcu ? "en-US" : null));
+  }
+
+  private record PostgresCollations(JavaSupport support) implements Collations {
+    @Override
+    public boolean isOrderKnown(ValueType type) {
+      return support.isOrderKnown(type);
+    }
+
+    @Override
+    public void sortValues(Spool rows, ValueType type, Consumer<Batch> sink) {
+      List<Batch> batches = new ArrayList<>();
+      rows.openReader(new CancellationToken()).forEachBatch(batches::add);
+      Command sort =
+          Command.of(
+                  "SELECT n FROM unnest($1::%s[], $2::bigint[]) t (v, n) ORDER BY v"
+                      .formatted(type.name()))
+              .withOutput(sink);
+      ArrayLiterals.encodeColumns(batches, 2).forEach(sort::withParameter);
+      connection.executePipeline(List.of(sort));
+    }
+  }
+
   private void checkRandomTree(int seed, boolean isLarge, int depth) {
     var random = new Random(seed * 7919L);
     var generator = new RandomRelations(random, isLarge);
@@ -251,11 +282,9 @@ class OperatorEquivalenceTest {
   }
 
   private void checkRelation(Relation relation, boolean isSorted, String label) {
-    var support = new JavaSupport(settings, new DatabaseLocale("C", "C", null));
+    JavaSupport support = createSupport();
     if (Relations.contains(relation, operator -> !support.canEvaluateOperator(operator))) {
-      assertThat(settings.timeZone())
-          .as("%s is refused: %s", label, Relations.formatTree(relation))
-          .isNotEqualTo("UTC");
+      assertThat(isIcu).as("%s is refused: %s", label, Relations.formatTree(relation)).isTrue();
       return;
     }
     String sql = PostgresDialect.printLocalSql(relation).replaceAll("\0(\\d)\0", "t$1");
@@ -275,7 +304,13 @@ class OperatorEquivalenceTest {
   private List<List<String>> runRelation(Relation relation) {
     Queue<Batch> batches = new ConcurrentLinkedQueue<>();
     engine.runStage(
-        new Engine.Request(new Operation.Evaluate(relation), List.of(), inputs, settings, "user"),
+        new Engine.Request(
+            new Operation.Evaluate(relation),
+            List.of(),
+            inputs,
+            settings,
+            new PostgresCollations(createSupport()),
+            "user"),
         batches::add,
         _ -> {},
         new CancellationToken());
@@ -290,6 +325,8 @@ class OperatorEquivalenceTest {
   private void loadInputs(int memoryByteCount, int keyCount, int... rowCounts) {
     spoolFactory = new SpoolFactory(spillDirectory, memoryByteCount, 8L << 30);
     engine = new Engine(spoolFactory, 4);
+    connection = postgres.openConnection(isIcu ? "icu" : "postgres");
+    connection.executeScript("SET jit = off; SET work_mem = '64MB'");
     connection.execute("SELECT set_config('TimeZone', $1, false)", settings.timeZone());
     for (int index = 0; index < rowCounts.length; index++) {
       connection.executeScript(formatTableScript(index, rowCounts[index], keyCount));

@@ -3,6 +3,7 @@ package io.crosswind.server.engine.operator;
 import com.google.common.math.LongMath;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.engine.aggregate.Accumulator;
 import io.crosswind.server.engine.aggregate.AggregateInput;
 import io.crosswind.server.engine.expression.RowFilter;
@@ -11,6 +12,7 @@ import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.StageContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,11 +38,16 @@ public record HashAggregation(
   private static final int REQUIRED_GROUP_FEED = 1;
   private static final int FIRST_DISTINCT_FEED = 2;
 
-  /** An argument of which the given accumulators read each value once for each group. */
+  /**
+   * An argument of which the given accumulators read each value once for each group.
+   *
+   * @param ranks if not null, the accumulators read and return ranks instead of values
+   */
   public record DistinctArgument(
       VectorExpression argument,
       VectorType type,
       @Nullable RowFilter filter,
+      @Nullable TextRanks ranks,
       List<Integer> accumulatorIndexes) {}
 
   @Override
@@ -48,9 +55,15 @@ public record HashAggregation(
     List<List<AggregateInput>> feeds = new ArrayList<>(List.of(plainInputs, List.of()));
     List<Aggregator> deduplicators = new ArrayList<>();
     for (DistinctArgument distinct : distinctArguments) {
+      TextRanks ranks = distinct.ranks();
+      VectorExpression value =
+          batch ->
+              ranks == null
+                  ? batch.vectors().getLast()
+                  : ranks.findRanks(batch.vectors().getLast());
       feeds.add(
           distinct.accumulatorIndexes().stream()
-              .map(index -> new AggregateInput(index, batch -> batch.vectors().getLast(), null))
+              .map(index -> new AggregateInput(index, value, null))
               .toList());
       deduplicators.add(
           new Aggregator(
@@ -69,14 +82,16 @@ public record HashAggregation(
           addDistinctValues(batch, distinctArguments.get(index), deduplicators.get(index));
         }
       });
+      listRanks().forEach(TextRanks::rankValues);
       for (int index = 0; index < deduplicators.size(); index++) {
         int feed = FIRST_DISTINCT_FEED + index;
         deduplicators.get(index).emitGroups(batch -> aggregator.addRows(feed, batch));
         deduplicators.get(index).close();
       }
-      aggregator.emitGroups(sink);
+      aggregator.emitGroups(batch -> sink.accept(replaceRanks(batch)));
     } finally {
       deduplicators.forEach(Aggregator::close);
+      listRanks().forEach(TextRanks::close);
     }
   }
 
@@ -87,6 +102,29 @@ public record HashAggregation(
         requiredGroups == null ? 0 : requiredGroups.rowCount());
   }
 
+  private List<TextRanks> listRanks() {
+    return distinctArguments.stream()
+        .map(DistinctArgument::ranks)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private Batch replaceRanks(Batch groups) {
+    List<ColumnVector> vectors = new ArrayList<>(groups.vectors());
+    for (DistinctArgument distinct : distinctArguments) {
+      TextRanks ranks = distinct.ranks();
+      if (ranks != null) {
+        distinct
+            .accumulatorIndexes()
+            .forEach(index ->
+                vectors.set(
+                    keyTypes.size() + index,
+                    ranks.findValues(vectors.get(keyTypes.size() + index))));
+      }
+    }
+    return new Batch(groups.rowCount(), vectors);
+  }
+
   private void addDistinctValues(Batch batch, DistinctArgument distinct, Aggregator deduplicator) {
     Batch rows = batch;
     if (distinct.filter() != null) {
@@ -94,10 +132,14 @@ public record HashAggregation(
       rows = RowFilter.viewRows(batch, selected, selected.length);
     }
     if (rows.rowCount() > 0) {
+      ColumnVector values = distinct.argument().evaluate(rows);
+      if (distinct.ranks() != null) {
+        distinct.ranks().addValues(values);
+      }
       deduplicator.addRows(
           0,
           new Batch(rows.rowCount(), rows.vectors().subList(0, keyTypes.size()))
-              .appendColumns(List.of(distinct.argument().evaluate(rows))));
+              .appendColumns(List.of(values)));
     }
   }
 }

@@ -15,8 +15,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The first {@code count} rows in the order of {@code keys}. {@code count} must be positive. */
-public record TopN(StageContext context, RowSource input, List<KeyColumn> keys, int count)
+/**
+ * The first {@code count} rows in the order of {@code keys}. {@code count} must be positive.
+ *
+ * @param keepsTies whether the rows that equal the last one follow it
+ */
+public record TopN(
+    StageContext context, RowSource input, List<KeyColumn> keys, int count, boolean keepsTies)
     implements RowSource {
   /** Each task keeps this many candidates, so a larger limit is a sort. */
   public static final int MAX_COUNT = 20_000;
@@ -43,11 +48,18 @@ public record TopN(StageContext context, RowSource input, List<KeyColumn> keys, 
 
   @Override
   public long getMaxRowCount() {
-    return count;
+    return keepsTies ? input.getMaxRowCount() : count;
   }
 
   private int[] findFirstRows(Keys rowKeys) {
-    return Arrays.copyOf(KeySorter.sortRows(rowKeys), Math.min(count, rowKeys.getRowCount()));
+    int[] rows = KeySorter.sortRows(rowKeys);
+    int end = Math.min(count, rows.length);
+    while (keepsTies
+        && end < rows.length
+        && rowKeys.compareRows(rows[end], rowKeys, rows[end - 1]) == 0) {
+      end++;
+    }
+    return Arrays.copyOf(rows, end);
   }
 
   /** One task's best rows so far. */
@@ -55,6 +67,7 @@ public record TopN(StageContext context, RowSource input, List<KeyColumn> keys, 
     private final List<Batch> batches = new ArrayList<>();
     private final MemoryReservation memory = context.createReservation();
     private int rowCount;
+    private int keptCount;
 
     /** The key of the last of {@code count} known rows. Only a smaller key can displace one. */
     private @Nullable Keys threshold;
@@ -66,7 +79,8 @@ public record TopN(StageContext context, RowSource input, List<KeyColumn> keys, 
       }
       batches.add(rows);
       rowCount += rows.rowCount();
-      if (rowCount >= 2 * count || !memory.tryGrow(2 * rows.getHeapByteCount())) {
+      if (rowCount >= 2 * Math.max(count, keptCount)
+          || !memory.tryGrow(2 * rows.getHeapByteCount())) {
         discardLastRows();
       }
     }
@@ -76,7 +90,7 @@ public record TopN(StageContext context, RowSource input, List<KeyColumn> keys, 
       int[] rows = new int[batch.rowCount()];
       int selectedCount = 0;
       for (int row = 0; row < rows.length; row++) {
-        if (rowKeys.compareRows(row, bound, 0) < 0) {
+        if (rowKeys.compareRows(row, bound, 0) < (keepsTies ? 1 : 0)) {
           rows[selectedCount++] = row;
         }
       }
@@ -88,7 +102,8 @@ public record TopN(StageContext context, RowSource input, List<KeyColumn> keys, 
       Keys rowKeys = Keys.encodeRows(rows, keys);
       int[] first = findFirstRows(rowKeys);
       rowCount = first.length;
-      threshold = rowCount == count ? rowKeys.copyRow(first[count - 1]) : null;
+      keptCount = rowCount;
+      threshold = rowCount >= count ? rowKeys.copyRow(first[count - 1]) : null;
       batches.clear();
       batches.add(rows.gather(first, rowCount));
       memory.releaseAll();

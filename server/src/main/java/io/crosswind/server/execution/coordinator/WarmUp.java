@@ -6,17 +6,10 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.optimizer.context.PlannerOptions;
 import io.crosswind.planner.plan.ExecutionProgress;
-import io.crosswind.planner.plan.Input;
-import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
-import io.crosswind.planner.plan.Projection;
-import io.crosswind.planner.plan.Site;
-import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
-import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.execution.worker.Assignment;
@@ -31,7 +24,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,7 +131,7 @@ final class WarmUp {
 
   private void executeGeneratedRows(PlannedQuery template) {
     CostModel costModel = services.telemetry().getCostModel();
-    Plan plan = createPlan(costModel);
+    Plan plan = WarmUpPlan.createPlan(costModel);
     PlannedQuery query =
         new PlannedQuery(
             template.request(),
@@ -165,49 +157,5 @@ final class WarmUp {
         var _ = execution.finish();
       }
     }
-  }
-
-  /** Each node generates rows, and this one counts them. */
-  private static Plan createPlan(CostModel costModel) {
-    WorkEstimate.Work work = new WorkEstimate.Work(200, 8_000, 0.002);
-    WorkEstimate estimate = new WorkEstimate(0, 0, work, work);
-    List<ValueType> types =
-        Stream.of("integer", "numeric", "timestamp without time zone", "text")
-            .map(ValueType::of)
-            .toList();
-    Operation generation =
-        new Operation.LocalSql(
-            "SELECT n, n * 0.25, '2000-01-01'::timestamp + n * interval '1 hour', 'row ' || n % 7 FROM generate_series(1, 200) n");
-    List<Stage> stages = new ArrayList<>();
-    costModel
-        .listNodes()
-        .forEach(node ->
-            stages.add(
-                Stage.create(
-                    new Site.Node(node, 0), generation, List.of(), types.size(), estimate)));
-    Input rows =
-        new Input(
-            stages.stream().map(Stage::id).toList(),
-            new Projection(List.of(0, 1, 2, 3), true),
-            types,
-            true,
-            List.of());
-    Stage count =
-        Stage.create(
-            new Site.Node(costModel.getCoordinatorNode(), 0),
-            new Operation.LocalSql(
-                "SELECT count(*) FROM " + Operation.LocalSql.formatInputPlaceholder(0) + " t"),
-            List.of(rows),
-            1,
-            estimate);
-    stages.add(count);
-    return new Plan(
-        stages,
-        new Input(
-            List.of(count.id()),
-            Projection.ofAllColumns(1),
-            List.of(ValueType.of("bigint")),
-            false,
-            List.of()));
   }
 }

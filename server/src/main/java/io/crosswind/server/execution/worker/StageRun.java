@@ -288,7 +288,12 @@ final class StageRun {
             .engine()
             .runStage(
                 new Engine.Request(
-                    stage.operation(), stage.inputs(), inputs, context.settings(), context.user()),
+                    stage.operation(),
+                    stage.inputs(),
+                    inputs,
+                    context.settings(),
+                    new LocalCollations(services, context, operatorCancellation),
+                    context.user()),
                 this::appendBatch,
                 clock::setWaiting,
                 operatorCancellation);
