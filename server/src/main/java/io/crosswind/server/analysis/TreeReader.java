@@ -8,7 +8,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,10 @@ final class TreeReader {
 
   private final String text;
   private final Set<String> constantTexts = new LinkedHashSet<>();
+
+  /** A long list repeats the same few names and values. */
+  private final Map<String, String> sharedTokens = new HashMap<>();
+
   private int offset;
   private boolean hasWholeRow;
 
@@ -65,7 +71,8 @@ final class TreeReader {
           continue;
         } else if (skipCharacter('{')) {
           frames.push(
-              new Frame(new TreeNode(readToken(), new HashMap<>()), List.of(), name, start));
+              new Frame(
+                  new TreeNode(shareToken(readToken()), new HashMap<>()), List.of(), name, start));
           continue;
         } else if (skipCharacter('(')) {
           // A list of integers, OIDs or bits starts with a letter.
@@ -81,7 +88,10 @@ final class TreeReader {
       } else if (parent.node() == null) {
         parent.elements().add(value);
       } else if (value != null && !IGNORED_FIELDS.contains(name)) {
-        parent.node().fields().put(name, value);
+        parent
+            .node()
+            .fields()
+            .put(shareToken(name), value instanceof String token ? shareToken(token) : value);
       }
     }
   }
@@ -112,7 +122,12 @@ final class TreeReader {
         return first;
       }
     }
-    return node;
+    // An immutable map takes a third of the memory.
+    return new TreeNode(node.tag(), Map.copyOf(node.fields()));
+  }
+
+  private String shareToken(String token) {
+    return sharedTokens.computeIfAbsent(token, Function.identity());
   }
 
   /** A name's leading quote or angle bracket is escaped, so these two tests cannot match one. */

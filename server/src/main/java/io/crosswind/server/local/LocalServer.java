@@ -34,6 +34,7 @@ final class LocalServer implements AutoCloseable {
 
   private static final String DATABASE = "crosswind";
   private static final Duration CRASH_EXIT_TIMEOUT = Duration.ofSeconds(1);
+  private static final int LOOKUP_SLOT_COUNT = 8;
   private static final int READER_SLOT_COUNT = 32;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
@@ -46,6 +47,10 @@ final class LocalServer implements AutoCloseable {
   private int majorVersion;
   final DatabaseLocale locale;
   final ConnectionPool ownerPool;
+
+  /** Reads the system catalog and prints constants as the owner, for several analyses at once. */
+  final ConnectionPool lookupPool;
+
   final ConnectionPool analysisPool;
   final ConnectionPool stagePool;
   final ConnectionPool readerPool;
@@ -60,6 +65,7 @@ final class LocalServer implements AutoCloseable {
             options.directory(),
             createServerSettings(options));
     ownerPool = createPool(PostgresProcess.SUPERUSER, 1, Map.of("lock_timeout", "10s"));
+    lookupPool = createPool(PostgresProcess.SUPERUSER, LOOKUP_SLOT_COUNT, Map.of());
     analysisPool =
         createPool(
             WORKER_LOGIN,
@@ -149,14 +155,15 @@ final class LocalServer implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(ownerPool, analysisPool, stagePool, readerPool, probePool)
+    List.of(ownerPool, lookupPool, analysisPool, stagePool, readerPool, probePool)
         .forEach(ConnectionPool::close);
     process.close();
   }
 
   private static Map<String, String> createServerSettings(LocalDatabase.Options options) {
     // Cancelled backends take a moment to exit while their replacements connect.
-    int connectionCount = 2 * (options.slotCount() + ANALYSIS_SLOT_COUNT + READER_SLOT_COUNT);
+    int connectionCount =
+        2 * (options.slotCount() + ANALYSIS_SLOT_COUNT + LOOKUP_SLOT_COUNT + READER_SLOT_COUNT);
     return ImmutableMap.<String, String>builder()
         .put("max_connections", Integer.toString(connectionCount))
         .put("max_locks_per_transaction", "512")

@@ -41,7 +41,7 @@ final class QueryAnalyzer {
     server.executeScriptAsOwner(SystemCatalog.SETUP_SCRIPT);
     systemCatalog =
         new SystemCatalog(commands ->
-            server.ownerPool.useConnection(
+            server.lookupPool.useConnection(
                 new CancellationToken(), connection -> connection.executePipeline(commands)));
   }
 

@@ -70,10 +70,14 @@ record QueryTree(String nodeText, String canonicalSql, Set<Constant> clockLitera
                 LocalSettings.createCanonicalOutputCommand(),
                 Command.of(
                         "SELECT prosqlbody, pg_get_function_sqlbody(oid) FROM pg_proc"
-                            + " WHERE proname = $1",
-                        function)
+                            + " WHERE proname = $1 AND octet_length(prosqlbody) <= $2::int8",
+                        function,
+                        Long.toString(TreeSizeLimit.getMaxByteCount()))
                     .withCaching(),
                 Command.of("ROLLBACK")));
+    if (results.get(5).batches().isEmpty()) {
+      throw TreeSizeLimit.createError();
+    }
     CommandResult.Row clock = results.get(3).getFirstRow();
     CommandResult.Row row = results.get(5).getFirstRow();
     String body = row.getString(1);

@@ -10,6 +10,7 @@ import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.TreeSizeLimit;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryRequest;
@@ -41,9 +42,21 @@ final class RequestFactory {
   private static final int SHARED_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
   private static final int RESERVED_THREAD_COUNT = 8;
+  private static final long HEAP_BYTE_COUNT = Runtime.getRuntime().maxMemory();
+  private static final long MAX_SMALL_TREE_BYTE_COUNT = HEAP_BYTE_COUNT / 512;
+  private static final long ADMITTED_QUERY_QUEUE_MILLIS = 60_000;
 
   private final FairExecutor executor =
       new FairExecutor("analysis", new FairSemaphore(SHARED_THREAD_COUNT, RESERVED_THREAD_COUNT));
+
+  /** Only as many large trees are in memory at once as the heap can hold. */
+  private final FairExecutor largeQueryExecutor =
+      new FairExecutor(
+          "analysis",
+          new FairSemaphore(
+              Math.clamp(HEAP_BYTE_COUNT >> 30, 1, SHARED_THREAD_COUNT),
+              /* reservedPermitCount= */ 0));
+
   private final Supplier<ClusterConfig> config;
   private final QueryService queryService;
   private final LocalDatabase database;
@@ -87,7 +100,7 @@ final class RequestFactory {
                   analyzeWithRefresh(
                       text.sql(),
                       () ->
-                          executor.runTask(
+                          runAnalysis(
                               user,
                               config.get().limits().maxQueueMs(),
                               parameters.getTimeoutMillis(),
@@ -98,6 +111,35 @@ final class RequestFactory {
     }
     views.checkGrants(client, query);
     return query;
+  }
+
+  private AnalyzedQuery runAnalysis(
+      String user,
+      long maxQueueMillis,
+      long timeoutMillis,
+      CancellationToken cancellation,
+      Supplier<AnalyzedQuery> analysis) {
+    return executor
+        .runTask(
+            user,
+            maxQueueMillis,
+            timeoutMillis,
+            cancellation,
+            () -> TreeSizeLimit.tryRunWithin(MAX_SMALL_TREE_BYTE_COUNT, analysis))
+        .orElseGet(() ->
+            largeQueryExecutor.runTask(
+                user, maxQueueMillis, timeoutMillis, cancellation, analysis));
+  }
+
+  /** A query that has passed admission is not refused under overload. */
+  private AnalyzedQuery analyzeAgain(
+      ClientQuery origin, String sql, List<Integer> parameterTypeOids) {
+    return runAnalysis(
+        origin.user(),
+        ADMITTED_QUERY_QUEUE_MILLIS,
+        0,
+        new CancellationToken(),
+        () -> database.analyzeQuery(sql, parameterTypeOids, origin.settings(), origin.user()));
   }
 
   private AnalyzedQuery analyzeWithRefresh(String sql, Supplier<AnalyzedQuery> analysis) {
@@ -134,14 +176,10 @@ final class RequestFactory {
             analyzeQuery(client, text, query.parameterTypeOids(), parameters, cancellation));
   }
 
-  /** The query was admitted at its submission, so its analysis is not refused under overload. */
   QueryRequest rebuildRequest(ClientQuery origin) {
     AnalyzedQuery query =
         analyzeWithRefresh(
-            origin.sql(),
-            () ->
-                database.analyzeQuery(
-                    origin.sql(), origin.parameterTypeOids(), origin.settings(), origin.user()));
+            origin.sql(), () -> analyzeAgain(origin, origin.sql(), origin.parameterTypeOids()));
     return completeRequest(
         new Client(origin.user(), "cluster", ""),
         new QueryRequest(origin, query, origin.parameterValues()));
@@ -216,8 +254,7 @@ final class RequestFactory {
       List<Integer> parameterTypeOids,
       List<@Nullable String> parameterValues) {
     AnalyzedQuery query = request.query();
-    AnalyzedQuery replacement =
-        database.analyzeQuery(sql, parameterTypeOids, request.settings(), request.user());
+    AnalyzedQuery replacement = analyzeAgain(request.origin(), sql, parameterTypeOids);
     return new QueryRequest(
         request.origin(),
         new AnalyzedQuery(
