@@ -19,6 +19,11 @@ public record AggregateCall(
     List<SortKey> order,
     boolean isWithinGroup,
     @Nullable Scalar filter) {
+  public AggregateCall withVariable(Variable newVariable) {
+    return new AggregateCall(
+        newVariable, routine, arguments, isDistinct, order, isWithinGroup, filter);
+  }
+
   public static AggregateCall of(Variable variable, Routine routine, Scalar... arguments) {
     return new AggregateCall(variable, routine, List.of(arguments), false, List.of(), false, null);
   }

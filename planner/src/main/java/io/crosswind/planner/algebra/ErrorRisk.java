@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 /** The inputs for which one expression node, not counting its operands, raises an error. */
 enum ErrorRisk {
   NONE,
-  /** Only values near the limits of their type. */
+  /** Only values near the limits of their type, or all values if a constant is invalid. */
   OVERFLOW,
   /** Ordinary values, such as a zero divisor. */
   INVALID_INPUT;
@@ -28,9 +28,10 @@ enum ErrorRisk {
               .split(" "));
   private static final Set<String> OVERFLOWING_NAMES =
       Set.of(
-          "+ - * || abs round trunc date date_trunc date_part extract to_char age replace lpad rpad"
+          "+ - * || abs round trunc date date_trunc date_part extract to_char age timezone replace lpad rpad"
               .split(" "));
   private static final Set<String> PATTERN_OPERATORS = Set.of("~~", "!~~", "~~*", "!~~*");
+  private static final Set<String> REGEX_OPERATORS = Set.of("~", "!~", "~*", "!~*");
   private static final Set<String> SUBSTRING_FUNCTIONS =
       Set.of("substr", "substring", "split_part");
   private static final Pattern POSITIVE_NUMBER = Pattern.compile("[1-9][0-9.]*");
@@ -72,6 +73,9 @@ enum ErrorRisk {
     }
     if ((name.equals("/") || name.equals("%")) && isPositiveConstant(arguments.getLast())) {
       return Types.isExactNumber(call.type()) ? NONE : OVERFLOW;
+    }
+    if (REGEX_OPERATORS.contains(name) && arguments.getLast() instanceof Constant) {
+      return OVERFLOW;
     }
     return OVERFLOWING_NAMES.contains(name) ? OVERFLOW : INVALID_INPUT;
   }

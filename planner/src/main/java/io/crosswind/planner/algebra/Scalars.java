@@ -282,7 +282,20 @@ public final class Scalars {
    * or a cast of text. Unlike {@link #canFail}, it ignores overflow.
    */
   public static boolean needsGuard(Scalar scalar) {
-    return contains(scalar, node -> ErrorRisk.assessNode(node) == ErrorRisk.INVALID_INPUT);
+    return contains(
+        scalar, node -> ErrorRisk.assessNode(node) == ErrorRisk.INVALID_INPUT && readsRows(node));
+  }
+
+  /**
+   * Like {@link #canFail}, but ignores operations on constants, which fail for all rows or none.
+   */
+  public static boolean canFailOnRow(Scalar scalar) {
+    return contains(
+        scalar, node -> ErrorRisk.assessNode(node) != ErrorRisk.NONE && readsRows(node));
+  }
+
+  private static boolean readsRows(Scalar scalar) {
+    return contains(scalar, node -> node instanceof Variable || node instanceof Subquery);
   }
 
   /** Returns whether {@code scalar} is NULL if {@code variable} is. */

@@ -2,6 +2,7 @@ package io.crosswind.planner.algebra;
 
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -67,6 +68,19 @@ public final class Types {
   /** Returns whether the types and collations are equal, apart from modifiers. */
   public static boolean hasSameBase(ValueType first, ValueType second) {
     return first.equals(second) || removeModifier(first).equals(removeModifier(second));
+  }
+
+  /** Returns whether equality between the two types is also the equality within each. */
+  public static boolean hasSameEquality(ValueType first, ValueType second) {
+    return hasSameBase(first, second)
+        || (isInteger(first) && isInteger(second))
+        || (isUnpaddedText(first)
+            && isUnpaddedText(second)
+            && Objects.equals(first.collation(), second.collation()));
+  }
+
+  public static boolean isUnpaddedText(ValueType type) {
+    return type.name().equals("text") || getBaseName(type).equals("character varying");
   }
 
   public static boolean isArray(ValueType type) {

@@ -190,6 +190,7 @@ final class RelationPrinter {
         || (block.removesRowsLate()
             && (project.returnsSets() || values.stream().anyMatch(Scalars::canFail)))
         || !canInline(block, values)) {
+      preventMerge(block, values);
       block = nestBlock(block, project.input());
     }
     for (Assignment assignment : computed) {
@@ -203,6 +204,21 @@ final class RelationPrinter {
     }
     block.returnsSets = project.returnsSets();
     return block;
+  }
+
+  /** Keeps PostgreSQL from repeating a long expression too, which can grow exponentially. */
+  private void preventMerge(SelectBlock block, List<Scalar> values) {
+    Set<Variable> seen = new HashSet<>();
+    Predicate<Scalar> isRepeated =
+        node ->
+            node instanceof Variable variable
+                && bindings.containsKey(variable)
+                && getBinding(variable).sql().length() > MAX_REPEATED_LENGTH
+                && !seen.add(variable);
+    if (block.limit.isEmpty()
+        && values.stream().anyMatch(each -> Scalars.contains(each, isRepeated))) {
+      block.limit = " OFFSET 0";
+    }
   }
 
   private static Kind classifyExpression(Scalar value, String sql) {
@@ -320,7 +336,15 @@ final class RelationPrinter {
   }
 
   private SelectBlock printWindow(Window window) {
-    SelectBlock block = printInput(window, each -> each.acceptsWindow() && each.orderBy.isEmpty());
+    // FILTER accepts no aggregate call.
+    boolean hasFilter = window.calls().stream().anyMatch(call -> call.filter() != null);
+    SelectBlock block =
+        printInput(
+            window,
+            each ->
+                each.acceptsWindow()
+                    && each.orderBy.isEmpty()
+                    && (each.groupBy == null || !hasFilter));
     for (WindowCall call : window.calls()) {
       bind(call.variable(), calls.printWindowCall(call, window), Kind.SINGLE_USE);
     }

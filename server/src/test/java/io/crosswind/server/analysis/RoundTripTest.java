@@ -6,6 +6,7 @@ import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.rules.Normalizer;
 import io.crosswind.planner.rules.QueryBinder;
 import io.crosswind.server.analysis.AlgebraFixture.Outcome;
 import java.io.IOException;
@@ -69,7 +70,10 @@ class RoundTripTest {
     try {
       PlanningRequest request = fixture.createRequest(sql, Set.of());
       var allocator = new VariableAllocator(request.nextVariableId());
-      for (Relation relation : List.of(QueryBinder.bindQuery(request, allocator))) {
+      for (Relation relation :
+          List.of(
+              QueryBinder.bindQuery(request, allocator),
+              Normalizer.normalize(request, allocator))) {
         String printedSql = fixture.printSql(relation);
         Outcome actual = fixture.executeQuery(printedSql, "pg_catalog");
         if (!actual.sqlState().equals(expected.sqlState())
@@ -92,6 +96,8 @@ class RoundTripTest {
   private static List<String> formatRows(Outcome outcome, String sql, Relation relation) {
     Stream<String> rows =
         outcome.rows().stream().map(row -> relation.columns().isEmpty() ? "" : row.toString());
-    return (FINAL_ORDER.matcher(sql).find() ? rows : rows.sorted()).toList();
+    // A generated ORDER BY may leave ties.
+    boolean isOrdered = System.getProperty("queryFile") == null && FINAL_ORDER.matcher(sql).find();
+    return (isOrdered ? rows : rows.sorted()).toList();
   }
 }

@@ -90,3 +90,35 @@ WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT DISTINCT n + 1 FROM r, b WHERE
 -- Subqueries.
 SELECT id, k IN (SELECT k FROM b), k NOT IN (SELECT k FROM b WHERE k > 0), (id, k) IN (SELECT id, k FROM b), (id, k) <> ALL (SELECT id, k FROM b), (id, k) < ANY (SELECT id, k FROM b), (id, k) = (SELECT id, k FROM empty), ARRAY(SELECT id FROM b WHERE b.k = a.k ORDER BY 1 DESC) FROM a;
 /* fails */ SELECT (SELECT id FROM b WHERE b.k = a.k) FROM a;
+
+-- Filters that must not move.
+SELECT count(*) FROM (SELECT n, count(*) FROM (SELECT n FROM a WHERE id = 1 OR n = 1 ORDER BY id) o GROUP BY n) s WHERE n::text = '1.00';
+SELECT * FROM (SELECT id, n, count(*) OVER (PARTITION BY n) FROM a) s WHERE n::text = '1.0';
+SELECT * FROM (SELECT k, count(*) FROM a GROUP BY ROLLUP (k)) s WHERE k IS NULL;
+SELECT * FROM (SELECT count(*) FROM a) s WHERE now() IS NULL OR (SELECT false FROM b LIMIT 1);
+SELECT a.id, b.id FROM a LEFT JOIN b ON a.k = b.k AND a.k = 1 WHERE coalesce(b.id, 0) < 5;
+SELECT x FROM (SELECT t::int AS x FROM a JOIN b ON a.t = b.c AND b.c = '7' OFFSET 0) s WHERE x > 0;
+SELECT * FROM (SELECT t FROM a EXCEPT SELECT t FROM a WHERE t <> '7' OR t IS NULL) s WHERE t::int > 0;
+SELECT id FROM a WHERE (k <> 0 AND 6 / k > 2) OR (id = 1 AND k <> 0);
+SELECT a.id, b.ci FROM a JOIN b ON a.t = b.ci WHERE b.ci LIKE 'x' COLLATE "C";
+SELECT a.n FROM a JOIN a x USING (n) WHERE x.n::text = '1.0';
+
+-- Filters that move.
+SELECT * FROM parts JOIN a ON a.k = parts.g WHERE a.k IN (1, 5);
+SELECT * FROM parts WHERE g > 2 OR (g = 1 AND id = 2);
+SELECT count(*) FROM parts WHERE g = 7;
+SELECT a.id, b.id FROM a LEFT JOIN b ON a.id = b.id WHERE b.id IS NULL;
+SELECT a.id, b.id FROM a FULL JOIN b ON a.id = b.id WHERE b.k = 1;
+SELECT a.id FROM a LEFT JOIN a x USING (id) LEFT JOIN b ON b.k = a.k;
+SELECT * FROM (SELECT 'a' AS s, id FROM a UNION ALL SELECT 'b', id FROM b) u WHERE s = 'b' AND id = 4;
+
+-- Decorrelation.
+SELECT id, (SELECT count(*) + 1 FROM b WHERE b.k = a.k), (SELECT sum(r) FROM b WHERE b.id = a.id + 1 AND a.k > 0) FROM a ORDER BY id DESC LIMIT 7;
+SELECT id FROM a WHERE 0 = (SELECT count(*) FROM b WHERE b.id = a.id) OR id > (SELECT avg(id) FROM b WHERE b.k < a.k);
+SELECT id, (SELECT sum(x.t::int) FROM a x WHERE x.t = b.c) FROM b WHERE c = '7';
+SELECT id FROM a WHERE id NOT IN (SELECT id FROM b) AND NOT EXISTS (SELECT FROM b WHERE b.k = a.k HAVING count(*) > 3);
+SELECT id FROM a WHERE k NOT IN (SELECT k FROM b WHERE b.id = a.id);
+SELECT a.id, s.* FROM a LEFT JOIN LATERAL (SELECT count(*), coalesce(max(r), -1) FROM b WHERE b.id = a.id) s ON true;
+SELECT a.id, s.* FROM a LEFT JOIN LATERAL (SELECT count(*) FROM b WHERE b.id = a.id HAVING count(*) = 0) s ON true;
+SELECT a.id, s.* FROM a, LATERAL (SELECT DISTINCT ON (p) p, r, rank() OVER (ORDER BY r) FROM b WHERE b.k = a.k ORDER BY p, r) s;
+SELECT a.id, s.* FROM a LEFT JOIN LATERAL (SELECT id FROM parts WHERE k = a.k EXCEPT SELECT id + 3 FROM a x WHERE x.k = a.k) s ON true;

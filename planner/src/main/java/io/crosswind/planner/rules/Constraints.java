@@ -1,0 +1,111 @@
+package io.crosswind.planner.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.LogicalTable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Derives unique keys and non-null columns from constraints. Statistics play no part. */
+record Constraints(Catalog catalog) {
+  /** Returns whether {@code relation} always has exactly one row. */
+  static boolean hasOneRow(Relation relation) {
+    return switch (relation) {
+      case Aggregate aggregate -> aggregate.keys().isEmpty() && aggregate.groupingSets().isEmpty();
+      case Project project -> !project.returnsSets() && hasOneRow(project.input());
+      case Values values -> values.rows().size() == 1;
+      default -> false;
+    };
+  }
+
+  /** Returns whether no two rows have equal, non-null values in all of {@code columns}. */
+  boolean isUnique(Relation relation, Set<Variable> columns) {
+    return switch (relation) {
+      case Scan scan -> {
+        List<String> key = getTable(scan).primaryKey();
+        yield !key.isEmpty()
+            && key.stream()
+                .map(scan.columnNames()::indexOf)
+                .allMatch(index -> index >= 0 && columns.contains(scan.columns().get(index)));
+      }
+      case Aggregate aggregate ->
+          aggregate.groupingSets().isEmpty() && columns.containsAll(aggregate.keys());
+      case DistinctOn distinct -> columns.containsAll(distinct.keys());
+      case Project project -> !project.returnsSets() && isUnique(project.input(), columns);
+      case Filter _, Sort _, Limit _, Window _ ->
+          isUnique(Relations.listInputs(relation).getFirst(), columns);
+      default -> false;
+    };
+  }
+
+  /** Returns columns that are never NULL. */
+  Set<Variable> listNonNullColumns(Relation relation) {
+    Set<Variable> columns = new HashSet<>();
+    switch (relation) {
+      case Scan scan -> {
+        for (Column column : getTable(scan).columns()) {
+          int index = scan.columnNames().indexOf(column.name());
+          if (column.isNotNull() && index >= 0) {
+            columns.add(scan.columns().get(index));
+          }
+        }
+      }
+      case Filter(var input, var condition) -> {
+        columns.addAll(listNonNullColumns(input));
+        columns.addAll(listNullRejectedVariables(condition));
+      }
+      case Join(var kind, var left, var right, var condition) when kind != JoinKind.FULL -> {
+        columns.addAll(listNonNullColumns(left));
+        if (kind == JoinKind.INNER || kind == JoinKind.SEMI) {
+          columns.addAll(listNonNullColumns(right));
+          columns.addAll(listNullRejectedVariables(condition));
+        }
+      }
+      case Aggregate aggregate when aggregate.groupingSets().isEmpty() ->
+          columns.addAll(listNonNullColumns(aggregate.input()));
+      case Project _, Sort _, Limit _, Window _, DistinctOn _ ->
+          columns.addAll(listNonNullColumns(Relations.listInputs(relation).getFirst()));
+      default -> {}
+    }
+    // A condition on an outer variable says nothing about it if no row passes.
+    columns.retainAll(new HashSet<>(relation.columns()));
+    return columns;
+  }
+
+  /** Returns the variables for whose NULL {@code condition} is not true. */
+  static List<Variable> listNullRejectedVariables(Scalar condition) {
+    List<Variable> variables = new ArrayList<>();
+    for (Scalar conjunct : Scalars.listConjuncts(condition)) {
+      for (Variable variable : Scalars.listVariables(conjunct)) {
+        if (Scalars.rejectsNulls(conjunct, Set.of(variable))) {
+          variables.add(variable);
+        }
+      }
+    }
+    return variables;
+  }
+
+  private LogicalTable getTable(Scan scan) {
+    return requireNonNull(catalog.tables().get(scan.table()));
+  }
+}

@@ -1,0 +1,110 @@
+package io.crosswind.planner.rules;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.error.PlanningCancellation;
+import io.crosswind.planner.optimizer.context.PlanningRequest;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Applies the logical rules in a fixed order. */
+public final class Normalizer {
+  /**
+   * The name under which a session disables the pushdown of conditions that can fail. Such a
+   * condition then sees only the rows that the joins below it yield.
+   */
+  public static final String FALLIBLE_PUSHDOWN = "fallible_pushdown";
+
+  private final PlanningRequest request;
+  private final VariableAllocator allocator;
+  private Relation relation;
+
+  private Normalizer(Relation relation, PlanningRequest request, VariableAllocator allocator) {
+    this.relation = relation;
+    this.request = request;
+    this.allocator = allocator;
+  }
+
+  /** Binds the query of {@code request} and applies the rules. */
+  public static Relation normalize(PlanningRequest request, VariableAllocator allocator) {
+    return applyRules(QueryBinder.bindQuery(request, allocator), request, allocator);
+  }
+
+  /** Keeps the columns of {@code subtree}, which may have free variables and common tables. */
+  public static Relation applyRules(
+      Relation subtree, PlanningRequest request, VariableAllocator allocator) {
+    return new Normalizer(subtree, request, allocator).applyRules();
+  }
+
+  private Relation applyRules() {
+    var constraints = new Constraints(request.catalog());
+    applyRule(new ColumnPruner(constraints)::pruneColumns);
+    applyRule(ExpressionSimplifier::simplifyExpressions);
+    boolean isFlattening = isEnabled("subquery_flattening");
+    if (isFlattening && hasOperator(With.class::isInstance)) {
+      applyRule(each -> CommonTables.inlineCheapTables(each, allocator));
+    }
+    simplifyOperators();
+    pushPredicates(false);
+    if (isFlattening && hasOperator(Normalizer::isNested)) {
+      applyRule(new ColumnPruner(constraints)::pruneColumns);
+      applyRule(new SubqueryUnnester(constraints, allocator)::unnestSubqueries);
+      simplifyOperators();
+      pushPredicates(true);
+    }
+    if (isEnabled("partition_pruning")) {
+      applyRule(new PartitionPruner(request.catalog())::prunePartitions);
+    }
+    if (isFlattening && isEnabled(FALLIBLE_PUSHDOWN)) {
+      applyRule(Barriers::removeUnneeded);
+    }
+    simplifyOperators();
+    applyRule(new ColumnPruner(constraints)::pruneColumns);
+    simplifyOperators();
+    return relation;
+  }
+
+  private static boolean isNested(Relation operator) {
+    return Relations.hasSubquery(operator)
+        || (operator instanceof Join join && Relations.isDependent(join));
+  }
+
+  private void simplifyOperators() {
+    applyRule(each ->
+        Relations.rewrite(
+            each,
+            operator ->
+                ProjectionMerger.mergeInputs(
+                    OperatorSimplifier.simplifyOperator(operator),
+                    OperatorSimplifier::simplifyOperator)));
+  }
+
+  /** Copies of a correlated condition would hinder decorrelation, so they come after it. */
+  private void pushPredicates(boolean copiesCorrelations) {
+    if (isEnabled("filter_pushdown")) {
+      var inference = new PredicateInference(isEnabled("filter_propagation"), copiesCorrelations);
+      applyRule(
+          new PredicatePushdown(inference, allocator, isEnabled(FALLIBLE_PUSHDOWN))
+              ::pushPredicates);
+      simplifyOperators();
+    }
+  }
+
+  private void applyRule(UnaryOperator<Relation> rule) {
+    PlanningCancellation.throwIfCancelled();
+    relation = rule.apply(relation);
+  }
+
+  private boolean hasOperator(Predicate<Relation> predicate) {
+    return Relations.contains(relation, predicate);
+  }
+
+  private boolean isEnabled(String rewriteName) {
+    Set<String> disabled = request.options().disabledRewrites();
+    return !disabled.contains(rewriteName) && !disabled.contains("all");
+  }
+}
