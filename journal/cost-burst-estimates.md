@@ -46,3 +46,10 @@ scale. Nearest neighbours gain little for a search at each estimate. Smaller exp
 nodes, but would ignore the plan where the coordinator is not the bottleneck.
 
 The rest of the error is not in the history: the first queries of a burst are acknowledged before the others exist.
+
+## One table instead of fitted formulas
+
+The 35th percentile and the square root were selected by replaying three runs against the reported error, and a correction for
+each plan shape helps no first run. All three are deleted, with the separate additive overhead. The calibrator now keeps the median
+ratio of actual to predicted time for each power of two of the prediction and each power of five of the concurrency. Any curve
+between additive and multiplicative can come out of that table. Its error in bursts has not been compared with the formulas' on the same runs.

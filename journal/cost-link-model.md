@@ -113,3 +113,41 @@ In the central layout only the server can send on the path, so a probe is a cens
 - On the path from a distant server, a cold CUBIC connection's slow start looked like low bandwidth.
   The server's TCP state is not visible, so the initial rate is now inferred from each result, as
   the median of the last nine.
+
+## Intervals instead of sentinels
+
+The model above had three kinds of probe, two schedulers and 57 named constants (now 35), and it could hold a healthy link at its floor
+of 0.016 Mbit/s for minutes. Three faults combined:
+
+1. A late acknowledgement from a busy CPU was one conclusive sample, and a stalled transfer overwrote the estimate.
+2. The peak to which a link returned was itself learned, so a start on busy cores left nothing to return to.
+3. Probe budgets were fractions of the estimate. At the floor that is 6 bytes a second.
+
+Everything that is not the link only lengthens a transfer, so each sample is now an interval of rates. The timing noise, which
+widens it, comes from successive heartbeats and so includes the CPU delays of both ends.
+
+| Mechanism | What it prevents |
+|---|---|
+| A drop needs two intervals that agree, and the second probe has another size | A CPU delay does not scale with the size. |
+| A stalled transfer bounds the rate only while it is stalled | A pause leaves nothing behind. |
+| A low rate returns to the nominal one unless samples renew it | Paths that no probe can measure, as from a server that paces. |
+| Probes are paid in seconds of the link, at no less than 1 Mbit/s | A wrong estimate cannot starve its retest. |
+
+`experiment steady_links shifting_links --sources 10 --scale 0.1 --rate 9000` reads all 20 links four times a second. The figures
+are the share of readings that are 3 times too low or too high, and the periods longer than 5 s. One run each.
+
+| Run | Before: too low | After: too low | Before: too high | After: too high |
+|---|---|---|---|---|
+| Steady, after a start beside 16 busy processes on 4 cores (70 s, shared machine) | 90.5%, 20, by 6,250x | 0.7%, 0, by 10x | 0% | 0% |
+| Shifting, after that | 77.1%, 31 | 7.0%, 4 | 1.1%, 1 | 6.6%, 2 |
+| Steady, idle machine (50 s) | 0% | 0% | 0% | 0% |
+| Shifting, idle machine | 20.3%, 15, up to 29 s | 5.7%, 4, up to 8.5 s | 5.4%, 2 | 6.1%, 3, up to 11.5 s |
+
+The mechanisms were not measured one by one on a cluster. The price is bytes: a link in use carries a probe of 14 to 64 kB where it
+carried one packet. The WAN carried 11.9 MB instead of 6.3 in the steady run, which adds 0.05% of each link. Without queries, the
+busiest link at 2 Mbit/s went from 0.72% to 0.36%.
+
+The first version charged probes in bytes. The property test of a start on busy cores then failed: probes that were sized for 100
+Mbit/s became a debt of minutes once the estimate had fallen.
+
+A link that carries no query data is not probed, which accounts for some of the readings that are too high.

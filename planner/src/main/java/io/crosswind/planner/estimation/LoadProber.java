@@ -4,14 +4,15 @@ package io.crosswind.planner.estimation;
  * Decides when to probe a server, within a budget of its CPU time.
  *
  * <p>A gap probe measures contention but needs several scheduler time slices, so the budget allows
- * one only every few seconds. A census, which counts other sessions' running statements, is cheap
- * but inexact. Censuses run often, and a change in their count triggers a gap probe.
+ * one only every few seconds. An activity sample, which counts other sessions' running statements,
+ * is cheap but inexact. Activity samples run often, and a change in their count triggers a gap
+ * probe.
  */
 public final class LoadProber {
   /** What to run at the server. */
   public enum ProbeKind {
     NONE,
-    CENSUS,
+    ACTIVITY,
     GAP
   }
 
@@ -23,14 +24,17 @@ public final class LoadProber {
   /** The part of the budget that only a suspected step may spend. */
   private static final int RESERVED_PROBE_COUNT = 2;
 
-  private static final double CENSUS_INTERVAL_SECONDS = 0.5;
+  private static final double ACTIVITY_INTERVAL_SECONDS = 0.5;
 
   /** The interval while a long stage runs, which a switch can still move away from new load. */
-  private static final double LONG_STAGE_CENSUS_INTERVAL_SECONDS = 0.15;
+  private static final double LONG_STAGE_ACTIVITY_INTERVAL_SECONDS = 0.15;
 
   private static final double GAP_INTERVAL_SECONDS = 4;
 
-  /** A server without a stage for this long is probed rarely, unless a census shows a change. */
+  /**
+   * A server without a stage for this long is probed rarely, unless an activity sample shows a
+   * change.
+   */
   private static final double UNUSED_SECONDS = 60;
 
   private static final double UNUSED_GAP_INTERVAL_SECONDS = 20;
@@ -42,9 +46,9 @@ public final class LoadProber {
   private double explainedBusyCount;
   private int previousBusyCount;
   private boolean isGapProbeRequested;
-  private boolean hasCensusChanged;
+  private boolean hasActivityChanged;
   private boolean hasUnconfirmedChange;
-  private long censusChangeCount;
+  private long activityChangeCount;
   private boolean hasLongStage;
 
   /** When the last probe found the explained count, and when the next one did not. */
@@ -62,11 +66,11 @@ public final class LoadProber {
     double idleSeconds = nowSeconds - lastProbeSeconds;
     ProbeKind kind = ProbeKind.NONE;
     if (idleSeconds >= minIntervalSeconds) {
-      boolean isUrgent = hasCensusChanged || load.isStepSuspected();
+      boolean isUrgent = hasActivityChanged || load.isStepSuspected();
       // The first probe of a step may have begun before it, and one sample can be a third off.
       boolean isRepeatDue =
           hasUnconfirmedChange
-              && load.getProbeAgeSeconds(nowSeconds) >= CENSUS_INTERVAL_SECONDS
+              && load.getProbeAgeSeconds(nowSeconds) >= ACTIVITY_INTERVAL_SECONDS
               && balance >= 2 * GAP_PROBE_SECONDS;
       boolean isUnused = nowSeconds - lastUseSeconds > UNUSED_SECONDS;
       boolean isDue =
@@ -77,12 +81,12 @@ public final class LoadProber {
       if (isRepeatDue || ((isUrgent || isDue || isGapProbeRequested) && balance >= minBalance)) {
         kind = ProbeKind.GAP;
         isGapProbeRequested = false;
-        hasCensusChanged = false;
+        hasActivityChanged = false;
         hasUnconfirmedChange = false;
         budget.spendTokens(GAP_PROBE_SECONDS);
       } else if (idleSeconds
-          >= (hasLongStage ? LONG_STAGE_CENSUS_INTERVAL_SECONDS : CENSUS_INTERVAL_SECONDS)) {
-        kind = ProbeKind.CENSUS;
+          >= (hasLongStage ? LONG_STAGE_ACTIVITY_INTERVAL_SECONDS : ACTIVITY_INTERVAL_SECONDS)) {
+        kind = ProbeKind.ACTIVITY;
       }
     }
     lastProbeSeconds = kind == ProbeKind.NONE ? lastProbeSeconds : nowSeconds;
@@ -92,8 +96,8 @@ public final class LoadProber {
   /** Records the number of other sessions that a probe of either kind found busy. */
   void recordBusyCount(ProbeKind kind, int busyCount) {
     boolean isChanged = Math.abs(computeLogChange(busyCount)) > Math.log(1.3);
-    censusChangeCount += isChanged ? 1 : 0;
-    if (isChanged && kind == ProbeKind.CENSUS) {
+    activityChangeCount += isChanged ? 1 : 0;
+    if (isChanged && kind == ProbeKind.ACTIVITY) {
       firstChangedSeconds = Math.min(firstChangedSeconds, lastProbeSeconds);
     } else {
       lastUnchangedSeconds = lastProbeSeconds;
@@ -106,7 +110,7 @@ public final class LoadProber {
       // Short transactions make single counts noisy: a small change must be seen twice.
       double change = computeLogChange(busyCount);
       double previousChange = computeLogChange(previousBusyCount);
-      hasCensusChanged |=
+      hasActivityChanged |=
           Math.abs(change) > Math.log(2.9)
               || (change * previousChange > 0
                   && Math.min(Math.abs(change), Math.abs(previousChange)) > Math.log(1.3));
@@ -115,13 +119,13 @@ public final class LoadProber {
   }
 
   /** Returns whether the count of busy sessions has changed since the last gap probe. */
-  boolean hasCensusChanged() {
-    return hasCensusChanged;
+  boolean hasActivityChanged() {
+    return hasActivityChanged;
   }
 
   /** Counts the probes whose number of busy sessions differed from that at the last gap probe. */
-  long getCensusChangeCount() {
-    return censusChangeCount;
+  long getActivityChangeCount() {
+    return activityChangeCount;
   }
 
   /** Returns when the step that the running gap probe finds has most likely happened. */

@@ -57,7 +57,7 @@ public final class SiteMonitor {
     /** A chunked scan is no backlog: the scan schedule reports its work. */
     private final boolean isChunked;
 
-    private final long dispatchCensusChangeCount;
+    private final long dispatchActivityChangeCount;
     private boolean isRunning;
     private boolean hasRun;
     private double weight;
@@ -69,9 +69,9 @@ public final class SiteMonitor {
     private boolean isReportedOverdue;
 
     private TrackedStage(
-        WorkEstimate work, LoadState dispatchLoad, long dispatchCensusChangeCount) {
+        WorkEstimate work, LoadState dispatchLoad, long dispatchActivityChangeCount) {
       this.dispatchLoad = dispatchLoad;
-      this.dispatchCensusChangeCount = dispatchCensusChangeCount;
+      this.dispatchActivityChangeCount = dispatchActivityChangeCount;
       this.work = work;
       isChunked = work.expected().findChunkedScan().isPresent();
       idleSeconds = dispatchLoad.computeIdleSeconds(work.expected());
@@ -155,7 +155,7 @@ public final class SiteMonitor {
                 : new WorkEstimate(
                     work.shape(), work.logicalKey(), work.prior(), new WorkEstimate.Work(0, 0, 0)),
             getCurrentLoad(nowSeconds, Integer.MAX_VALUE),
-            prober.getCensusChangeCount());
+            prober.getActivityChangeCount());
     stages.add(stage);
     return stage;
   }
@@ -219,7 +219,7 @@ public final class SiteMonitor {
     advanceClock(nowSeconds);
     prober.recordBusyCount(kind, busyCount);
     // Until the requested gap probe has run, it is unknown whether new sessions use the CPU.
-    if (!prober.hasCensusChanged() || busyCount < storage.getSessionCount()) {
+    if (!prober.hasActivityChanged() || busyCount < storage.getSessionCount()) {
       storage.recordSessionCount(
           nowSeconds,
           Math.max(0, busyCount - getCurrentLoad(nowSeconds, 1).backgroundProcessCount()));
@@ -327,7 +327,7 @@ public final class SiteMonitor {
    * so the work model must learn it.
    */
   private double computeMaxExternalSlowdown(TrackedStage stage, double storageFraction) {
-    return prober.getCensusChangeCount() == stage.dispatchCensusChangeCount
+    return prober.getActivityChangeCount() == stage.dispatchActivityChangeCount
         ? stage.dispatchLoad.computeSlowdown(
             1 + stage.exposure.computeOtherStageCount(), storageFraction)
         : Double.POSITIVE_INFINITY;

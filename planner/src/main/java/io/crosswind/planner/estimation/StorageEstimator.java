@@ -17,9 +17,9 @@ import java.util.SequencedMap;
  *
  * <p>Beside {@code n} of our stages in I/O wait and {@code u} busy sessions that CPU contention
  * does not account for, I/O is {@code 1 + a * n + b * u + r} times slower. Finished stages fit
- * {@code a}, {@code b} and {@code r} by normalized least mean squares. The census measures {@code
- * u} twice a second, so a step or a recovery shows without a stage. {@code r} is load from outside
- * PostgreSQL.
+ * {@code a}, {@code b} and {@code r} by normalized least mean squares. The activity sample measures
+ * {@code u} twice a second, so a step or a recovery shows without a stage. {@code r} is load from
+ * outside PostgreSQL.
  */
 final class StorageEstimator {
   private static final double STAGE_COEFFICIENT_VARIANCE = 0.04;
@@ -64,18 +64,18 @@ final class StorageEstimator {
   private double residualSeconds;
   private double sessionCount;
   private double baselineSessionCount = Double.POSITIVE_INFINITY;
-  private double censusSeconds;
+  private double activitySampleSeconds;
   private double settledSlowdown = 1;
   private long changeCount;
 
   /** Records the busy sessions of other clients that are not known to be using a core. */
   void recordSessionCount(double nowSeconds, double count) {
-    double gain = Math.min(1, (nowSeconds - censusSeconds) / BASELINE_SECONDS);
+    double gain = Math.min(1, (nowSeconds - activitySampleSeconds) / BASELINE_SECONDS);
     baselineSessionCount =
         count <= baselineSessionCount
             ? count
             : baselineSessionCount + gain * (count - baselineSessionCount);
-    censusSeconds = nowSeconds;
+    activitySampleSeconds = nowSeconds;
     sessionCount += 0.6 * (count - baselineSessionCount - sessionCount);
     detectChange(nowSeconds);
   }

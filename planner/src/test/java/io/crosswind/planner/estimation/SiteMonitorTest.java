@@ -242,7 +242,7 @@ class SiteMonitorTest {
     assertThat(prober.chooseProbe(0.5, 0)).isEqualTo(LoadProber.ProbeKind.GAP);
     load.recordProbe(0.5, 1, 0);
     prober.recordBusyCount(LoadProber.ProbeKind.GAP, 3);
-    assertThat(prober.chooseProbe(1, 0)).isEqualTo(LoadProber.ProbeKind.CENSUS);
+    assertThat(prober.chooseProbe(1, 0)).isEqualTo(LoadProber.ProbeKind.ACTIVITY);
   }
 
   @Test

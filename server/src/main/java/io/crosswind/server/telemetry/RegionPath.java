@@ -94,7 +94,7 @@ final class RegionPath {
   }
 
   /** Returns the least interval between the activity samples of each of the region's servers. */
-  synchronized double computeCensusIntervalSeconds(String server) {
+  synchronized double computeActivitySampleIntervalSeconds(String server) {
     if (isLocal(server)) {
       return 0;
     }

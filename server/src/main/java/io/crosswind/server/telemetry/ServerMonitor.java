@@ -97,7 +97,8 @@ final class ServerMonitor {
       site.checkStages(nowSeconds);
       if (!isProbing && activity.isReachable()) {
         LoadProber.ProbeKind kind =
-            site.getProber().chooseProbe(nowSeconds, path.computeCensusIntervalSeconds(server));
+            site.getProber()
+                .chooseProbe(nowSeconds, path.computeActivitySampleIntervalSeconds(server));
         int paddingByteCount = kind == LoadProber.ProbeKind.NONE ? path.choosePadding(server) : 0;
         if (kind != LoadProber.ProbeKind.NONE || paddingByteCount > 0) {
           isProbing = true;

@@ -62,7 +62,7 @@ public final class CompareCommand implements Callable<Integer> {
   private static boolean isUnsupported(QueryRecord query) {
     return query.status() == QueryRecord.Status.WRONG
         || (query.status() == QueryRecord.Status.FAILED
-            && query.latencySeconds() < QueryRecord.TIMEOUT_SECONDS - 1);
+            && query.latencySeconds() < Slowdown.TIMEOUT_SECONDS - 1);
   }
 
   private static void printMedians(Map<String, List<QueryRecord>> queriesByEngine) {

@@ -51,7 +51,7 @@ final class EngineBenchmark implements AutoCloseable {
         new RotatingClient(
             engine.listConnectors(),
             engine.getMaxConnectionCount(),
-            Duration.ofSeconds(QueryRecord.TIMEOUT_SECONDS));
+            Duration.ofSeconds(Slowdown.TIMEOUT_SECONDS));
     runner = new TraceRunner(deployment.fleet(), engine, client, new ShapeHistory());
     warmupTemplates = Iterators.cycle(deployment.workload().listWeightedTemplates());
   }

@@ -31,9 +31,6 @@ record QueryRecord(
     QueryOutcome.@Nullable Timing timing,
     @Nullable String problem,
     String sql) {
-  static final int TIMEOUT_SECONDS = 60;
-  private static final double MIN_SLOWDOWN_BASE_SECONDS = 0.25;
-
   enum Status {
     CORRECT,
     WRONG,
@@ -47,14 +44,14 @@ record QueryRecord(
 
   /** Returns the latency, or the timeout for a query without a correct answer. */
   double computeScoredSeconds() {
-    return status == Status.CORRECT ? latencySeconds : TIMEOUT_SECONDS;
+    return status == Status.CORRECT ? latencySeconds : Slowdown.TIMEOUT_SECONDS;
   }
 
   double computeSlowdown() {
-    return computeScoredSeconds() / Math.max(MIN_SLOWDOWN_BASE_SECONDS, referenceSeconds);
+    return Slowdown.computeSlowdown(computeScoredSeconds(), referenceSeconds);
   }
 
   double computeIdealSlowdown() {
-    return idealSeconds / Math.max(MIN_SLOWDOWN_BASE_SECONDS, referenceSeconds);
+    return Slowdown.computeSlowdown(idealSeconds, referenceSeconds);
   }
 }

@@ -38,6 +38,7 @@ public final class ExperimentCommand implements Callable<Integer> {
     SHIFTING_LINKS,
     OVERHEAD,
     REGRET,
+    ORACLE,
     HERDING,
     OVERLOAD,
     BURST,
@@ -63,9 +64,7 @@ public final class ExperimentCommand implements Callable<Integer> {
   @Option(names = "--layout", description = "${COMPLETION-CANDIDATES}")
   private Layout layout = Layout.REGIONAL;
 
-  @Option(
-      names = "--rate",
-      description = "Queries per hour in STEADY, SHIFTING, TRACKING and SOURCE_IMPACT.")
+  @Option(names = "--rate", description = "Queries per hour in the experiments that run a trace.")
   private double queriesPerHour = 30_000;
 
   @Option(names = "--multiple", split = ",", description = "Multiples of the capacity in OVERLOAD.")
@@ -143,6 +142,7 @@ public final class ExperimentCommand implements Callable<Integer> {
             new LinkExperiment(session, durationSeconds, queriesPerHour)
                 .measureErrors(Scenario.SHIFTING);
         case OVERHEAD -> new OverheadExperiment(session).measureOverhead();
+        case ORACLE -> new OracleExperiment(session, durationSeconds, queriesPerHour).measureGap();
         case REGRET -> new RegretExperiment(session).measureRegret();
         case HERDING ->
             new HerdingExperiment(session, durationSeconds)

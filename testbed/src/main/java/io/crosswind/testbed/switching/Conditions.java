@@ -80,7 +80,7 @@ final class Conditions {
           changeLinks(
               server, normal -> normal.withMegabitsPerSecond(normal.megabitsPerSecond() / 50));
       case LINK_LOSES_2_PERCENT -> changeLinks(server, normal -> normal.withLossPercent(2));
-      case LINK_GOES_DARK -> changeLinks(server, normal -> normal.withLossPercent(100));
+      case LINK_OUTAGE -> changeLinks(server, normal -> normal.withLossPercent(100));
     }
   }
 

@@ -16,12 +16,10 @@ enum Event {
 
   LINK_DROPS_TO_2_PERCENT,
   LINK_LOSES_2_PERCENT,
-  LINK_GOES_DARK;
+  LINK_OUTAGE;
 
   boolean changesLink() {
-    return this == LINK_DROPS_TO_2_PERCENT
-        || this == LINK_LOSES_2_PERCENT
-        || this == LINK_GOES_DARK;
+    return this == LINK_DROPS_TO_2_PERCENT || this == LINK_LOSES_2_PERCENT || this == LINK_OUTAGE;
   }
 
   /** Returns whether the event's conditions last, so that a query can start under them. */

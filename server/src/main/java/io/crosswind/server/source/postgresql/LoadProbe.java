@@ -17,7 +17,7 @@ final class LoadProbe {
       FROM (SELECT count(backend_xmin) FILTER (WHERE NOT is_own) AS b,
                    count(wait_event) FILTER (WHERE is_own AND state = 'active') AS x
             FROM pg_stat_get_activity(NULL), starts_with(application_name, 'crosswind ') AS is_own
-            WHERE datid IS NOT NULL) AS census,
+            WHERE datid IS NOT NULL) AS activity,
            (SELECT coalesce(sum(gap), 0) AS e, coalesce(sum(gap) FILTER (WHERE gap < 0.0002), 0) AS c
             FROM (SELECT date_part('epoch', reading - lag(reading) OVER ()) AS gap
                   FROM (SELECT clock_timestamp() AS reading, generate_series(1, $1::int)) AS readings

@@ -1,0 +1,57 @@
+# A benchmark that the optimizer was not tuned on
+
+## Problem
+
+The freight benchmark gave a p99 slowdown of 1.6, and another freight workload 9.3 to 9.9. Of its 30 templates, 22 filter or
+join on the partition column, all recur, and none starts from a LIMIT, a function, an array or a recursion. A plan that read a
+whole table for such a query cost nothing in that benchmark.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More hand-written templates | Rejected. Each would be fixed by a rule for it, and a repeated shape hides first-run errors. |
+| The differential generator with larger tables | Rejected. Its queries are not selective, and no analyst would write them. |
+| Anchors, join paths and forms, composed at random over a described schema | Chosen. 37 forms make 76 templates on any schema whose foreign keys form a tree. It was written before the optimizer that it measures. |
+
+A query's shape and its literals come from separate generators. Half of a template's queries use its fixed shape seed, and the
+others a new one. The benchmark does not trust that: it removes the literals from each text and counts what it has not sent
+before. That was 45 to 55% of the measured queries.
+
+## Making sizes comparable
+
+The work check needs the same query to select the same rows at both sizes.
+
+| Growth | Outcome |
+|---|---|
+| More rows a day, more orders a customer | Rejected on paper: nearly every query would grow on one PostgreSQL too, and be skipped. |
+| One Zipf ranking over ten times the customers | Rejected on paper: the busiest customer's orders grow 3 times. |
+| Older history, and more blocks of master data, each with its own ranking | Chosen. Events are numbered from the newest, so the small data set has the keys and times of the large one's last days. 76% of the queries read the same pages on one PostgreSQL. |
+
+Pages and rows are read from `pg_stat_statements` at the sources, so the check works for any engine and needs no report from it.
+`pg_statio_user_tables` would include cancelled statements, but a backend flushes it at most once a second.
+
+## First records
+
+Scale 1, 10 sources, shifting conditions, one run each, two fleets side by side on 32 cores with 6 cores for each engine. Release
+`35b1905` got 9,000 queries an hour (285 queries). Trino got 3,000, and its figures omit the 19 to 22% of them that it rejects or
+answers differently.
+
+| Schema | `35b1905`: p50 s, p99 slowdown, failed or refused | Trino 476: p50 s, p99 slowdown, timeouts |
+|---|---|---|
+| Logistics | 2.25, 240, 5 | 5.6, 240, 3 of 76 |
+| Logistics, central layout | 30.2, 240, 67 | |
+| Logistics, scale 0.1 | 0.39, 6.1, 0 | 2.5, 74, 0 of 76 |
+| Logistics, capped disks, 3,000 an hour | 0.72, 26, 0 | |
+| Manufacturing | 0.86, 63, 0 | 6.3, 240, 28 of 78 |
+| Healthcare | 2.61, 240, 33 | 18.2, 303, 31 of 74 |
+
+The host delayed the two scale-1 logistics runs of `35b1905` by 1,003 core-seconds. With 20 sources and 8 cores, on a shared
+machine, it had a p50 of 0.61 s and a p99 slowdown of 61.5. Its work check passed 52.6% of 1,000 queries.
+
+## What failed
+
+- Trino at 9,000 queries an hour: 295 of 350 queries failed. Its whole-table reads filled the links with 6.7 GB, so it is measured at a third of that rate.
+- The warm-up's eight clients all ended up waiting for slow queries, and ran 38 queries in 30 s. A warm-up query is now cancelled after 4 s.
+- The roofline divided one PostgreSQL's whole time among all sources, although one source may hold the largest table alone. It now
+  takes each table's scan time and pages from that server's `EXPLAIN ANALYZE`. Where that plan reads a whole table needlessly, the roofline is too high.
