@@ -34,9 +34,9 @@ final class ServerDisk {
   private static final double SAMPLE_BUDGET_FRACTION = 0.01;
 
   /** The sequential rate is measured once, on at most this much of a table that is not cached. */
-  private static final double MAX_CALIBRATION_SECONDS = 1;
+  private static final double MAX_CALIBRATION_SECONDS = 3;
 
-  private static final long MAX_CALIBRATION_PAGE_COUNT = 32_768;
+  private static final long MAX_CALIBRATION_PAGE_COUNT = 131_072;
 
   /** Runs an action on one of the server's connections. */
   interface Access {
@@ -196,11 +196,14 @@ final class ServerDisk {
     }
   }
 
-  /** Ignores the first quarter, in which a volume with a rate limit spends its burst allowance. */
+  /** Ignores the first half, in which a volume with a rate limit spends its burst allowance. */
   private void calibrateSequentialRate(TableName table, StorageReader.CacheSample cache) {
     long startPage =
         (long) (DiskEstimator.findUncachedStart(cache.pageSeconds()) * (double) cache.pageCount());
-    long maxPageCount = Math.min(MAX_CALIBRATION_PAGE_COUNT, (cache.pageCount() - startPage) / 2);
+    long maxPageCount =
+        Math.min(
+            MAX_CALIBRATION_PAGE_COUNT,
+            Math.min(cache.pageCount() / 8, cache.pageCount() - startPage));
     long readPageCount = 0;
     double seconds = 0;
     while (readPageCount < maxPageCount && seconds < MAX_CALIBRATION_SECONDS) {
@@ -208,7 +211,7 @@ final class ServerDisk {
       long pageCount = schedule.chooseReadPageCount();
       ReadSample sample =
           access.readStorage(reader -> reader.readPages(table, firstPage, pageCount));
-      if (readPageCount > maxPageCount / 4 || seconds > MAX_CALIBRATION_SECONDS / 4) {
+      if (readPageCount > maxPageCount / 2 || seconds > MAX_CALIBRATION_SECONDS / 2) {
         schedule.updateDisk(disk ->
             disk.recordSequentialRead(
                 readSeconds(), table, pageCount, sample.seconds(), !sample.isOtherWaitingAfter()));
