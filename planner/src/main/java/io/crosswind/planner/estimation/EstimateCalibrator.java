@@ -25,6 +25,12 @@ public final class EstimateCalibrator {
   /** The number of samples at which half of the observed error is applied. */
   private static final double PRIOR_SAMPLE_COUNT = 3;
 
+  /**
+   * At the lowest level. A larger error is that of one query's stages, and says nothing about
+   * another's.
+   */
+  private static final double MAX_CORRECTION_SECONDS = 2;
+
   private static final double PRIOR_P90_RATIO = 1.15;
   private static final double MIN_MODEL_SECONDS = 0.003;
 
@@ -62,7 +68,12 @@ public final class EstimateCalibrator {
     int concurrencyLevel = computeConcurrencyLevel();
     SampleWindow logErrors = getLogErrors(concurrencyLevel, modelSeconds);
     double weight = logErrors.getSampleCount() / (logErrors.getSampleCount() + PRIOR_SAMPLE_COUNT);
-    double seconds = modelSeconds * Math.exp(weight * logErrors.computeQuantile(0.5, 0));
+    double maxCorrectionSeconds = MAX_CORRECTION_SECONDS * Math.pow(LEVEL_RATIO, concurrencyLevel);
+    double seconds =
+        Math.clamp(
+            modelSeconds * Math.exp(weight * logErrors.computeQuantile(0.5, 0)),
+            modelSeconds - maxCorrectionSeconds,
+            modelSeconds + maxCorrectionSeconds);
     double priorP90Seconds =
         PRIOR_P90_RATIO * (modelSeconds + prediction.p90Seconds() - prediction.seconds());
     double p90Seconds =

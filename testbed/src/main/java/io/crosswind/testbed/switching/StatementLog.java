@@ -2,7 +2,6 @@ package io.crosswind.testbed.switching;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
@@ -16,15 +15,12 @@ import java.util.regex.Pattern;
 final class StatementLog {
   /** Logs each completed chunk. A cancelled statement is logged as an error instead. */
   static final Map<String, String> SETTINGS =
-      Map.of("log_min_duration_statement", "2ms", "log_parameter_max_length", "0");
+      Map.of("log_min_duration_statement", "2ms", "log_parameter_max_length", "32");
 
-  private static final Pattern ENTRY_START = Pattern.compile("\n(?!\t)");
-  private static final Pattern COMPLETION = Pattern.compile("LOG: +duration: \\S+ ms +execute ");
-
-  /** The bounds of one chunk, which the first and the last chunk have only one of. */
-  private static final Pattern PAGE_RANGE =
+  /** A completed statement, and the entry after it that ends with the two addresses of a chunk. */
+  private static final Pattern COMPLETED_CHUNK =
       Pattern.compile(
-          "ctid\"? >= '\\(\\d+,0\\)'(?:[^']{0,20}AND[^']{0,20}ctid\"? < '\\(\\d+,0\\)')?|ctid\"? < '\\(\\d+,0\\)'");
+          "LOG: +duration: \\S+ ms +execute (?:.|\\n\\t)*+\\n.*DETAIL: .*\\$\\d+ = '(\\(\\d+,0\\))', \\$\\d+ = '\\(\\d+,\\d+\\)'");
 
   private final Path file;
   private final long startOffset;
@@ -34,19 +30,14 @@ final class StatementLog {
     startOffset = Files.size(file);
   }
 
-  /** Returns the page range of each completed chunk, once for each time that it completed. */
+  /** Returns the first address of each completed chunk, once for each time that it completed. */
   Multiset<String> readCompletedChunks() throws IOException {
     return findCompletedChunks(
         MoreFiles.asByteSource(file).slice(startOffset, Long.MAX_VALUE).asCharSource(UTF_8).read());
   }
 
   static Multiset<String> findCompletedChunks(String log) {
-    Multiset<String> ranges = HashMultiset.create();
-    for (String entry : Splitter.on(ENTRY_START).split(log)) {
-      if (COMPLETION.matcher(entry).find()) {
-        PAGE_RANGE.matcher(entry).results().forEach(match -> ranges.add(match.group()));
-      }
-    }
-    return ranges;
+    return HashMultiset.create(
+        COMPLETED_CHUNK.matcher(log).results().map(match -> match.group(1)).toList());
   }
 }

@@ -163,6 +163,7 @@ final class StatementPipeline {
     List<Command> commands = new ArrayList<>(tableCheck.createCommandsBefore());
     Map<String, String> settings = new HashMap<>(statement.settings().toStageParameters());
     settings.putAll(transactionSettings);
+    settings.putAll(PlanHints.chooseSettings(statement));
     settings.put("statement_timeout", formatTimeout());
     settings.put("application_name", session.formatSessionName(statement));
     commands.add(
