@@ -2,6 +2,7 @@ package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.estimation.LoadProber;
@@ -54,12 +55,13 @@ final class ServerMonitor {
       if (progress.state() == StageProgress.State.FINISHED && progress.scan() == null) {
         if (LOG.isDebugEnabled()) {
           LOG.debug(
-              "a stage at {} attained {} idle seconds; {}; {}; {}",
+              "a stage at {} attained {} idle seconds; {}; {}; {}; {}",
               server,
               attainedSeconds,
               stage.work(),
               progress,
-              path.getState(server));
+              path.getState(server),
+              readLoad());
         }
         path.recordResult(
             ClusterCostModel.computeProtocolByteCount(
@@ -129,6 +131,10 @@ final class ServerMonitor {
 
   synchronized long getChangeCount() {
     return site.getChangeCount() + path.getChangeCount(server);
+  }
+
+  private synchronized LoadState readLoad() {
+    return site.getState(MonotonicClock.readSeconds(), 1);
   }
 
   private void probeServer(LoadProber.ProbeKind kind, int paddingByteCount) {
