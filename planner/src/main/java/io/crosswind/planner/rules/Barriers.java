@@ -22,9 +22,10 @@ import java.util.stream.IntStream;
  * The rules for {@code OFFSET 0}, which stands for a materialized WITH query and for a view that
  * hides rows. No expression above it may raise an error for a row that it does not yield.
  */
-final class Barriers {
-  private Barriers() {}
-
+record Barriers(
+    Set<Variable> fallibleVariables,
+    Predicate<Relation> hasFallibleCondition,
+    boolean hasAnyFallibleCondition) {
   /** Returns whether {@code conjunct} cannot fail, also after its variables become their values. */
   static boolean canPass(Scalar conjunct, Relation barrier) {
     return Conditions.isCopyable(conjunct)
@@ -36,33 +37,37 @@ final class Barriers {
     if (!Relations.contains(root, Barriers::isBarrier)) {
       return root;
     }
-    return removeBelow(root, listFallibleVariables(root));
-  }
-
-  /** Stops at a condition that can fail. */
-  private static Relation removeBelow(Relation relation, Set<Variable> fallibleVariables) {
-    if (isBarrier(relation)) {
-      return removeBelow(((Limit) relation).input(), fallibleVariables);
-    }
+    Set<Variable> fallibleVariables = listFallibleVariables(root);
     Predicate<Relation> hasFallibleCondition =
         operator ->
             (operator instanceof Filter || operator instanceof Join)
                 && Relations.listScalars(operator).stream()
                     .anyMatch(each ->
                         Scalars.canFailOnRow(each) || Conditions.readsAny(each, fallibleVariables));
+    return new Barriers(
+            fallibleVariables, hasFallibleCondition, Relations.contains(root, hasFallibleCondition))
+        .removeBelow(root);
+  }
+
+  /** Stops at a condition that can fail. */
+  private Relation removeBelow(Relation relation) {
+    if (isBarrier(relation)) {
+      return removeBelow(((Limit) relation).input());
+    }
+    // The planner may still inline a definition.
+    if (relation instanceof With(int id, var definition, var body)
+        && (hasAnyFallibleCondition
+            || definition.columns().stream().anyMatch(fallibleVariables::contains))) {
+      return new With(id, definition, removeBelow(body));
+    }
     // A dependent join's right input has conditions on the rows of the left one.
     boolean isNeeded =
         hasFallibleCondition.test(relation)
-            || (relation instanceof Join join
+            || (hasAnyFallibleCondition
+                && relation instanceof Join join
                 && Relations.isDependent(join)
                 && Relations.contains(join.right(), hasFallibleCondition));
-    if (!isNeeded && relation instanceof With(int id, var definition, var body)) {
-      // The planner may still inline the definition.
-      return new With(id, definition, removeBelow(body, fallibleVariables));
-    }
-    return isNeeded
-        ? relation
-        : Relations.mapChildren(relation, child -> removeBelow(child, fallibleVariables));
+    return isNeeded ? relation : Relations.mapChildren(relation, this::removeBelow);
   }
 
   private static boolean isBarrier(Relation operator) {
