@@ -63,15 +63,7 @@ public final class FairExecutor {
     }
     long timeoutMillis = Math.max(MIN_QUEUE_TIMEOUT.toMillis(), maxQueueMillis);
     FairSemaphore.Permit permit =
-        cancellation.runWithTimeout(
-            timeoutMillis,
-            () ->
-                QueryError.ofRefusal(
-                    SqlState.INSUFFICIENT_RESOURCES,
-                    "the node is overloaded: the query waited %d ms for %s"
-                        .formatted(timeoutMillis, activity),
-                    timeoutMillis),
-            token -> permits.acquirePermit(user, token));
+        permits.acquirePermit(user, timeoutMillis, activity, cancellation);
     var result = new CompletableFuture<T>();
     // Unlike Thread.interrupt, cancelling a FutureTask cannot reach the thread's next task.
     var interruptible = new FutureTask<>(() -> completeResult(result, task), true);

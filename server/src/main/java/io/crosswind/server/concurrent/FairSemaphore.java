@@ -1,6 +1,8 @@
 package io.crosswind.server.concurrent;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,6 +68,23 @@ public final class FairSemaphore {
       permit.close();
       throw failure;
     }
+  }
+
+  /**
+   * Like {@link #acquirePermit(String, CancellationToken)}, but refuses with SQLSTATE 53000 after
+   * {@code timeoutMillis}.
+   */
+  public Permit acquirePermit(
+      String user, long timeoutMillis, String resource, CancellationToken cancellation) {
+    return cancellation.runWithTimeout(
+        timeoutMillis,
+        () ->
+            QueryError.ofRefusal(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "the node is overloaded: the request waited %d ms for %s"
+                    .formatted(timeoutMillis, resource),
+                timeoutMillis),
+        token -> acquirePermit(user, token));
   }
 
   /** Returns whether a further permit is available to any user at once. */

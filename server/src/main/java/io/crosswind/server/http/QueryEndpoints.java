@@ -7,6 +7,8 @@ import com.google.common.primitives.Longs;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultPage;
@@ -35,6 +37,16 @@ final class QueryEndpoints {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
   private static final int DEFAULT_LIST_LENGTH = 100;
   private static final List<String> FORMATS = List.of("json", "csv", "csv_raw");
+
+  private static final long PAGE_HEAP_BYTE_COUNT = 64 << 20;
+  private static final int RESERVED_PAGE_COUNT = 8;
+  private static final long PAGE_QUEUE_MILLIS = 20_000;
+
+  /** A page stays in memory until its client has read it. */
+  private final FairSemaphore pages =
+      new FairSemaphore(
+          Math.clamp(Runtime.getRuntime().maxMemory() / PAGE_HEAP_BYTE_COUNT, 4, 1000),
+          RESERVED_PAGE_COUNT);
 
   private final QueryDispatcher dispatcher;
 
@@ -129,6 +141,17 @@ final class QueryEndpoints {
           SqlState.INVALID_PARAMETER_VALUE,
           "format must be one of %s, got \"%s\"".formatted(FORMATS, format));
     }
+    try (var _ =
+        pages.acquirePermit(
+            RequestGuard.getClient(context).userName(),
+            PAGE_QUEUE_MILLIS,
+            "other downloads",
+            new CancellationToken())) {
+      sendResults(context, report, format);
+    }
+  }
+
+  private void sendResults(Context context, QueryReport report, String format) throws IOException {
     ResultPage page = readPage(context, report, context.queryParam("cursor"));
     if (!report.skippedSources().isEmpty()) {
       context.header(

@@ -274,10 +274,11 @@ public final class LocalDatabase implements AutoCloseable {
       List<String> tableDefinitions,
       String user,
       CancellationToken cancellation) {
+    // Looking up the grants may install views, so it must precede the read lock.
+    Predicate<NamedRelation> isReadable = grants.apply(user);
     Map<String, String> parameters = new HashMap<>(settings);
     parameters.put(
-        "role",
-        readSchema(current -> current.readerRoles.getRole(current.schema, grants.apply(user))));
+        "role", readSchema(current -> current.readerRoles.getRole(current.schema, isReadable)));
     List<Command> commands = new ArrayList<>();
     if (!tableDefinitions.isEmpty()) {
       commands.add(

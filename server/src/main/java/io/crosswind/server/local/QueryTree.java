@@ -10,6 +10,7 @@ import io.crosswind.server.analysis.SystemCatalog;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,39 +54,50 @@ record QueryTree(String nodeText, String canonicalSql, Set<Constant> clockLitera
       Map<String, String> settings) {
     // Concurrent transactions would wait for each other on a common name.
     String function = "analysis_" + connection.getProcessId();
+    boolean needsMarkers = parameterTypes.size() > ParameterMarkers.MAX_ARGUMENT_COUNT;
+    var markers = new ParameterMarkers(function, needsMarkers ? parameterTypes : List.of());
     String definition =
         "CREATE FUNCTION %s.%s(%s) RETURNS pg_catalog.void BEGIN ATOMIC\n%s\n;END"
             .formatted(
                 LocalServer.WORK_SCHEMA,
                 function,
-                parameterTypes.stream().map(ValueType::name).collect(joining(", ")),
-                sql);
-    List<CommandResult> results =
-        connection.executePipeline(
-            List.of(
-                Command.of("BEGIN"),
-                LocalSettings.createCommand(settings),
-                Command.of(definition),
-                Command.of(CLOCK_SQL).withCaching(),
-                LocalSettings.createCanonicalOutputCommand(),
-                Command.of(
-                        "SELECT prosqlbody, pg_get_function_sqlbody(oid) FROM pg_proc"
-                            + " WHERE proname = $1 AND octet_length(prosqlbody) <= $2::int8",
-                        function,
-                        Long.toString(TreeSizeLimit.getMaxByteCount()))
-                    .withCaching(),
-                Command.of("ROLLBACK")));
-    if (results.get(5).batches().isEmpty()) {
+                needsMarkers
+                    ? ""
+                    : parameterTypes.stream().map(ValueType::name).collect(joining(", ")),
+                needsMarkers ? markers.insertMarkers(sql) : sql);
+    List<Command> commands =
+        new ArrayList<>(List.of(Command.of("BEGIN"), LocalSettings.createCommand(settings)));
+    if (needsMarkers) {
+      commands.addAll(markers.createFunctions());
+    }
+    int definitionIndex = commands.size();
+    commands.addAll(
+        List.of(
+            Command.of(definition),
+            Command.of(CLOCK_SQL).withCaching(),
+            LocalSettings.createCanonicalOutputCommand(),
+            Command.of(
+                    "SELECT prosqlbody, pg_get_function_sqlbody(oid) FROM pg_proc"
+                        + " WHERE proname = $1 AND octet_length(prosqlbody) <= $2::int8",
+                    function,
+                    Long.toString(TreeSizeLimit.getMaxByteCount()))
+                .withCaching(),
+            Command.of("ROLLBACK")));
+    List<CommandResult> results = connection.executePipeline(commands);
+    CommandResult tree = results.get(definitionIndex + 3);
+    if (tree.batches().isEmpty()) {
       throw TreeSizeLimit.createError();
     }
-    CommandResult.Row clock = results.get(3).getFirstRow();
-    CommandResult.Row row = results.get(5).getFirstRow();
-    String body = row.getString(1);
+    CommandResult.Row clock = results.get(definitionIndex + 1).getFirstRow();
+    CommandResult.Row row = tree.getFirstRow();
+    String body = needsMarkers ? markers.restoreText(row.getString(1)) : row.getString(1);
     if (!body.endsWith(BODY_SUFFIX)) {
       throw new QueryException(SqlState.SYNTAX_ERROR, "the query is empty");
     }
     return new QueryTree(
-        row.getString(0),
+        needsMarkers
+            ? ParameterMarkers.restoreTree(row.getString(0), results.get(definitionIndex - 1))
+            : row.getString(0),
         body.substring(BODY_PREFIX.length(), body.length() - BODY_SUFFIX.length()).strip(),
         IntStream.range(0, CLOCK_TYPES.size())
             .mapToObj(

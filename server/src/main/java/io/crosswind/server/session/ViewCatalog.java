@@ -59,8 +59,11 @@ public final class ViewCatalog {
     this.accessControl = accessControl;
     store.addListener(this::installViews);
     database.setGrants(name -> {
-      refreshBarriers();
       Optional<User> user = accessControl.findUser(name);
+      // The node's own statements have no user, and may run while a schema is being installed.
+      if (!name.isEmpty()) {
+        refreshBarriers();
+      }
       return relation -> user.isPresent() && findDeniedTable(user.get(), relation).isEmpty();
     });
   }

@@ -5,6 +5,7 @@ import static io.crosswind.server.node.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.sql.Connection;
@@ -118,6 +119,16 @@ class ViewTest {
       CLUSTER.runCommand("", "remove-group", "clerks");
       assertThat(describeFailure(clerk, "TABLE salaries")).contains("permission denied");
       assertThat(queryRows(clerk, "TABLE customers")).hasSize(20);
+    }
+  }
+
+  @Test
+  void listsViewInFirstRequestAfterItIsGranted() throws Exception {
+    CLUSTER.runCommand(PASSWORD, "add-user", "auditor", "--grant", "payroll");
+    try (var client = new ApiClient(CLUSTER, 1, "auditor", PASSWORD)) {
+      assertThat(client.getPath("/v1/tables").body())
+          .contains("payroll")
+          .doesNotContain("salaries");
     }
   }
 

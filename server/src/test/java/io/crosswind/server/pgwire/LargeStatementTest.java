@@ -1,0 +1,71 @@
+package io.crosswind.server.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.node.TestCluster;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the long statements that programs generate, on a node and on one PostgreSQL. */
+class LargeStatementTest {
+  private final TestCluster cluster = TestCluster.getOpen();
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 101, 65_535})
+  void bindsParametersUpToProtocolLimit(int count) throws SQLException {
+    assertSameRows(
+        "SELECT count(*), sum(id) FROM orders WHERE id IN (%s)".formatted(repeatItem("?", count)),
+        IntStream.range(0, count).mapToObj(index -> 3 * index).toList());
+  }
+
+  @Test
+  void keepsTypeAndPositionOfEachOfManyParameters() throws SQLException {
+    List<Object> values =
+        new ArrayList<>(List.of("pg_crosswind.x(1) $2", new BigDecimal("1.50"), new int[] {4, 5}));
+    IntStream.range(0, 150).forEach(index -> values.add("customer " + index));
+    values.add(7L);
+    assertSameRows(
+        "SELECT id, ? || '$1', ? * id, (?)[2], abs(-3), (SELECT max(id) FROM orders) FROM customers WHERE name IN (%s) ORDER BY id LIMIT ?"
+            .formatted(repeatItem("?", 150)),
+        values);
+    assertSameRows(
+        "SELECT concat_ws(',', %s) || concat(%s)"
+            .formatted(repeatItem("?", 80), repeatItem("?", 74)),
+        values);
+  }
+
+  private static String repeatItem(String item, int count) {
+    return String.join(", ", Collections.nCopies(count, item));
+  }
+
+  private void assertSameRows(String sql, List<?> values) throws SQLException {
+    try (Connection node = cluster.connect(0, "ana");
+        Connection reference =
+            DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres"
+                    .formatted(cluster.getSource().getPort()))) {
+      assertThat(queryRows(node, sql, values))
+          .isNotEmpty()
+          .isEqualTo(queryRows(reference, sql, values));
+    }
+  }
+
+  private static List<String> queryRows(Connection connection, String sql, List<?> values)
+      throws SQLException {
+    try (var statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < values.size(); index++) {
+        statement.setObject(index + 1, values.get(index));
+      }
+      return TestCluster.readRows(statement.executeQuery());
+    }
+  }
+}
