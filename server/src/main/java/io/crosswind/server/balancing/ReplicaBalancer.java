@@ -72,7 +72,13 @@ public final class ReplicaBalancer implements AutoCloseable {
         TransferInquiry.class,
         (_, inquiry) ->
             new TransferAnswer(gateway.acceptTransfers(inquiry.server(), inquiry.candidates())));
-    pollTask = new PeriodicTask("replica-balancer", POLL_INTERVAL, this::pollLeases);
+    pollTask =
+        new PeriodicTask(
+            "replica-balancer",
+            POLL_INTERVAL,
+            Duration.ofMinutes(1),
+            () -> !leases.isEmpty(),
+            this::pollLeases);
   }
 
   /** Considers {@code lease} for a move until it has a snapshot, is closed or has been offered. */
@@ -84,6 +90,7 @@ public final class ReplicaBalancer implements AutoCloseable {
             .anyMatch(
                 source -> source.name().equals(site.source()) && source.servers().size() > 1)) {
       leases.add(new WatchedLease(lease, site, coordinator, executionId));
+      pollTask.endIdleWait();
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -13,6 +14,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
@@ -50,7 +52,9 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
   private static final double MENTION_REFRESHES_PER_SECOND = 3;
   private static final double MAX_MENTION_REFRESH_BURST = 50;
-  private static final int MISSING_FETCH_TICK_COUNT = 10;
+  private static final Duration IDLE_TICK = Duration.ofSeconds(1);
+
+  private final Sleeper sleeper = new Sleeper();
 
   private final Membership membership;
   private final Exchange exchange;
@@ -237,6 +241,7 @@ public final class CatalogService implements AutoCloseable {
     config = newConfig;
     states.keySet().removeIf(source -> newConfig.findSource(source).isEmpty());
     isStale.set(true);
+    sleeper.wakeUp();
     rebuildCatalog();
   }
 
@@ -252,11 +257,14 @@ public final class CatalogService implements AutoCloseable {
   private void maintainCatalog() {
     Map<String, Long> announcedIncarnations = new HashMap<>();
     long loadStartNanos = System.nanoTime();
-    long announcementTickCount = ANNOUNCEMENT_INTERVAL.dividedBy(TICK);
-    for (long tick = 0; !shutdown.isCancelled(); tick++) {
+    RateLimiter announcements =
+        RateLimiter.create(1.0 / (double) ANNOUNCEMENT_INTERVAL.toSeconds());
+    RateLimiter fetches = RateLimiter.create(1);
+    membership.addListener(sleeper::wakeUp);
+    while (!shutdown.isCancelled()) {
       try {
         updateWatchers();
-        if (tick % announcementTickCount == 0) {
+        if (announcements.tryAcquire()) {
           announcedIncarnations.clear();
         }
         for (String node : listPeers()) {
@@ -265,7 +273,7 @@ public final class CatalogService implements AutoCloseable {
             announceVersions(node, watchers.keySet());
           }
         }
-        if (tick % MISSING_FETCH_TICK_COUNT == 0) {
+        if (fetches.tryAcquire()) {
           fetchMissingStates();
         }
         rebuildCatalog();
@@ -281,7 +289,7 @@ public final class CatalogService implements AutoCloseable {
       } catch (RuntimeException failure) {
         logger.error("cannot update the catalog", failure);
       }
-      Uninterruptibles.sleepUninterruptibly(TICK);
+      sleeper.sleep(isLoaded ? IDLE_TICK : TICK);
     }
     watchers.values().forEach(SourceWatcher::close);
   }
@@ -346,6 +354,7 @@ public final class CatalogService implements AutoCloseable {
                         known.checks(),
                         state.error()));
     isStale.set(true);
+    sleeper.wakeUp();
     if (merged.schema() != null) {
       store.saveState(source, merged);
     }

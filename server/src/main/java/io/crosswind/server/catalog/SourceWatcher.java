@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Imports one source whenever it changes, binds its table names and checks its declarations. */
 final class SourceWatcher implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SourceWatcher.class);
-  private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration TICK = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL_PER_TABLE = Duration.ofMillis(200);
@@ -152,7 +152,7 @@ final class SourceWatcher implements AutoCloseable {
       while (System.nanoTime() - startNanos < interval.toNanos()
           && !shutdown.isCancelled()
           && config.get().equals(polledConfig)) {
-        Uninterruptibles.sleepUninterruptibly(TICK);
+        Uninterruptibles.sleepUninterruptibly(Collections.min(List.of(interval, TICK)));
       }
     }
   }

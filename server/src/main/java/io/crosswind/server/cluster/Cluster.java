@@ -27,6 +27,12 @@ public final class Cluster implements AutoCloseable {
   private static final Duration SERVER_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration LEADER_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SETTLED_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SETTLED_LEADER_INTERVAL = Duration.ofSeconds(3);
+
+  /** How long after a change the short intervals apply. It outlasts every grace period. */
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(8);
+
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -54,6 +60,7 @@ public final class Cluster implements AutoCloseable {
   private final GatewayAssigner gatewayAssigner;
   private final ServerChecker serverChecker;
   private final DiskMonitor diskMonitor;
+  private volatile long changeNanos = System.nanoTime();
   private volatile @Nullable Watchdog diskWatchdog;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
 
@@ -62,12 +69,21 @@ public final class Cluster implements AutoCloseable {
     this.exchange = exchange;
     state =
         new ClusterState(
-            new ReportArchive(dataDirectory.resolve("reports"), MAX_REPORT_MEMORY_BYTE_COUNT));
+            new ReportArchive(dataDirectory.resolve("reports"), MAX_REPORT_MEMORY_BYTE_COUNT),
+            this::recordChange);
     region = config.getNode(nodeId).region();
     membership = new GossipMembership(config, nodeId, exchange);
+    membership.addListener(this::recordChange);
+    membership.setRoleListener(this::recordChange);
     var electionPolicy = new GossipElectionPolicy(membership);
     voter =
-        new RaftVoter(nodeId, dataDirectory.resolve("query-log"), exchange, state, electionPolicy);
+        new RaftVoter(
+            nodeId,
+            dataDirectory.resolve("query-log"),
+            exchange,
+            state,
+            electionPolicy,
+            this::recordChange);
     supervisor = new VoterSupervisor(voter, membership, electionPolicy);
     LeaderPlacement placement = new LeaderPlacement();
     LogService log = new LogService(exchange, voter, state, membership, placement::recordSave);
@@ -77,7 +93,7 @@ public final class Cluster implements AutoCloseable {
     diskMonitor = new DiskMonitor(dataDirectory, System::nanoTime, membership::setDiskProblem);
     membership.setDiskCheck(diskMonitor::checkDisk);
     gatewayAssigner = new GatewayAssigner(state, membership, log);
-    serverChecker = new ServerChecker(membership);
+    serverChecker = new ServerChecker(membership, this::recordChange);
     Metrics.gauge(
         "crosswind.query_log.leader", membership, each -> each.getLeaderTerm(nodeId) > 0 ? 1 : 0);
   }
@@ -101,11 +117,24 @@ public final class Cluster implements AutoCloseable {
 
   /** Returns at once; {@link QueryLog#hasQuorum} becomes true when a leader is elected. */
   public void start() {
-    tasks.add(new PeriodicTask("cluster-status", FAST_INTERVAL, this::publishStatus));
-    tasks.add(new PeriodicTask("voter-supervision", FAST_INTERVAL, supervisor::superviseVoter));
+    tasks.add(
+        new PeriodicTask(
+            "cluster-status",
+            FAST_INTERVAL,
+            SETTLED_INTERVAL,
+            this::isUnsettled,
+            this::publishStatus));
+    tasks.add(
+        new PeriodicTask(
+            "voter-supervision",
+            FAST_INTERVAL,
+            SETTLED_INTERVAL,
+            this::isUnsettled,
+            supervisor::superviseVoter));
     diskWatchdog =
         new Watchdog(
             "disk",
+            exchange::isBusy,
             diskMonitor::checkDisk,
             stall ->
                 setStalled(
@@ -133,6 +162,8 @@ public final class Cluster implements AutoCloseable {
         new PeriodicTask(
             "server-checks",
             SERVER_CHECK_INTERVAL,
+            SETTLED_INTERVAL,
+            () -> exchange.isBusy() || isUnsettled(),
             () -> serverChecker.checkServers(activity.get())));
   }
 
@@ -160,6 +191,17 @@ public final class Cluster implements AutoCloseable {
     tasks.forEach(PeriodicTask::close);
     Optional.ofNullable(diskWatchdog).ifPresent(Watchdog::close);
     supervisor.close();
+  }
+
+  /** Called for whatever the periodic tasks must react to. Does not block. */
+  private void recordChange() {
+    changeNanos = System.nanoTime();
+    tasks.forEach(PeriodicTask::endIdleWait);
+  }
+
+  private boolean isUnsettled() {
+    return System.nanoTime() - changeNanos < SETTLING_TIME.toNanos()
+        || membership.findLeader().isEmpty();
   }
 
   private void publishStatus() {
@@ -195,6 +237,8 @@ public final class Cluster implements AutoCloseable {
             Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
           }
         };
-    tasks.add(new PeriodicTask(name, LEADER_INTERVAL, guardedTask));
+    tasks.add(
+        new PeriodicTask(
+            name, LEADER_INTERVAL, SETTLED_LEADER_INTERVAL, this::isUnsettled, guardedTask));
   }
 }

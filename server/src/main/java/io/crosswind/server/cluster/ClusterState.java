@@ -26,11 +26,14 @@ final class ClusterState implements ReplicatedState {
       @Nullable ViewTable views) {}
 
   private final QueryTable queries;
+  private final Runnable onChange;
   private long clockMillis;
   private volatile GatewayTable gateways = GatewayTable.EMPTY;
   private volatile ViewTable views = ViewTable.EMPTY;
 
-  ClusterState(ReportArchive archive) {
+  /** {@code onChange} runs after each command that the leader or the gossip must follow up. */
+  ClusterState(ReportArchive archive, Runnable onChange) {
+    this.onChange = onChange;
     queries = new QueryTable(archive);
   }
 
@@ -100,6 +103,12 @@ final class ClusterState implements ReplicatedState {
   }
 
   synchronized Command.Result executeCommand(Command command) {
+    if (command instanceof Command.Claim
+        || command instanceof Command.Abandon
+        || command instanceof Command.AssignGateways
+        || command instanceof Command.ReplaceView) {
+      onChange.run();
+    }
     return switch (command) {
       case Command.Save save -> saveQuery(save);
       case Command.Abandon abandon -> Command.Result.of(abandonQuery(abandon.query()));

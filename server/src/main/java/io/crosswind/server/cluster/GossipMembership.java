@@ -54,6 +54,7 @@ final class GossipMembership implements Membership {
   private volatile Optional<String> logProblem = Optional.empty();
   private final Set<String> stalls = ConcurrentHashMap.newKeySet();
   private volatile Runnable diskCheck = () -> {};
+  private volatile Runnable roleListener = () -> {};
   private long lastStatusNanos;
   private long lastSequenceNumber;
 
@@ -185,6 +186,11 @@ final class GossipMembership implements Membership {
   void setDiskProblem(Optional<String> problem) {
     diskProblem = problem;
     notifyListeners();
+  }
+
+  /** {@code listener} runs after any node's role has changed, and must not block. */
+  void setRoleListener(Runnable listener) {
+    roleListener = listener;
   }
 
   void setDiskCheck(Runnable check) {
@@ -357,6 +363,9 @@ final class GossipMembership implements Membership {
     } else {
       peers.put(node, new Peer(status, System.nanoTime(), true, previous.sinceNanos()));
 
+      if (!previous.status().role().equals(status.role())) {
+        roleListener.run();
+      }
       if (previous.status().role().isDraining() != status.role().isDraining()) {
         scheduleNotification();
       }

@@ -22,11 +22,13 @@ final class ServerChecker {
   record Findings(Map<String, Boolean> reachability, Map<String, Long> snapshotAgeMillis) {}
 
   private final GossipMembership membership;
+  private final Runnable onChange;
   private final Map<String, Boolean> reachability = new ConcurrentHashMap<>();
   private final Map<String, Long> probeStartNanos = new HashMap<>();
   private volatile Map<String, Long> snapshotAgeMillis = Map.of();
 
-  ServerChecker(GossipMembership membership) {
+  ServerChecker(GossipMembership membership, Runnable onChange) {
+    this.onChange = onChange;
     this.membership = membership;
   }
 
@@ -56,9 +58,12 @@ final class ServerChecker {
       Long startNanos = probeStartNanos.get(server.name());
       if (startNanos == null || nowNanos - startNanos > RETRY_INTERVAL_NANOS) {
         probeStartNanos.put(server.name(), nowNanos);
-        Thread.startVirtualThread(() ->
-            reachability.put(
-                server.name(), RegionProber.measureHandshakeMillis(server).isPresent()));
+        Thread.startVirtualThread(() -> {
+          Boolean isReachable = RegionProber.measureHandshakeMillis(server).isPresent();
+          if (!isReachable.equals(reachability.put(server.name(), isReachable))) {
+            onChange.run();
+          }
+        });
       }
     }
   }

@@ -1,8 +1,7 @@
 package io.crosswind.server.concurrent;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,27 +9,54 @@ import org.slf4j.LoggerFactory;
 public final class PeriodicTask implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
 
-  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Sleeper sleeper = new Sleeper();
+  private final Duration delay;
+  private final Duration idleDelay;
+  private final BooleanSupplier isBusy;
+  private volatile boolean isIdle;
+  private volatile boolean isClosed;
 
   /** Starts now, and waits {@code delay} after each run. */
   public PeriodicTask(String name, Duration delay, Runnable task) {
+    this(name, delay, delay, () -> true, task);
+  }
+
+  /** Waits {@code idleDelay} instead unless {@code isBusy}, or until {@link #endIdleWait}. */
+  public PeriodicTask(
+      String name, Duration delay, Duration idleDelay, BooleanSupplier isBusy, Runnable task) {
+    this.delay = delay;
+    this.idleDelay = idleDelay;
+    this.isBusy = isBusy;
     // A platform thread is scheduled by the kernel even while queries occupy every carrier thread.
-    Thread.ofPlatform().daemon().name(name).start(() -> runUntilClosed(delay, task));
+    Thread.ofPlatform().daemon().name(name).start(() -> runUntilClosed(task));
+  }
+
+  /** Must be called after {@code isBusy} has become true. Does not block. */
+  public void endIdleWait() {
+    if (isIdle) {
+      sleeper.wakeUp();
+    }
   }
 
   /** Prevents further runs; a run in progress finishes. */
   @Override
   public void close() {
-    closed.countDown();
+    isClosed = true;
+    sleeper.wakeUp();
   }
 
-  private void runUntilClosed(Duration delay, Runnable task) {
-    do {
+  private void runUntilClosed(Runnable task) {
+    while (!isClosed) {
       try {
         task.run();
       } catch (RuntimeException failure) {
         LOG.warn("{} failed", Thread.currentThread().getName(), failure);
       }
-    } while (!Uninterruptibles.awaitUninterruptibly(closed, delay));
+      // Set before isBusy is read, so that no change is missed.
+      isIdle = true;
+      isIdle = !isBusy.getAsBoolean();
+      sleeper.sleep(isIdle ? idleDelay : delay);
+      isIdle = false;
+    }
   }
 }

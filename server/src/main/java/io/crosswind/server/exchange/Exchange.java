@@ -40,6 +40,10 @@ public interface Exchange {
       return this == BACKGROUND || this == PERIODIC;
     }
 
+    boolean isQueryTraffic() {
+      return this == URGENT || this == BULK || this == URGENT_BULK;
+    }
+
     boolean isBulk() {
       return this == BULK || this == URGENT_BULK || this == PROBE;
     }

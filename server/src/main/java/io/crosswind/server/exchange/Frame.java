@@ -16,13 +16,15 @@ sealed interface Frame {
    * @param unheardNodes the nodes that the sender does not hear on a direct link
    * @param isLossy whether the sender has recently retransmitted on this link
    * @param silentNodes the nodes whose last heartbeat to the sender is overdue
+   * @param intervalMillis the longest time until the sender's next heartbeat
    */
   record Heartbeat(
       long sendMicros,
       long echoMicros,
       List<String> unheardNodes,
       boolean isLossy,
-      List<String> silentNodes)
+      List<String> silentNodes,
+      long intervalMillis)
       implements Frame {}
 
   /** A whole envelope. A nonzero {@code copyId} is shared with a copy on another connection. */

@@ -38,6 +38,10 @@ final class Lane {
   private long restartNanos = System.nanoTime();
   private long restartAckedByteCount;
   private boolean isFlushScheduled;
+
+  /** Whether everything written had been acknowledged at the last poll. */
+  private boolean isQuiescent;
+
   private long burstNanos;
   private int warmupByteCount = FIRST_WARMUP_BYTE_COUNT;
   private final boolean usesBbr;
@@ -112,6 +116,7 @@ final class Lane {
   }
 
   private ByteBuf encodeFrame(Frame frame) {
+    isQuiescent = false;
     byte[] bytes = RecordCodec.encodeValue(Frame.class, frame);
     ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + bytes.length);
     return buffer.writeInt(bytes.length).writeBytes(bytes);
@@ -148,14 +153,18 @@ final class Lane {
       return TcpSocket.Statistics.ZERO;
     }
     TcpSocket.Statistics previous = statistics;
-    statistics = TcpSocket.readStatistics(channel);
+    if (!isQuiescent) {
+      statistics = TcpSocket.readStatistics(channel);
+      isQuiescent = statistics.isDrained();
+    }
     return new TcpSocket.Statistics(
         Math.max(0, statistics.dataSegmentCount() - previous.dataSegmentCount()),
         Math.max(0, statistics.retransmittedSegmentCount() - previous.retransmittedSegmentCount()),
         statistics.ackedByteCount() - previous.ackedByteCount(),
         Math.max(0, statistics.wireByteCount() - previous.wireByteCount()),
         statistics.congestionWindowByteCount(),
-        statistics.pacingBytesPerSecond());
+        statistics.pacingBytesPerSecond(),
+        statistics.isDrained());
   }
 
   void close() {

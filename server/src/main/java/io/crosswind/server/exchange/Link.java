@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
-  /** A heartbeat interval and its jitter. A false alarm costs a detour, not a failover. */
-  private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(330);
+  /** The jitter of a heartbeat. A false alarm costs a detour, not a failover. */
+  private static final long SILENCE_MARGIN_MILLIS = 80;
 
   private static final int BYPASS_TICK_COUNT = 4;
   private static final int UNHEARD_TICK_COUNT = 10;
@@ -54,7 +54,7 @@ final class Link {
   private Reassembler reassembler = new Reassembler();
   private long peerIncarnation;
   private volatile Frame.Heartbeat lastHeartbeat =
-      new Frame.Heartbeat(0, 0, List.of(), false, List.of());
+      new Frame.Heartbeat(0, 0, List.of(), false, List.of(), 0);
   private long lastHeartbeatMicros;
   private long lastEchoedMicros;
   private volatile long lastReceiveNanos = System.nanoTime();
@@ -115,7 +115,13 @@ final class Link {
 
   /** Returns whether a heartbeat is overdue, so that messages should take a relay if one works. */
   boolean isSilent() {
-    return !isResponsive() || System.nanoTime() - lastReceiveNanos > MAX_SILENCE_NANOS;
+    return !isResponsive() || getMillisUntilSilent() <= 0;
+  }
+
+  long getMillisUntilSilent() {
+    return lastHeartbeat.intervalMillis()
+        + SILENCE_MARGIN_MILLIS
+        - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastReceiveNanos);
   }
 
   /** Returns whether the peer can pass a message on to {@code node}. */
@@ -156,7 +162,7 @@ final class Link {
       silentTickCount = 0;
       unansweredTickCount = 0;
       hasPeerClosed = false;
-      lastHeartbeat = new Frame.Heartbeat(0, 0, transport.listOtherNodes(), false, List.of());
+      lastHeartbeat = new Frame.Heartbeat(0, 0, transport.listOtherNodes(), false, List.of(), 0);
       transport.handleConnected(this);
     }
     sendQueuedBulk();
@@ -190,14 +196,15 @@ final class Link {
     Stream.of(lanes).filter(Objects::nonNull).forEach(Lane::restartRateSearch);
   }
 
-  void handleTick() {
-    unansweredTickCount++;
+  void handleTicks(int tickCount) {
+    unansweredTickCount += tickCount;
+    silentTickCount += tickCount;
     // A new connection is faster than TCP's exponential backoff after a partition.
-    if (++silentTickCount >= RECONNECT_TICK_COUNT && hasLane(Lane.CONTROL)) {
+    if (silentTickCount >= RECONNECT_TICK_COUNT && hasLane(Lane.CONTROL)) {
       LOG.warn("reconnecting to node {}, which has been silent", peer.id());
       closeLanes();
     }
-    if (silentTickCount >= BYPASS_TICK_COUNT) {
+    if (silentTickCount - tickCount + 1 >= BYPASS_TICK_COUNT) {
       isRecentlyHeard = false;
     }
     long nowNanos = System.nanoTime();
@@ -215,19 +222,23 @@ final class Link {
     }
   }
 
-  void sendHeartbeat(List<String> unheardNodes, List<String> silentNodes) {
+  void sendHeartbeat(List<String> unheardNodes, List<String> silentNodes, long intervalMillis) {
     long nowMicros = transport.readClockMicros();
     boolean isEchoDue = lastHeartbeat.sendMicros() > lastEchoedMicros;
     long echoMicros = isEchoDue ? lastHeartbeat.sendMicros() + nowMicros - lastHeartbeatMicros : 0;
     lastEchoedMicros = lastHeartbeat.sendMicros();
     writeFrame(
         Lane.CONTROL,
-        new Frame.Heartbeat(nowMicros, echoMicros, unheardNodes, meter.isLossy(), silentNodes));
+        new Frame.Heartbeat(
+            nowMicros, echoMicros, unheardNodes, meter.isLossy(), silentNodes, intervalMillis));
   }
 
   void sendEnvelope(Envelope envelope, Transmission transmission) {
     byte[] bytes = RecordCodec.encodeValue(Envelope.class, envelope);
     Exchange.Priority priority = envelope.payload().priority();
+    if (priority.isQueryTraffic()) {
+      transport.recordActivity();
+    }
     Lane control = lanes[Lane.CONTROL];
     if (priority.isBulk()) {
       sendBulk(bytes, priority, transmission);
@@ -372,7 +383,11 @@ final class Link {
     if (ackId != 0) {
       writeFrame(Lane.CONTROL, new Frame.Ack(ackId));
     }
-    transport.receiveEnvelope(peer.id(), RecordCodec.decodeValue(Envelope.class, bytes));
+    Envelope envelope = RecordCodec.decodeValue(Envelope.class, bytes);
+    if (envelope.payload().priority().isQueryTraffic()) {
+      transport.recordActivity();
+    }
+    transport.receiveEnvelope(peer.id(), envelope);
   }
 
   /**

@@ -81,6 +81,11 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     return link != null && link.hasPeerClosed();
   }
 
+  /** Returns whether this node has recently sent or received a message of a query. */
+  public boolean isBusy() {
+    return transport.isBusy();
+  }
+
   /** While suspended, this node has no connections, so the others count it as failed. */
   public void setSuspended(boolean isSuspended) {
     transport.setSuspended(isSuspended);
@@ -230,6 +235,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   private void deliverLocally(Object message) {
+    transport.recordActivity();
     Handler handler = handlers.get(Envelope.getTypeId(message.getClass()));
     if (handler != null) {
       transport.runOnEventLoop(() -> {

@@ -33,8 +33,9 @@ final class TcpSocket {
       long ackedByteCount,
       long wireByteCount,
       long congestionWindowByteCount,
-      long pacingBytesPerSecond) {
-    static final Statistics ZERO = new Statistics(0, 0, 0, 0, 0, 0);
+      long pacingBytesPerSecond,
+      boolean isDrained) {
+    static final Statistics ZERO = new Statistics(0, 0, 0, 0, 0, 0, true);
   }
 
   private TcpSocket() {}
@@ -90,7 +91,8 @@ final class TcpSocket {
           /* ackedByteCount= */ info.get(JAVA_LONG, 120),
           /* wireByteCount= */ info.get(JAVA_LONG, 200) + segmentCount * HEADER_BYTE_COUNT,
           /* congestionWindowByteCount= */ readUnsignedInt(info, 80) * segmentByteCount,
-          /* pacingBytesPerSecond= */ Math.max(0, info.get(JAVA_LONG, 104)));
+          /* pacingBytesPerSecond= */ Math.max(0, info.get(JAVA_LONG, 104)),
+          /* isDrained= */ readUnsignedInt(info, 24) == 0 && readUnsignedInt(info, 144) == 0);
     }
   }
 

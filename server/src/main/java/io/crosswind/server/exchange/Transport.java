@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
 final class Transport implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
   private static final long TICK_MILLIS = 250;
+  private static final int IDLE_TICKS_PER_HEARTBEAT = 2;
+  private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long SILENCE_CHECK_MILLIS = 50;
   private static final long ROUTE_RETRY_MILLIS = 50;
   private static final int MAX_ROUTE_RETRY_COUNT = 20;
@@ -47,6 +49,8 @@ final class Transport implements AutoCloseable {
   private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
   private List<String> announcedSilentNodes = List.of();
   private volatile Set<String> reachableNodes;
+  private int ticksPerHeartbeat = 1;
+  private volatile long activityNanos = startNanos;
   private volatile boolean isSuspended;
   private volatile LinkObserver observer = new LinkObserver() {};
 
@@ -62,12 +66,7 @@ final class Transport implements AutoCloseable {
 
   void start() {
     connector.bindListener(localNode);
-    var _ =
-        eventLoop.scheduleWithFixedDelay(
-            () -> runLogged(this::handleTick), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
-    var _ =
-        eventLoop.scheduleWithFixedDelay(
-            () -> runLogged(this::announceSilence), 0, SILENCE_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+    runOnEventLoop(this::handleTick);
   }
 
   void updateNodes(List<NodeConfig> nodes) {
@@ -129,6 +128,15 @@ final class Transport implements AutoCloseable {
         updateReachability();
       });
     }
+  }
+
+  /** Records a message that a query waits for. */
+  void recordActivity() {
+    activityNanos = System.nanoTime();
+  }
+
+  boolean isBusy() {
+    return System.nanoTime() - activityNanos < IDLE_DELAY_NANOS;
   }
 
   boolean isSuspended() {
@@ -240,12 +248,30 @@ final class Transport implements AutoCloseable {
             .noneMatch(node -> !node.equals(link.getPeer().id()) && link.hearsNode(node));
   }
 
+  /** An idle node skips every other tick, and checks for silence only at its ticks. */
   private void handleTick() {
+    int elapsedTickCount = ticksPerHeartbeat;
+    ticksPerHeartbeat = isBusy() ? 1 : IDLE_TICKS_PER_HEARTBEAT;
+    scheduleTask(this::handleTick, ticksPerHeartbeat * TICK_MILLIS);
     for (Link link : links.values()) {
-      link.handleTick();
+      link.handleTicks(elapsedTickCount);
       connector.dialMissingLanes(link);
     }
     sendHeartbeats();
+    // A peer's heartbeat can be overdue before the next tick only if it has been silent for a
+    // while.
+    if (ticksPerHeartbeat == 1) {
+      links.values().stream()
+          .mapToLong(Link::getMillisUntilSilent)
+          .filter(millis -> millis > 0 && millis < TICK_MILLIS)
+          .map(millis -> Math.ceilDiv(millis, SILENCE_CHECK_MILLIS) * SILENCE_CHECK_MILLIS)
+          .distinct()
+          .forEach(millis -> scheduleTask(this::announceSilence, millis));
+    }
+  }
+
+  private void scheduleTask(Runnable task, long delayMillis) {
+    var _ = eventLoop.schedule(() -> runLogged(task), delayMillis, TimeUnit.MILLISECONDS);
   }
 
   private void sendHeartbeats() {
@@ -255,7 +281,11 @@ final class Transport implements AutoCloseable {
             .map(link -> link.getPeer().id())
             .toList();
     announcedSilentNodes = listSilentNodes();
-    links.values().forEach(link -> link.sendHeartbeat(unheardNodes, announcedSilentNodes));
+    links
+        .values()
+        .forEach(link ->
+            link.sendHeartbeat(
+                unheardNodes, announcedSilentNodes, ticksPerHeartbeat * TICK_MILLIS));
     updateReachability();
   }
 

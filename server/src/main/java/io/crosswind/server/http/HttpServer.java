@@ -174,7 +174,7 @@ public final class HttpServer implements AutoCloseable {
       case SqlState.INVALID_PASSWORD, SqlState.INVALID_AUTHORIZATION_SPECIFICATION ->
           HttpStatus.UNAUTHORIZED;
       case SqlState.INTERNAL_ERROR -> HttpStatus.INTERNAL_SERVER_ERROR;
-      case SqlState.CONNECTION_FAILURE, SqlState.UNABLE_TO_CONNECT ->
+      case SqlState.DISK_FULL, SqlState.CONNECTION_FAILURE, SqlState.UNABLE_TO_CONNECT ->
           HttpStatus.SERVICE_UNAVAILABLE;
       default ->
           error.kind() == QueryError.Kind.TRANSIENT

@@ -138,7 +138,7 @@ public final class PostgresProcess implements AutoCloseable {
   /** Waits while the postmaster is stopped by a signal, in which state it accepts no connection. */
   void awaitResumed() {
     Path statusFile = Path.of("/proc", Long.toString(server.pid()), "stat");
-    awaitCondition(() -> !readProcessFile(statusFile).matches("(?s).*\\) [Tt] .*"), START_TIMEOUT);
+    awaitCondition(() -> !readProcessFile(statusFile).contains(") T "), START_TIMEOUT);
   }
 
   /** Ends the server without waiting for its backends to react. */

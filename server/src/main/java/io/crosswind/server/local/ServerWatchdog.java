@@ -3,6 +3,7 @@ package io.crosswind.server.local;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.Watchdog;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,10 +26,11 @@ public final class ServerWatchdog implements AutoCloseable {
   private volatile @Nullable LocalServer probedServer;
 
   /** {@code stallListener} is told repeatedly whether the replacement is overdue. */
-  public ServerWatchdog(LocalDatabase database, Consumer<Boolean> stallListener) {
+  public ServerWatchdog(
+      LocalDatabase database, BooleanSupplier isNodeBusy, Consumer<Boolean> stallListener) {
     this.database = database;
     this.stallListener = stallListener;
-    watchdog = new Watchdog("postgres", this::probeServer, this::handleStall);
+    watchdog = new Watchdog("postgres", isNodeBusy, this::probeServer, this::handleStall);
   }
 
   @Override

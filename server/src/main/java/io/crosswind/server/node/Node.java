@@ -171,6 +171,7 @@ public final class Node implements AutoCloseable {
     closer.register(
         new ServerWatchdog(
                 localDatabase,
+                exchange::isBusy,
                 isStalled -> cluster.setStalled("the private PostgreSQL does not start", isStalled))
             ::close);
     catalogService.start();

@@ -33,6 +33,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private static final Pattern CURSOR_PATTERN = Pattern.compile("[0-9]{1,9}");
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(10);
   private static final long RETRY_AFTER_MILLIS = 1_000;
 
   private record Read(String name, int pageIndex) {}
@@ -61,7 +62,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     exchange.registerCallHandler(Read.class, (_, read) -> readLocalPage(read));
     tasks =
         List.of(
-            new PeriodicTask("result-expiry", MAINTENANCE_INTERVAL, this::deleteExpiredResults),
+            new PeriodicTask("result-expiry", EXPIRY_INTERVAL, this::deleteExpiredResults),
             new PeriodicTask("result-repair", MAINTENANCE_INTERVAL, repairer::repairResults));
   }
 

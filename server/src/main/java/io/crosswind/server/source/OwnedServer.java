@@ -7,6 +7,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.scheduling.SlotScheduler;
 import java.time.Duration;
@@ -28,6 +29,7 @@ final class OwnedServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(OwnedServer.class);
   private static final String SYSTEM_USER = "";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
   private static final Duration LASTING_OUTAGE = Duration.ofSeconds(10);
@@ -265,8 +267,13 @@ final class OwnedServer implements AutoCloseable {
 
   /** Returns once {@code opened} has closed. */
   private void superviseSession(ServerSession opened) {
+    var sleeper = new Sleeper();
+    opened.onClose(sleeper::wakeUp);
     while (opened.findFailure().isEmpty()) {
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      sleeper.sleep(
+          scheduler.getRunningCount() + scheduler.getQueuedCount() > 0
+              ? POLL_INTERVAL
+              : IDLE_POLL_INTERVAL);
       updateLimits(opened);
     }
     lag.reset();

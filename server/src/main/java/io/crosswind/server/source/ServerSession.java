@@ -65,6 +65,9 @@ public interface ServerSession extends AutoCloseable {
   /** Returns false while the server is late in answering, and after the session has closed. */
   boolean isResponsive();
 
+  /** Runs {@code action}, which must not block, once the session has closed. */
+  void onClose(Runnable action);
+
   /** Returns why the session closed, or empty while it is open. */
   Optional<QueryError> findFailure();
 

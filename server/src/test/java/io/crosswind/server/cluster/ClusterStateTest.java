@@ -228,7 +228,7 @@ class ClusterStateTest {
   /** The memory holds only a few reports. */
   private ClusterState createState() {
     return new ClusterState(
-        new ReportArchive(directory.resolve(Integer.toString(stateCount++)), 2_048));
+        new ReportArchive(directory.resolve(Integer.toString(stateCount++)), 2_048), () -> {});
   }
 
   private static Path createDirectory() {

@@ -144,7 +144,7 @@ record FaultSummary(
       if (Set.of("lookup", "fan_out").contains(history.query.kind()) && !isAtTarget) {
         historiesByFault.put(
             active.isEmpty()
-                ? "no fault"
+                ? "between faults"
                 : active.size() > 1 ? "several faults" : active.getFirst().fault().name(),
             history);
       }

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Reads 10 MB from another region just after every link has fallen to 2 Mbit/s, beside lookups. */
 final class SlowLinkScenario {
   private static final int ROW_COUNT = 10_000;
+  private static final double PAYLOAD_BYTE_COUNT = 10e6;
   private static final double SLOW_BYTES_PER_SECOND = 2e6 / 8;
   private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
   private static final int TIMEOUT_SECONDS = 180;
@@ -37,11 +38,13 @@ final class SlowLinkScenario {
                 .formatted(ROW_COUNT));
   }
 
-  /** The bytes of a transfer over the normal links are the reference for the time and the bytes. */
+  /**
+   * A transfer over the normal links comes first. The bytes include all headers and other traffic.
+   */
   void measureTransfers() throws SQLException {
     var network = new NetworkFaults(fleet);
     Uninterruptibles.sleepUninterruptibly(SETTLING_TIME);
-    long referenceByteCount = 0;
+
     for (int lossPercent = -1; lossPercent <= 1; lossPercent++) {
       Runnable undo = lossPercent < 0 ? () -> {} : network.slowLinks(lossPercent);
       long startByteCount = fleet.getNetwork().readWanBytes();
@@ -55,10 +58,11 @@ final class SlowLinkScenario {
         isRunning.set(false);
       }
       long byteCount = fleet.getNetwork().readWanBytes() - startByteCount;
+
       List<Double> lookupSeconds = lookups.join();
       undo.run();
       if (lossPercent < 0) {
-        referenceByteCount = byteCount;
+
         System.out.printf(
             "%nnormal links: %.1f s, %.1f MB on all links%n", seconds, byteCount / 1e6);
       } else {
@@ -66,9 +70,9 @@ final class SlowLinkScenario {
             "2 Mbit/s, %d%% loss: %.1f s (%.2fx one link's time), %.1f MB (%.2fx); %d lookups, p50 %.2f s, maximum %.2f s%n",
             lossPercent,
             seconds,
-            seconds * SLOW_BYTES_PER_SECOND / (double) referenceByteCount,
+            seconds * SLOW_BYTES_PER_SECOND / PAYLOAD_BYTE_COUNT,
             byteCount / 1e6,
-            (double) byteCount / (double) referenceByteCount,
+            (double) byteCount / PAYLOAD_BYTE_COUNT,
             lookupSeconds.size(),
             Quantiles.median().compute(lookupSeconds),
             Collections.max(lookupSeconds));

@@ -49,7 +49,10 @@ record VersionedTable(String source, String name, int rowCount) {
     ANALYZE %1$s;
         CREATE OR REPLACE FUNCTION pause_row(id int, step int) RETURNS boolean STABLE LANGUAGE plpgsql
           AS 'BEGIN IF id %% step = 0 THEN PERFORM pg_sleep(0.1); END IF; RETURN true; END';
-        CREATE OR REPLACE VIEW paced_%1$s AS SELECT * FROM %1$s WHERE pause_row(id, %5$d)
+        -- A view directly on the table would forbid changes of its column types.
+        CREATE OR REPLACE FUNCTION scan_%1$s() RETURNS TABLE (owner_id int, amount bigint) STABLE LANGUAGE sql
+          AS 'SELECT owner_id, amount FROM public.%1$s WHERE public.pause_row(id, %5$d)';
+        CREATE OR REPLACE VIEW paced_%1$s AS SELECT * FROM scan_%1$s()
     """
         .formatted(
             name, source, rowCount - 1, buildValuesSql(0), rowCount / (10 * PACED_SCAN_SECONDS));

@@ -77,16 +77,20 @@ public final class RaftVoter {
   private final Path directory;
   private final ReplicatedState replicatedState;
   private final RaftTransport transport;
+  private final Runnable onChange;
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable Instance instance;
   private volatile boolean hasEntries;
 
+  /** {@code onChange} runs when the leader or the voters change, or the log fails. */
   public RaftVoter(
       String nodeId,
       Path directory,
       Exchange exchange,
       ReplicatedState replicatedState,
-      ElectionPolicy electionPolicy) {
+      ElectionPolicy electionPolicy,
+      Runnable onChange) {
+    this.onChange = onChange;
     this.directory = directory;
     this.replicatedState = replicatedState;
     localId = RaftPeerId.valueOf(nodeId);
@@ -131,7 +135,7 @@ public final class RaftVoter {
     }
     Parameters parameters = new Parameters();
     parameters.put(ExchangeRpcType.TRANSPORT_PARAMETER, transport, RaftTransport.class);
-    RatisStateMachine stateMachine = new RatisStateMachine(replicatedState);
+    RatisStateMachine stateMachine = new RatisStateMachine(replicatedState, onChange);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(localId)

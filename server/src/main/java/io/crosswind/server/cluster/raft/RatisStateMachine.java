@@ -1,12 +1,17 @@
 package io.crosswind.server.cluster.raft;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -26,8 +31,16 @@ final class RatisStateMachine extends BaseStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
   private static final long SNAPSHOT_RETRY_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * The log grows to this multiple of the last snapshot, so a query's cost is independent of both.
+   */
+  private static final int LOG_TO_SNAPSHOT_RATIO = 2;
+
   private final ReplicatedState state;
+  private final Runnable onChange;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final AtomicLong appliedByteCount = new AtomicLong();
+  private volatile long snapshotDueByteCount;
   private volatile boolean hasLogFailed;
 
   /** Completes with the index of the snapshot being written, or with no index if that fails. */
@@ -35,7 +48,8 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private volatile long nextSnapshotNanos = System.nanoTime();
 
-  RatisStateMachine(ReplicatedState state) {
+  RatisStateMachine(ReplicatedState state, Runnable onChange) {
+    this.onChange = onChange;
     this.state = state;
   }
 
@@ -81,6 +95,7 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    appliedByteCount.addAndGet(entry.getSerializedSize());
     byte[] result = state.applyCommand(entry.getStateMachineLogEntry().getLogData().toByteArray());
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(result)));
@@ -97,7 +112,10 @@ final class RatisStateMachine extends BaseStateMachine {
       snapshotWrite = null;
       return write.join();
     }
-    if (write == null && System.nanoTime() - nextSnapshotNanos >= 0) {
+    if (write == null
+        && appliedByteCount.get() >= snapshotDueByteCount
+        && System.nanoTime() - nextSnapshotNanos >= 0) {
+      appliedByteCount.set(0);
       TermIndex applied = getLastAppliedTermIndex();
       ReplicatedState.SnapshotWriter writer = state.captureSnapshot();
       snapshotWrite =
@@ -119,9 +137,11 @@ final class RatisStateMachine extends BaseStateMachine {
     try (writer) {
       storage.updateLatestSnapshot(
           new SingleFileSnapshotInfo(SnapshotFiles.writeFile(path, writer), applied));
+      snapshotDueByteCount = LOG_TO_SNAPSHOT_RATIO * Files.size(path);
       return applied.getIndex();
     } catch (IOException | RuntimeException failure) {
       LOGGER.error("cannot write the snapshot {}", path, failure);
+      snapshotDueByteCount = 0;
       nextSnapshotNanos = System.nanoTime() + SNAPSHOT_RETRY_NANOS;
       return RaftLog.INVALID_LOG_INDEX;
     }
@@ -139,5 +159,22 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
     hasLogFailed = true;
+    onChange.run();
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+    onChange.run();
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    onChange.run();
+  }
+
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    onChange.run();
   }
 }

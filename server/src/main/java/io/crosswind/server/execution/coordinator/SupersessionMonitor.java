@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SupersessionMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SupersessionMonitor.class);
-  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
   static final QueryError SUPERSEDED =
       QueryError.of(

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -51,6 +52,13 @@ public final class OutboundStream {
 
   public String getTargetNode() {
     return targetNode;
+  }
+
+  /**
+   * Completes with the sites of the last chunk's snapshots, once the target has acknowledged it.
+   */
+  public CompletableFuture<Set<Site>> getDeliveredSites() {
+    return flow.lastDelivery.thenApply(chunk -> chunk.snapshots().keySet());
   }
 
   /** Returns whether the stream is in use and its target has stopped acknowledging. */

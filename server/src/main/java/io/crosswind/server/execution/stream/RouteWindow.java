@@ -18,8 +18,11 @@ final class RouteWindow {
   /** Covers delayed acknowledgements and the receiver's decoding. */
   private static final long DELAY_MARGIN_NANOS = Duration.ofMillis(150).toNanos();
 
+  /** A route that has been idle for this long may have changed, and loses its larger window. */
+  private static final long IDLE_RESTART_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** After this long, a route that was slow is tried again. */
-  private static final long SLOW_SAMPLE_EXPIRY_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long SLOW_SAMPLE_EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();
 
   final @Nullable String relay;
   private long limitByteCount;
@@ -27,14 +30,16 @@ final class RouteWindow {
   private long deliveredByteCount;
   private long targetDelayNanos;
   private long progressNanos;
+  private long deliveryNanos;
   private long newestDeliveredSendNanos;
   private double bytesPerSecond;
   private @Nullable Long slowSampleNanos;
 
   RouteWindow(@Nullable String relay, long nowNanos) {
     this.relay = relay;
-    limitByteCount = relay == null ? INITIAL_DIRECT_BYTE_COUNT : MIN_BYTE_COUNT;
+    limitByteCount = getInitialByteCount();
     newestDeliveredSendNanos = nowNanos;
+    deliveryNanos = nowNanos;
   }
 
   /** Short streams get twice the window, so that they do not wait for long ones. */
@@ -45,6 +50,10 @@ final class RouteWindow {
   /** Returns the bytes delivered so far, for {@link #recordDelivery}. */
   long recordSend(int byteCount, long roundTripNanos, long nowNanos) {
     if (inFlightByteCount == 0) {
+      if (nowNanos - deliveryNanos > IDLE_RESTART_NANOS) {
+        limitByteCount = Math.min(limitByteCount, getInitialByteCount());
+        bytesPerSecond = 0;
+      }
       progressNanos = nowNanos;
     }
     // Two round trips leave TCP the time to repair a loss.
@@ -62,6 +71,7 @@ final class RouteWindow {
    */
   void recordDelivery(int byteCount, long sentNanos, long deliveredBeforeByteCount, long nowNanos) {
     deliveredByteCount += byteCount;
+    deliveryNanos = nowNanos;
     progressNanos = nowNanos;
     newestDeliveredSendNanos = Math.max(newestDeliveredSendNanos, sentNanos);
     long elapsedNanos = Math.max(1, nowNanos - sentNanos);
@@ -107,5 +117,9 @@ final class RouteWindow {
   /** Returns the time since the last acknowledgement, or since the route was last idle. */
   long getStallNanos(long nowNanos) {
     return nowNanos - progressNanos;
+  }
+
+  private long getInitialByteCount() {
+    return relay == null ? INITIAL_DIRECT_BYTE_COUNT : StreamChunk.MAX_BYTE_COUNT;
   }
 }

@@ -63,6 +63,7 @@ final class SendWindow {
 
   /** One stream's part of the window. */
   static final class Flow {
+    final CompletableFuture<StreamChunk> lastDelivery = new CompletableFuture<>();
     private final Link link;
     private final CancellationToken cancellation;
     private boolean hasSent;
@@ -175,6 +176,9 @@ final class SendWindow {
       }
     }
     pending.removeCopies(_ -> true);
+    if (pending.chunk.isLast()) {
+      pending.flow.lastDelivery.complete(pending.chunk);
+    }
     admitChunks();
   }
 

@@ -9,12 +9,15 @@ import java.util.Set;
 
 /**
  * The snapshots behind one execution's rows on this node. They travel with the end of each stream,
- * once to each target, so the coordinator knows a result's snapshots as soon as it has the rows,
- * even if the node that took one has failed since.
+ * until the target has confirmed them, so the coordinator knows a result's snapshots as soon as it
+ * has the rows, even if the node that took one has failed since.
  */
 final class SnapshotLedger {
+  /** A node that rejoins an execution has a new ID for it, and knows no snapshot. */
+  record Target(String node, long executionId) {}
+
   private final Map<Site, SnapshotReport> snapshots = new HashMap<>();
-  private final Map<String, Set<Site>> knownSitesByNode = new HashMap<>();
+  private final Map<Target, Set<Site>> knownSitesByTarget = new HashMap<>();
 
   synchronized void addSnapshot(Site site, SnapshotReport snapshot) {
     snapshots.put(site, snapshot);
@@ -24,11 +27,15 @@ final class SnapshotLedger {
     snapshots.putAll(received);
   }
 
-  synchronized Map<Site, SnapshotReport> takeUnsentSnapshots(String targetNode) {
-    Set<Site> knownSites = knownSitesByNode.computeIfAbsent(targetNode, _ -> new HashSet<>());
-    Map<Site, SnapshotReport> unsent = new HashMap<>(snapshots);
-    unsent.keySet().removeIf(site -> site.node().equals(targetNode) || !knownSites.add(site));
-    return unsent;
+  synchronized Map<Site, SnapshotReport> findUnconfirmedSnapshots(Target target) {
+    Map<Site, SnapshotReport> unconfirmed = new HashMap<>(snapshots);
+    unconfirmed.keySet().removeAll(knownSitesByTarget.getOrDefault(target, Set.of()));
+    unconfirmed.keySet().removeIf(site -> site.node().equals(target.node()));
+    return unconfirmed;
+  }
+
+  synchronized void confirmSnapshots(Target target, Set<Site> sites) {
+    knownSitesByTarget.computeIfAbsent(target, _ -> new HashSet<>()).addAll(sites);
   }
 
   synchronized Map<Site, SnapshotReport> getSnapshots() {

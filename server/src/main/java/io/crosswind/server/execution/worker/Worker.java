@@ -66,6 +66,8 @@ public final class Worker implements AutoCloseable {
         new PeriodicTask(
             "worker-maintenance",
             Duration.ofMillis(50),
+            Duration.ofSeconds(2),
+            () -> !executions.isEmpty(),
             () -> {
               streamSender.resendOverdueChunks();
               services.localSlots().checkRunningStages();
@@ -87,6 +89,7 @@ public final class Worker implements AutoCloseable {
               ? executions.get(executionId)
               : findOrCreateExecution(executionId);
     }
+    maintenance.endIdleWait();
     if (execution == null || !execution.applyAssignment(coordinator, assignment, offers)) {
       services
           .exchange()

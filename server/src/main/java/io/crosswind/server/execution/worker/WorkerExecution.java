@@ -317,9 +317,10 @@ final class WorkerExecution {
               transfer.targetNode(),
               cancellation);
       outboundStreams.put(transfer.streamId(), stream);
-      sink =
-          batches ->
-              stream.sendAll(batches, () -> ledger.takeUnsentSnapshots(transfer.targetNode()));
+      var target = new SnapshotLedger.Target(transfer.targetNode(), transfer.targetExecutionId());
+      var _ =
+          stream.getDeliveredSites().thenAccept(sites -> ledger.confirmSnapshots(target, sites));
+      sink = batches -> stream.sendAll(batches, () -> ledger.findUnconfirmedSnapshots(target));
     }
     Thread.startVirtualThread(() -> {
       try {

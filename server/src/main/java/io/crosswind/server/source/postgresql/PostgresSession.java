@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Assembles the connections of a {@link ServerSession} and keeps them alive. */
 final class PostgresSession implements ServerSession {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(1_500);
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** The server ends a control connection that is idle for the silence timeout. */
@@ -192,6 +193,11 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
+  public void onClose(Runnable action) {
+    var _ = sessionToken.onCancel(action);
+  }
+
+  @Override
   public Optional<QueryError> findFailure() {
     return sessionToken.findReason();
   }
@@ -314,6 +320,7 @@ final class PostgresSession implements ServerSession {
       workers.growPool(
           roundTripSeconds > FAR_ROUND_TRIP_SECONDS ? workers.getMaxSize() : NEAR_WARM_COUNT);
       Uninterruptibles.sleepUninterruptibly(MAINTENANCE_INTERVAL);
+      statementMonitor.awaitWork(IDLE_INTERVAL);
     }
   }
 

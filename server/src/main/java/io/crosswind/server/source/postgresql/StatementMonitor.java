@@ -2,6 +2,7 @@ package io.crosswind.server.source.postgresql;
 
 import com.google.common.collect.Maps;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -46,6 +47,8 @@ final class StatementMonitor {
   /** The workers that keep their locks between statements. */
   private final Set<Worker> heldWorkers = ConcurrentHashMap.newKeySet();
 
+  private final Sleeper sleeper = new Sleeper();
+
   private SaturatedTransfer saturatedTransfer = SaturatedTransfer.NONE;
   private List<WorkerLease> lastBlocked = List.of();
   private long lastSampleNanos;
@@ -55,8 +58,16 @@ final class StatementMonitor {
     abortCounter = Metrics.counter("crosswind.source.lock.aborts", "server", server);
   }
 
+  /** Returns once there is anything to monitor, or after {@code timeout}. */
+  void awaitWork(Duration timeout) {
+    if (leases.isEmpty() && heldWorkers.isEmpty()) {
+      sleeper.sleep(timeout);
+    }
+  }
+
   void addLease(WorkerLease lease) {
     leases.add(lease);
+    sleeper.wakeUp();
   }
 
   void removeLease(WorkerLease lease) {

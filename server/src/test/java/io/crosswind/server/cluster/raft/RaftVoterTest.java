@@ -194,7 +194,8 @@ class RaftVoterTest {
         var counter = new CommandCounter();
         counter.writeAllowed.countDown();
         var voter =
-            new RaftVoter(node, directory.resolve(node), exchange, counter, new PermissivePolicy());
+            new RaftVoter(
+                node, directory.resolve(node), exchange, counter, new PermissivePolicy(), () -> {});
         closer.register(voter::stop);
         exchange.start();
         voter.start(nodes, voters.size());
@@ -223,7 +224,7 @@ class RaftVoterTest {
 
   private RaftVoter createVoter(TcpExchange exchange, CommandCounter state) {
     return new RaftVoter(
-        "n0", directory.resolve("query-log"), exchange, state, new PermissivePolicy());
+        "n0", directory.resolve("query-log"), exchange, state, new PermissivePolicy(), () -> {});
   }
 
   private static void startVoter(RaftVoter voter, List<String> foundingVoters) throws IOException {

@@ -219,14 +219,14 @@ class ReliableStreamTest {
     advanceClock(20);
     assertThat(link.sentChunks.subList(10, link.sentChunks.size()))
         .extracting(StreamChunk::sequence)
-        .containsExactly(9, 8);
-    assertThat(link.transmissions.subList(8, 10))
+        .containsExactly(9);
+    assertThat(link.transmissions.subList(9, 10))
         .allMatch(sent -> sent.getState() == Transmission.State.LOST);
 
     // The relay has been as slow as the direct link.
-    link.sentChunks.subList(10, 12).forEach(chunk -> window.acknowledgeChunk(chunk.createAck()));
+    link.sentChunks.subList(10, 11).forEach(chunk -> window.acknowledgeChunk(chunk.createAck()));
     advanceClock(20);
-    assertThat(link.sentChunks).hasSize(12);
+    assertThat(link.sentChunks).hasSize(11);
   }
 
   /** The link serves its queue in order at one rate, with a round trip of one tick. */
