@@ -14,19 +14,24 @@ import java.util.List;
 
 /** Runs queries one at a time on a running cluster, and prints the time and work of each. */
 public final class TemplateProfiler {
-  private TemplateProfiler() {}
+  private final Deployment deployment;
+  private final ReferenceChecker checker;
+
+  /**
+   * Keeps the reference's answers, so that a query that is profiled again runs only on the cluster.
+   */
+  public TemplateProfiler(Deployment deployment) {
+    this.deployment = deployment;
+    checker = new ReferenceChecker(deployment);
+  }
 
   /**
    * Returns whether every answer is correct.
    *
    * @param explainSlowdown a query with at least this slowdown is printed with EXPLAIN ANALYZE
    */
-  public static boolean profileQueries(
-      Deployment deployment,
-      List<Query> queries,
-      Duration timeout,
-      double explainSlowdown,
-      PrintWriter output)
+  public boolean profileQueries(
+      List<Query> queries, Duration timeout, double explainSlowdown, PrintWriter output)
       throws SQLException {
     var records = new ArrayList<QueryRecord>();
     var details = new StringBuilder();
@@ -43,8 +48,7 @@ public final class TemplateProfiler {
         "stmts",
         "sw",
         "answer");
-    try (var checker = new ReferenceChecker(deployment);
-        var client =
+    try (var client =
             new JdbcClient(deployment.fleet().getNodes().getFirst()::openConnection, 1, timeout);
         WorkMeter meter = deployment.createWorkMeter(deployment.fleet().getServers())) {
       client.openIdleConnections(1);

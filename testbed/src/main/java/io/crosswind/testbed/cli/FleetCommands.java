@@ -55,6 +55,7 @@ final class FleetCommands {
   private final Deployment deployment;
   private final Fleet fleet;
   private final Network network;
+  private final TemplateProfiler profiler;
   private ClusterSpec cluster;
   private boolean isStopRequested;
   @Spec private @Nullable CommandSpec commandSpec;
@@ -62,6 +63,7 @@ final class FleetCommands {
   FleetCommands(Deployment deployment, ClusterSpec cluster) {
     this.deployment = deployment;
     this.cluster = cluster;
+    profiler = new TemplateProfiler(deployment);
     fleet = deployment.fleet();
     network = fleet.getNetwork();
   }
@@ -244,8 +246,8 @@ final class FleetCommands {
       throws SQLException {
     List<Query> queries =
         seeds.stream().flatMap(seed -> createQueries(templatePattern, seed).stream()).toList();
-    return TemplateProfiler.profileQueries(
-            deployment, queries, Duration.ofSeconds(timeoutSeconds), explainSlowdown, getOutput())
+    return profiler.profileQueries(
+            queries, Duration.ofSeconds(timeoutSeconds), explainSlowdown, getOutput())
         ? 0
         : 1;
   }
