@@ -5,11 +5,13 @@ import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -285,24 +287,43 @@ public final class Replanner {
   }
 
   /**
-   * Returns the unexplained work of the running node stages that {@code candidate} replaces, which
-   * their replacements probably need too. The plan space charges that of source stages itself.
+   * Returns the unexplained work of the running stages that {@code candidate} replaces by stages of
+   * the same kind, which probably need it too.
    */
   private static double sumAbandonedOverruns(
       Plan plan, Plan candidate, ExecutionProgress progress) {
     Set<Long> keptIds = candidate.stages().stream().map(Stage::id).collect(Collectors.toSet());
+    Set<List<Object>> newKinds =
+        candidate.stages().stream()
+            .filter(stage -> !progress.stages().containsKey(stage.id()))
+            .map(Replanner::classifyWork)
+            .collect(Collectors.toSet());
     double seconds = 0;
     for (Stage stage : plan.stages()) {
       DispatchedStage dispatched = progress.stages().get(stage.id());
       if (dispatched != null
-          && stage.site() instanceof Site.Node
+          && newKinds.contains(classifyWork(stage))
           && !dispatched.progress().state().isFinal()
           && !keptIds.contains(stage.id())) {
+
         double overrun =
             dispatched.progress().attainedSeconds() - stage.work().expected().idleSeconds();
         seconds += 2 * Math.max(0, overrun);
       }
     }
     return seconds;
+  }
+
+  /**
+   * Returns the source and the tables that a stage scans or searches; nothing for a node's stage.
+   */
+  private static List<Object> classifyWork(Stage stage) {
+    return stage.site() instanceof Site.Server server
+        ? List.of(
+            server.source(),
+            stage.work().prior().pageReads().stream()
+                .map(reads -> List.of(reads.table(), reads.access() == PageReads.Access.INDEX))
+                .collect(Collectors.toSet()))
+        : List.of();
   }
 }

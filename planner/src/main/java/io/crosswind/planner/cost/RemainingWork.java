@@ -49,6 +49,11 @@ public final class RemainingWork {
         : progress.attainedSeconds() * serverSeconds / progress.executionSeconds();
   }
 
+  /** Returns the total rows of a stage: its estimate, unless its progress contradicts that. */
+  public static double estimateRowCount(Stage stage, StageProgress progress) {
+    return estimateWork(stage, progress, progress.attainedSeconds()).rowCount();
+  }
+
   /** Returns the total output and the remaining idle seconds of a stage. */
   static WorkEstimate.Work estimateWork(
       Stage stage, StageProgress progress, double attainedSeconds) {

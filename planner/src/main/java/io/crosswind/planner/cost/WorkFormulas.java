@@ -32,7 +32,7 @@ public final class WorkFormulas {
   private static final double OUTPUT_ROW_SECONDS = 110e-9;
   private static final double OUTPUT_VALUE_SECONDS = 70e-9;
   private static final double INPUT_VALUE_SECONDS = 170e-9;
-  private static final double OPERATOR_SECONDS = 0.0002;
+  public static final double OPERATOR_SECONDS = 0.0002;
   private static final double OPERATOR_BUILD_ROW_SECONDS = 60e-9;
   private static final double OPERATOR_PROBE_ROW_SECONDS = 35e-9;
   private static final double OPERATOR_VALUE_SECONDS = 12e-9;
@@ -47,7 +47,26 @@ public final class WorkFormulas {
   /** The keys or rows that a hash table is assumed to hold without spilling. */
   private static final double MAX_IN_MEMORY_BYTES = 250e6;
 
+  /** Text over a typical link, for choices that are made before its route is known. */
+  private static final double TRANSFERRED_BYTE_SECONDS = 25e-9;
+
   private WorkFormulas() {}
+
+  public static double estimateTransferSeconds(double byteCount) {
+    return byteCount * TRANSFERRED_BYTE_SECONDS;
+  }
+
+  public static double estimateExpressionSeconds(double rowCount, int expressionCount) {
+    return rowCount * expressionCount * EXPRESSION_SECONDS;
+  }
+
+  /** {@code descentCount} index descents that fetch {@code rowCount} rows from cached pages. */
+  public static double estimateIndexScanSeconds(
+      double descentCount, double rowCount, double pageCount) {
+    return descentCount * INDEX_DESCENT_SECONDS
+        + rowCount * INDEXED_ROW_SECONDS
+        + pageCount * RANDOM_PAGE_SECONDS;
+  }
 
   /** A sequential scan that evaluates {@code predicateCount} conditions. */
   public static double estimateScanSeconds(double rowCount, double pageCount, int predicateCount) {

@@ -21,4 +21,9 @@ public interface PlanSpace {
   default Plan reestimatePlan(Plan plan, CostModel costModel, ExecutionProgress progress) {
     return plan;
   }
+
+  /**
+   * Makes later plans assume less than the {@link Operation.Guard} with this ID, which has failed.
+   */
+  default void recordGuardFailure(long guardId) {}
 }

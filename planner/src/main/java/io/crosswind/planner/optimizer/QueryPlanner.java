@@ -11,9 +11,13 @@ import io.crosswind.planner.optimizer.rewrite.CommonTableCopier;
 import io.crosswind.planner.optimizer.rewrite.FilterPropagator;
 import io.crosswind.planner.optimizer.rewrite.LateFetcher;
 import io.crosswind.planner.optimizer.rewrite.QueryBinder;
+import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.search.CopySelector;
+import io.crosswind.planner.search.PlanSearch;
+import io.crosswind.planner.search.RandomPlanSpace;
 import io.crosswind.planner.sql.Expressions;
 import io.crosswind.planner.sql.FromEntry;
 import io.crosswind.planner.sql.FromEntry.CommonTableReference;
@@ -41,6 +45,15 @@ public final class QueryPlanner {
    * @throws QueryException with SQLSTATE 0A000 if the query uses something that is not supported
    */
   public static PlanSpace createPlanSpace(PlanningRequest request) {
+    if (Boolean.getBoolean("crosswind.algebra")) {
+      return new CopySelector(
+          request,
+          bound ->
+              request.options().randomPlanSeed() == 0
+                  ? new PlanSearch(new LogicalQuery(bound))
+                  : new RandomPlanSpace(new LogicalQuery(bound)));
+    }
+
     QueryContext context = new QueryContext(request);
     Query query = bindQuery(context);
     PlanSpace space = createPlanSpace(context, query);

@@ -2,6 +2,7 @@ package io.crosswind.planner.optimizer;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.UnreachableSource;
 import io.crosswind.planner.optimizer.step.Step;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;

@@ -191,4 +191,19 @@ public sealed interface Operation {
 
   /** {@code column} is ignored by {@code COUNT_ROWS}. */
   record AggregateCall(AggregateFunction function, int column) {}
+
+  /**
+   * Passes on the rows of input 0 if a plan's assumption held, and otherwise fails with {@link
+   * #SQL_STATE}. It held if input 0 has {@code minRowCount} rows, or input 1 has fewer than {@code
+   * batchRowCount}.
+   */
+  record Guard(long id, long minRowCount, long batchRowCount) implements Operation {
+    /** The coordinator plans again on this error, so that no client sees it. */
+    public static final String SQL_STATE = "XC001";
+
+    /** {@code rowCounts} has the rows of each input. */
+    public boolean isSatisfied(List<Long> rowCounts) {
+      return rowCounts.getFirst() >= minRowCount || rowCounts.getLast() < batchRowCount;
+    }
+  }
 }

@@ -33,4 +33,19 @@ public record PlanningRequest(
     TimeZoneAgreement timeZones) {
   /** A bound parameter; {@code text} is null for NULL. */
   public record Parameter(ValueType type, @Nullable String text) {}
+
+  public PlanningRequest withCatalog(Catalog newCatalog) {
+    return new PlanningRequest(
+        canonicalSql,
+        relation,
+        nextVariableId,
+        parameters,
+        resultTypes,
+        settings,
+        now,
+        options,
+        newCatalog,
+        resolver,
+        timeZones);
+  }
 }

@@ -19,6 +19,9 @@ public enum Rewrite {
   GATEWAY_FILTER,
   LATE_FETCH;
 
+  /** The option name that disables every rewrite. */
+  public static final String ALL = "all";
+
   public String getOptionName() {
     return name().toLowerCase(Locale.ROOT);
   }

@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.adaptive.SwitchKind;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
@@ -183,7 +184,9 @@ record ExecutionSummary(
       }
       return sql;
     }
-    return operation.toString();
+    return operation instanceof Operation.Evaluate evaluation
+        ? Relations.formatTree(evaluation.relation())
+        : operation.toString();
   }
 
   private static double roundMillis(double millis) {

@@ -7,6 +7,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.server.execution.worker.WorkerReport;
@@ -24,6 +25,7 @@ final class FailureRecovery {
   private final RetryBudget retryBudget;
   private final CoordinatorServices services;
   private boolean hasLostNode;
+  private boolean hasFailedGuard;
   private @Nullable QueryError unrecoveredError;
   private @Nullable String changedSource;
 
@@ -84,11 +86,13 @@ final class FailureRecovery {
     if (isPlanFinal || retryBudget.isExhausted()) {
       throw new QueryException(error);
     }
-    if (!retryBudget.tryStartRetry()) {
+    SwitchKind kind = hasFailedGuard ? SwitchKind.PLAN : SwitchKind.RECOVERY;
+    if (!hasFailedGuard && !retryBudget.tryStartRetry()) {
       return Optional.empty();
     }
     dispatcher.removeLostNodes().forEach(graph::discardNode);
     hasLostNode = false;
+    hasFailedGuard = false;
     CostModel costModel = services.telemetry().getCostModel();
     ExecutionProgress progress = graph.getProgress(System.nanoTime());
     Plan newPlan;
@@ -105,7 +109,7 @@ final class FailureRecovery {
     unrecoveredError = null;
     return Optional.of(
         new PlanSwitch(
-            SwitchKind.RECOVERY,
+            kind,
             newPlan,
             costModel.predictPlan(newPlan, progress),
             "retry after: " + error.message(),
@@ -113,6 +117,16 @@ final class FailureRecovery {
   }
 
   private void handleStageError(StageEntry entry, QueryError error) {
+    if (entry.stage.operation() instanceof Operation.Guard guard
+        && error.sqlState().equals(Operation.Guard.SQL_STATE)) {
+      graph.discardStage(entry);
+      if (!graph.isPlanIntact()) {
+        query.planSpace().recordGuardFailure(guard.id());
+        hasFailedGuard = true;
+        unrecoveredError = error;
+      }
+      return;
+    }
     if (error.kind() != QueryError.Kind.TRANSIENT && graph.listPlanStages().contains(entry)) {
       if (error.kind() == QueryError.Kind.SCHEMA_CHANGED
           && entry.stage.site() instanceof Site.Server server) {

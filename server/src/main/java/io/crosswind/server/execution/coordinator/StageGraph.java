@@ -159,6 +159,11 @@ final class StageGraph {
     return planEntries.stream().filter(StageEntry::isAdopted).map(entry -> entry.number).toList();
   }
 
+  /** Discards a stage and everything derived from it. */
+  void discardStage(StageEntry entry) {
+    discardStages(entry::equals);
+  }
+
   /** Discards everything derived from a site, so that it runs again under a new generation. */
   void discardSite(Site site) {
     generations.merge(site.withGeneration(0), site.generation() + 1, Math::max);

@@ -182,6 +182,7 @@ final class StageRun {
         }
       }
       case Operation.Evaluate evaluation -> evaluateRelation(evaluation, inputs);
+      case Operation.Guard guard -> executeGuard(guard, inputs);
       default -> executeStreamingOperator(inputs);
     }
   }
@@ -194,6 +195,21 @@ final class StageRun {
       clock.markReady();
     }
     return mayHaveRows;
+  }
+
+  private void executeGuard(Operation.Guard guard, List<List<Spool>> inputs) {
+    awaitInputs(inputs);
+    List<Long> rowCounts =
+        inputs.stream().map(spools -> spools.stream().mapToLong(Spool::getRowCount).sum()).toList();
+    if (!guard.isSatisfied(rowCounts)) {
+      throw new QueryException(
+          Operation.Guard.SQL_STATE,
+          "a batch or the last iteration of %d rows left the result incomplete at %d rows"
+              .formatted(rowCounts.getLast(), rowCounts.getFirst()));
+    }
+    inputs
+        .getFirst()
+        .forEach(spool -> spool.openReader(cancellation).forEachBatch(this::appendBatch));
   }
 
   private void executeAtSource(Operation.SourceSql sql, List<List<Spool>> inputs) {

@@ -1,14 +1,11 @@
-package io.crosswind.planner.optimizer;
-
-import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.error.SqlState;
+package io.crosswind.planner.error;
 
 /** The error of a query that needs a source for which the cost model lists no server. */
 public final class UnreachableSource {
 
   private UnreachableSource() {}
 
-  static QueryError createError(String source) {
+  public static QueryError createError(String source) {
     return QueryError.of(
             SqlState.CONNECTION_FAILURE, "source \"%s\" has no reachable server".formatted(source))
         .withCause(QueryError.Cause.NO_REACHABLE_SERVER);

@@ -1,0 +1,104 @@
+package io.crosswind.planner.cardinality;
+
+import static java.util.Comparator.comparingDouble;
+
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.transfer.KeySource;
+import io.crosswind.planner.transfer.ValueCounts;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The expected rows of a relation, and the work of computing them.
+ *
+ * @param restricted the columns with fewer values than where they are defined
+ * @param sourceShares the fraction of the rows that derives from each source; empty if unknown
+ */
+public record Estimate(
+    List<Variable> columns,
+    double rowCount,
+    Map<Variable, ValueCounts> restricted,
+    Map<String, Double> sourceShares,
+    Cost cost,
+    VariableStatistics statistics)
+    implements KeySource {
+  /** Keeps products of many estimates finite. */
+  private static final double MAX_ROW_COUNT = 1e15;
+
+  public Estimate {
+    rowCount = Math.clamp(rowCount, 0.1, MAX_ROW_COUNT);
+  }
+
+  @Override
+  public ValueCounts countValues(Scalar key) {
+    ValueCounts counts = statistics.countValues(key, restricted).limitDistinctCount(rowCount);
+    return counts.domainSize() < MAX_ROW_COUNT
+        ? counts
+        : ValueCounts.of(counts.distinctCount(), counts.widthBytes());
+  }
+
+  /** Returns the mean size of the given columns of a row as text. */
+  public double estimateWidth(List<Variable> selected) {
+    double widthBytes = 1;
+    for (Variable column : selected) {
+      widthBytes += statistics.countValues(column, restricted).widthBytes();
+    }
+    return widthBytes;
+  }
+
+  public double getByteCount() {
+    return rowCount * estimateWidth(columns);
+  }
+
+  /**
+   * Returns the distinct combinations of {@code keys}, counted apart in each of {@code partCount}
+   * partitions and added up. Keys are rarely independent, so each further one counts less.
+   */
+  public double countGroups(List<? extends Scalar> keys, int partCount) {
+    double groupCount = 1;
+    double exponent = 1;
+    double spread = partCount;
+    for (ValueCounts values :
+        keys.stream()
+            .map(this::countValues)
+            .sorted(comparingDouble(ValueCounts::distinctCount).reversed())
+            .toList()) {
+      groupCount *= Math.pow(values.distinctCount(), exponent);
+      exponent *= 0.75;
+      spread = Math.min(spread, values.spread());
+    }
+    return keys.isEmpty() ? partCount : Math.min(rowCount, groupCount * Math.max(1, spread));
+  }
+
+  /** Returns the seconds that the sources and links spend on computing and sending the rows. */
+  public double estimateFetchSeconds() {
+    return cost.getSeconds()
+        + WorkFormulas.estimateOutputSeconds(rowCount, columns.size())
+        + WorkFormulas.estimateTransferSeconds(getByteCount());
+  }
+
+  /** Returns whether each partition has its own range of values of one of {@code keys}. */
+  public boolean isPartitionedByRange(List<Variable> keys) {
+    return keys.stream()
+        .flatMap(key -> statistics.findOrigin(key).stream())
+        .anyMatch(VariableStatistics.Origin::hasDisjointRanges);
+  }
+
+  public Estimate withRows(List<Variable> newColumns, double newRowCount) {
+    return new Estimate(newColumns, newRowCount, restricted, sourceShares, cost, statistics);
+  }
+
+  public Estimate withRowCount(double newRowCount) {
+    return withRows(columns, newRowCount);
+  }
+
+  public Estimate withCost(Cost newCost) {
+    return new Estimate(columns, rowCount, restricted, sourceShares, newCost, statistics);
+  }
+
+  public Estimate addSeconds(double seconds) {
+    return withCost(cost.addSeconds(seconds));
+  }
+}

@@ -1,0 +1,363 @@
+package io.crosswind.planner.cardinality;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.CommonTableScan;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Recursion;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.SetOperator;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.TableFunction;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.transfer.JoinGraph;
+import io.crosswind.planner.transfer.KeyFilter;
+import io.crosswind.planner.transfer.KeyFilterPushdown;
+import io.crosswind.planner.transfer.Renaming;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates a subtree as one PostgreSQL would run it, with each input reduced by the inputs before
+ * it. One instance serves one query. Not thread-safe.
+ */
+public final class RelationEstimator {
+  /** Beyond this many operators, nested joins are estimated without their key filters. */
+  private static final int MAX_FILTERED_OPERATOR_COUNT = 20_000;
+
+  private static final int DEFAULT_ITERATION_COUNT = 10;
+
+  private final Catalog catalog;
+  private final VariableStatistics statistics = new VariableStatistics();
+  private final IdentityHashMap<Relation, ScanModel> scanModels = new IdentityHashMap<>();
+  private final IdentityHashMap<Relation, JoinGraph> joinGraphs = new IdentityHashMap<>();
+  private final IdentityHashMap<Relation, Estimate> unfilteredEstimates = new IdentityHashMap<>();
+  private final IdentityHashMap<Relation, Double> rowFactors = new IdentityHashMap<>();
+  private final Map<Integer, Estimate> commonTables = new HashMap<>();
+  private PagePrices prices = (_, _) -> 0;
+  private @Nullable Object pricedConditions;
+  private int filteredOperatorCount;
+
+  public RelationEstimator(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Starts the estimates of one more plan, with {@code newPrices} as of {@code conditions}. */
+  public void startPlan(Object conditions, PagePrices newPrices) {
+    if (!conditions.equals(pricedConditions)) {
+      unfilteredEstimates.clear();
+    }
+    pricedConditions = conditions;
+    prices = newPrices;
+    filteredOperatorCount = 0;
+  }
+
+  /** Returns the seconds to fetch each table of a subtree, with only its constant filters. */
+  public double estimateTableScans(Relation relation) {
+    if (relation instanceof Scan scan) {
+      return estimateRows(scan).estimateFetchSeconds();
+    }
+    return relation instanceof Filter(Scan _, var _)
+            && Relations.listFreeVariables(relation).isEmpty()
+        ? estimateRows(relation).estimateFetchSeconds()
+        : Relations.listChildren(relation).stream().mapToDouble(this::estimateTableScans).sum();
+  }
+
+  /** Scales all later estimates of {@code relation}, given its rows without key filters. */
+  public void correctRowCount(Relation relation, double rowCount) {
+    double factor = Math.max(0.1, rowCount) / estimateRows(relation).rowCount();
+    if (factor != 1) {
+      rowFactors.merge(relation, factor, (old, next) -> old * next);
+      unfilteredEstimates.clear();
+    }
+  }
+
+  public void defineCommonTable(int tableId, Estimate estimate) {
+    commonTables.put(tableId, estimate);
+  }
+
+  public Estimate estimateRows(Relation relation) {
+    Estimate estimate = unfilteredEstimates.get(relation);
+    if (estimate == null) {
+      estimate = computeEstimate(relation, List.of());
+      unfilteredEstimates.put(relation, estimate);
+    }
+    return estimate;
+  }
+
+  public Estimate estimateRows(Relation relation, List<KeyFilter> filters) {
+    return filters.isEmpty() || ++filteredOperatorCount > MAX_FILTERED_OPERATOR_COUNT
+        ? estimateRows(relation)
+        : computeEstimate(relation, filters);
+  }
+
+  private Estimate computeEstimate(Relation relation, List<KeyFilter> filters) {
+    Estimate estimate =
+        switch (relation) {
+          case Scan _, Filter(Scan _, var _) ->
+              getScanModel(relation).estimateRows(filters, prices);
+          case Values values -> createEstimate(relation, values.rows().size());
+          case TableFunction function ->
+              createEstimate(relation, OperatorEstimator.countFunctionRows(function.item()));
+          case Relation.Input _ -> createEstimate(relation, 1);
+          case CommonTableScan scan -> estimateCommonTable(scan);
+          case With with -> {
+            Estimate definition = estimateRows(with.definition());
+            defineCommonTable(with.tableId(), definition);
+            Estimate body = estimateRows(with.body(), filters);
+            yield body.withCost(body.cost().add(definition.cost()));
+          }
+          case Recursion recursion -> estimateRecursion(recursion);
+          case Join join -> estimateJoin(join, filters);
+          case Limit limit when limit.isBarrier() ->
+              estimateRows(limit.input(), KeyFilterPushdown.pushFilters(limit, 0, filters));
+          case Limit limit -> estimateEarlyStop(limit, estimateRows(limit.input()), 1);
+          default -> estimateOperator(relation, filters);
+        };
+    Double factor = rowFactors.get(relation);
+    return addSubqueries(
+        relation, factor == null ? estimate : estimate.withRowCount(estimate.rowCount() * factor));
+  }
+
+  private Estimate estimateOperator(Relation operator, List<KeyFilter> filters) {
+    List<Estimate> inputs = new ArrayList<>();
+    for (Relation input : Relations.listInputs(operator)) {
+      inputs.add(
+          estimateRows(input, KeyFilterPushdown.pushFilters(operator, inputs.size(), filters)));
+    }
+    Estimate estimate = OperatorEstimator.estimateOperator(operator, inputs);
+    if (operator instanceof Aggregate aggregate
+        && findExtremumColumn(aggregate) instanceof Variable column) {
+      Estimate input = inputs.getFirst();
+      return findOrderedScan(aggregate.input(), column, 1 / input.rowCount())
+          .filter(cost -> cost.getSeconds() < estimate.cost().getSeconds())
+          .map(estimate::withCost)
+          .orElse(estimate);
+    }
+    return estimate;
+  }
+
+  /** Returns the argument of an aggregate that only has {@code min} and {@code max} of it. */
+  private static @Nullable Scalar findExtremumColumn(Aggregate aggregate) {
+    return aggregate.keys().isEmpty()
+            && !aggregate.calls().isEmpty()
+            && aggregate.calls().stream()
+                .allMatch(call -> Set.of("min", "max").contains(call.routine().name()))
+        ? aggregate.calls().getFirst().arguments().getFirst()
+        : null;
+  }
+
+  /** A correlated subquery runs for each row, and any other once. */
+  private Estimate addSubqueries(Relation operator, Estimate estimate) {
+    Cost cost = estimate.cost();
+    for (Scalar scalar : Relations.listScalars(operator)) {
+      for (Subquery subquery : Scalars.listSubqueries(scalar)) {
+        Cost once = estimateRows(subquery.relation()).cost();
+        boolean isCorrelated = !Relations.listFreeVariables(subquery.relation()).isEmpty();
+        cost = cost.add(isCorrelated ? once.multiply(estimate.rowCount()) : once);
+      }
+    }
+    return estimate.withCost(cost);
+  }
+
+  /** Estimates {@code limit} over each of {@code partCount} partitions, which may stop early. */
+  public Estimate estimateEarlyStop(Limit limit, Estimate input, int partCount) {
+    Estimate estimate = OperatorEstimator.estimatePartial(limit, input, partCount);
+    double fraction = estimate.rowCount() / input.rowCount();
+    Optional<Cost> cost =
+        limit.order().isEmpty()
+            ? Optional.of(input.cost().multiply(fraction)).filter(_ -> isPipelined(limit.input()))
+            : findOrderedScan(limit.input(), limit.order().getFirst().variable(), fraction);
+    return cost.filter(each -> each.getSeconds() < estimate.cost().getSeconds())
+        .map(estimate::withCost)
+        .orElse(estimate);
+  }
+
+  private static boolean isPipelined(Relation relation) {
+    return switch (relation) {
+      case Aggregate _, Window _, DistinctOn _, Sort _ -> false;
+      default -> Relations.listInputs(relation).stream().allMatch(RelationEstimator::isPipelined);
+    };
+  }
+
+  /** Returns the cost of the first {@code fraction} of the rows in the order of an index. */
+  private Optional<Cost> findOrderedScan(Relation relation, Variable column, double fraction) {
+    return switch (relation) {
+      case Scan _, Filter(Scan _, var _) ->
+          getScanModel(relation).findOrderedScan(column, fraction, prices);
+      case Filter filter -> findOrderedScan(filter.input(), column, fraction);
+      case Project project ->
+          KeyFilterPushdown.listPassableValues(project).get(column) instanceof Variable original
+              ? findOrderedScan(project.input(), original, fraction)
+              : Optional.empty();
+      case Join join when join.kind() != JoinKind.FULL && isSingleSource(join) -> {
+        boolean isLeft = join.left().columns().contains(column);
+        Cost other = estimateRows(isLeft ? join.right() : join.left()).cost();
+        yield findOrderedScan(isLeft ? join.left() : join.right(), column, fraction)
+            .filter(_ -> isLeft || join.kind() == JoinKind.INNER)
+            .map(cost -> cost.add(other.multiply(fraction)));
+      }
+      default -> Optional.empty();
+    };
+  }
+
+  private boolean isSingleSource(Join join) {
+    return estimateRows(join.left())
+        .sourceShares()
+        .keySet()
+        .equals(estimateRows(join.right()).sourceShares().keySet());
+  }
+
+  private Estimate estimateJoin(Join join, List<KeyFilter> filters) {
+    JoinGraph graph =
+        joinGraphs.computeIfAbsent(
+            join,
+            _ ->
+                JoinGraph.isReorderable(join)
+                    ? JoinGraph.ofInnerJoins(join, _ -> false)
+                    : JoinGraph.ofPair(join));
+    if (JoinGraph.isReorderable(join)) {
+      Estimate joined = estimateInnerJoins(graph, filters);
+      return joined.withRows(join.columns(), joined.rowCount());
+    }
+    List<KeyFilter> leftFilters = graph.listInheritedFilters(0, filters);
+    List<KeyFilter> rightFilters = graph.listInheritedFilters(1, filters);
+    Estimate left = estimateRows(join.left(), leftFilters);
+    Estimate right = estimateRows(join.right(), rightFilters);
+    if (Relations.isDependent(join)) {
+      right = right.withCost(right.cost().multiply(Math.max(1, left.rowCount())));
+    } else if (graph.isReducible(0) && right.cost().getSeconds() < left.cost().getSeconds()) {
+      left = reduceMember(graph, 0, leftFilters, left, right);
+    } else if (graph.isReducible(1)) {
+      right = reduceMember(graph, 1, rightFilters, right, left);
+    }
+    return OperatorEstimator.estimateJoin(join.kind(), left, right, join.condition());
+  }
+
+  /** Starts with the cheapest member, and always adds the cheapest one that has a condition. */
+  private Estimate estimateInnerJoins(JoinGraph graph, List<KeyFilter> filters) {
+    Map<Integer, Estimate> remaining = new TreeMap<>();
+    for (int index = 0; index < graph.members().size(); index++) {
+      remaining.put(
+          index,
+          estimateRows(graph.members().get(index), graph.listInheritedFilters(index, filters)));
+    }
+    int firstIndex =
+        Collections.min(
+                remaining.entrySet(), comparingDouble(each -> each.getValue().cost().getSeconds()))
+            .getKey();
+    Estimate joined = requireNonNull(remaining.remove(firstIndex));
+    while (!remaining.isEmpty()) {
+      int bestIndex = -1;
+      Estimate best = null;
+      boolean isBestConnected = false;
+      for (Map.Entry<Integer, Estimate> entry : remaining.entrySet()) {
+        int index = entry.getKey();
+        List<Scalar> conditions =
+            graph.listConditions(joined.columns(), entry.getValue().columns());
+        if (conditions.isEmpty() && isBestConnected) {
+          continue;
+        }
+        Estimate member =
+            reduceMember(
+                graph, index, graph.listInheritedFilters(index, filters), entry.getValue(), joined);
+        Estimate next =
+            OperatorEstimator.estimateJoin(
+                JoinKind.INNER, joined, member, Scalars.conjoin(conditions));
+        if (best == null
+            || (!conditions.isEmpty() && !isBestConnected)
+            || next.cost().getSeconds() < best.cost().getSeconds()) {
+          bestIndex = index;
+          best = next;
+          isBestConnected = !conditions.isEmpty();
+        }
+      }
+      remaining.remove(bestIndex);
+      joined = requireNonNull(best);
+    }
+    return joined;
+  }
+
+  /** Returns a member as reduced by the keys of {@code other}, at the cheaper of both costs. */
+  private Estimate reduceMember(
+      JoinGraph graph, int index, List<KeyFilter> inherited, Estimate unreduced, Estimate other) {
+    List<KeyFilter> filters = graph.deriveFilters(index, other, true);
+    filters.removeIf(filter -> !filter.isEquality() && other.rowCount() > 1);
+    if (filters.isEmpty()) {
+      return unreduced;
+    }
+    filters.addAll(inherited);
+    Estimate reduced = estimateRows(graph.members().get(index), filters);
+    return reduced.cost().getSeconds() < unreduced.cost().getSeconds()
+        ? reduced
+        : reduced.withCost(unreduced.cost());
+  }
+
+  private Estimate estimateRecursion(Recursion recursion) {
+    Estimate base = estimateRows(recursion.base());
+    defineCommonTable(recursion.tableId(), base);
+    Estimate step = estimateRows(recursion.step());
+    Estimate iterations =
+        step.withRowCount(step.rowCount() * DEFAULT_ITERATION_COUNT)
+            .withCost(step.cost().multiply(DEFAULT_ITERATION_COUNT));
+    return OperatorEstimator.estimateOperator(
+        new SetOperation(
+            SetOperator.UNION_ALL,
+            List.of(recursion.base(), recursion.step()),
+            recursion.columns()),
+        List.of(base, iterations));
+  }
+
+  private Estimate estimateCommonTable(CommonTableScan scan) {
+    Estimate table = commonTables.get(scan.tableId());
+    return table == null
+        ? createEstimate(scan, 1)
+        : OperatorEstimator.estimateOperator(
+            Renaming.renameColumns(new Relation.Input(0, table.columns()), scan.columns()),
+            List.of(table.withCost(Cost.ZERO)));
+  }
+
+  public Estimate createEstimate(Relation leaf, double rowCount) {
+    return new Estimate(leaf.columns(), rowCount, Map.of(), Map.of(), Cost.ZERO, statistics);
+  }
+
+  private ScanModel getScanModel(Relation relation) {
+    return scanModels.computeIfAbsent(
+        relation,
+        _ -> {
+          Scan scan = (Scan) (relation instanceof Filter filter ? filter.input() : relation);
+          return new ScanModel(
+              scan,
+              relation instanceof Filter filter
+                  ? Scalars.listConjuncts(filter.condition())
+                  : List.of(),
+              requireNonNull(catalog.tables().get(scan.table())),
+              statistics);
+        });
+  }
+}

@@ -1,0 +1,366 @@
+package io.crosswind.planner.cardinality;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.ArrayComparison;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.NullTest;
+import io.crosswind.planner.algebra.Scalar.Or;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.transfer.KeyFilter;
+import io.crosswind.planner.transfer.KeySource;
+import io.crosswind.planner.transfer.ValueCounts;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The statistics of one scan with its filter, and the access paths that PostgreSQL has for it. */
+final class ScanModel {
+  /** The fraction of a table's scan time that reading a whole index takes. */
+  private static final double FULL_INDEX_SCAN_FRACTION = 0.3;
+
+  private final Scan scan;
+  private final VariableStatistics statistics;
+  private final int conjunctCount;
+  private final SourceTable largest;
+  private final int partitionCount;
+  private final double totalRowCount;
+  private final double totalPageCount;
+  private final double matchedRowCount;
+  private final Map<String, Double> sourceShares = new HashMap<>();
+  private final List<List<String>> indexes = new ArrayList<>();
+
+  /** The conditions of the filter that an index can apply, by column name. */
+  private final Map<String, IndexCondition> conditions = new HashMap<>();
+
+  /** For each OR whose operands all have such conditions, those of each operand. */
+  private final List<List<Map<String, IndexCondition>>> disjunctions = new ArrayList<>();
+
+  /**
+   * @param keyCount 0 for a range
+   * @param spanFraction the fraction of the index from the smallest to the largest key
+   */
+  private record IndexCondition(double selectivity, double keyCount, double spanFraction) {
+    IndexCondition(double selectivity, double keyCount) {
+      this(selectivity, keyCount, keyCount == 0 ? selectivity : 1);
+    }
+
+    IndexCondition intersect(IndexCondition other) {
+      return new IndexCondition(
+          selectivity * other.selectivity,
+          Math.max(keyCount, other.keyCount),
+          Math.min(spanFraction, other.spanFraction));
+    }
+  }
+
+  /** Defines the scan's variables in {@code statistics}. */
+  ScanModel(Scan scan, List<Scalar> conjuncts, LogicalTable table, VariableStatistics statistics) {
+    this.scan = scan;
+    this.statistics = statistics;
+    conjunctCount = conjuncts.size();
+    List<SourceTable> partitions =
+        scan.partitionIndexes().stream()
+            .map(index -> table.partitions().get(index).table())
+            .toList();
+    partitionCount = partitions.size();
+    largest = Collections.max(partitions, comparingDouble(SourceTable::rowCount));
+    totalRowCount = partitions.stream().mapToDouble(ScanModel::countRows).sum();
+    totalPageCount = Math.max(1, partitions.stream().mapToDouble(SourceTable::pageCount).sum());
+    largest.indexes().forEach(index -> indexes.add(index.columns()));
+    if (!largest.primaryKey().isEmpty()) {
+      indexes.add(largest.primaryKey());
+    }
+    defineVariables(table, Map.of());
+
+    Map<Optional<Variable>, List<Scalar>> conjunctsByColumn = groupByIndexableColumn(conjuncts);
+    Map<Variable, Double> selectivities = new HashMap<>();
+    for (SourceTable partition : partitions) {
+      SelectivityEstimator estimator = createEstimator(partition);
+      double share = countRows(partition) / totalRowCount;
+      double rowCount = countRows(partition);
+      for (var entry : conjunctsByColumn.entrySet()) {
+        double selectivity = estimator.estimateConjunction(entry.getValue());
+        entry.getKey().ifPresent(key -> selectivities.merge(key, selectivity * share, Double::sum));
+        rowCount *= selectivity;
+      }
+      sourceShares.merge(partition.source(), Math.max(rowCount, 0.5 * share), Double::sum);
+    }
+    matchedRowCount = sourceShares.values().stream().mapToDouble(Double::doubleValue).sum();
+    sourceShares.replaceAll((_, rowCount) -> rowCount / matchedRowCount);
+
+    Map<Variable, Double> keptFractions = new HashMap<>();
+    selectivities.forEach((variable, selectivity) -> {
+      double keyCount = countKeys(requireNonNull(conjunctsByColumn.get(Optional.of(variable))));
+      conditions.put(getName(variable), new IndexCondition(selectivity, keyCount));
+      double domainSize = statistics.countValues(variable, Map.of()).domainSize();
+      keptFractions.put(variable, keyCount > 0 ? Math.min(1, keyCount / domainSize) : selectivity);
+    });
+    conjuncts.stream().filter(Or.class::isInstance).forEach(this::addDisjunction);
+    defineVariables(table, keptFractions);
+  }
+
+  /** Returns the rows that pass the filter and {@code filters}, by the cheapest access path. */
+  Estimate estimateRows(List<KeyFilter> filters, PagePrices prices) {
+    Map<String, IndexCondition> allConditions = new HashMap<>(conditions);
+    Map<Variable, ValueCounts> restricted = new HashMap<>();
+    IdentityHashMap<KeySource, Double> selectivitiesBySource = new IdentityHashMap<>();
+    double keyCount = 0;
+    for (KeyRestriction restriction : KeyRestriction.listRestrictions(filters, statistics)) {
+      // The columns of one source are a composite key, whose parts are rarely independent.
+      selectivitiesBySource.merge(
+          restriction.source(),
+          restriction.selectivity(),
+          (first, second) -> Math.min(first, second) * Math.sqrt(Math.max(first, second)));
+      keyCount += restriction.keyCount();
+      findIndexableColumn(restriction.target())
+          .ifPresent(variable -> {
+            allConditions.merge(
+                getName(variable),
+                new IndexCondition(
+                    restriction.selectivity(), restriction.keyCount(), restriction.spanFraction()),
+                IndexCondition::intersect);
+            ValueCounts values = statistics.countValues(variable, Map.of());
+            restricted.put(
+                variable,
+                values.limitDistinctCount(values.distinctCount() * restriction.selectivity()));
+          });
+    }
+    double rowCount = matchedRowCount;
+    for (double selectivity : selectivitiesBySource.values()) {
+      rowCount *= selectivity;
+    }
+    Cost best = estimateFullScan(conjunctCount + filters.size(), prices);
+    best = chooseCheaper(best, findIndexScan(allConditions, prices));
+    for (List<Map<String, IndexCondition>> operands : disjunctions) {
+      Cost sum = Cost.ZERO;
+      for (Map<String, IndexCondition> operand : operands) {
+        sum = sum.add(findIndexScan(operand, prices).orElse(best));
+      }
+      best = chooseCheaper(best, Optional.of(sum));
+    }
+    return new Estimate(
+        scan.columns(),
+        rowCount,
+        restricted,
+        sourceShares,
+        best.addSeconds(WorkFormulas.estimateInputSeconds(keyCount * partitionCount, 1)),
+        statistics);
+  }
+
+  /** Returns the cost of reading {@code fraction} of the rows in the order of {@code column}. */
+  Optional<Cost> findOrderedScan(Variable column, double fraction, PagePrices prices) {
+    if (!scan.columns().contains(column)) {
+      return Optional.empty();
+    }
+    Map<String, IndexCondition> ordered = new HashMap<>(conditions);
+    ordered.merge(getName(column), new IndexCondition(fraction, 0), IndexCondition::intersect);
+    return findIndexScan(ordered, prices);
+  }
+
+  private static Cost chooseCheaper(Cost cost, Optional<Cost> other) {
+    return other.filter(each -> each.getSeconds() < cost.getSeconds()).orElse(cost);
+  }
+
+  private Cost estimateFullScan(int predicateCount, PagePrices prices) {
+    return createCost(
+        WorkFormulas.estimateScanSeconds(totalRowCount, totalPageCount, predicateCount),
+        PageReads.ofScan(largest, false),
+        totalPageCount / Math.max(1, (double) largest.pageCount()),
+        prices);
+  }
+
+  private Optional<Cost> findIndexScan(Map<String, IndexCondition> usable, PagePrices prices) {
+    return indexes.stream()
+        .filter(index -> index.stream().limit(2).anyMatch(usable::containsKey))
+        .map(index -> estimateIndexScan(index, usable, prices))
+        .min(comparingDouble(Cost::getSeconds));
+  }
+
+  private Cost estimateIndexScan(
+      List<String> index, Map<String, IndexCondition> usable, PagePrices prices) {
+    boolean hasLeadingCondition = usable.containsKey(index.getFirst());
+    double selectivity = 1;
+    double descentCount = 1;
+    double spanFraction = 1;
+    double correlation = 1;
+    for (String column : hasLeadingCondition ? index : index.subList(1, index.size())) {
+      IndexCondition condition = usable.get(column);
+      if (condition == null) {
+        break;
+      }
+      StoredColumn stored = new StoredColumn(largest, column);
+      selectivity *= condition.selectivity();
+      descentCount *= Math.max(1, Math.min(condition.keyCount(), stored.countDistinctValues()));
+      correlation *= stored.getCorrelation();
+      spanFraction *= condition.spanFraction();
+      if (condition.keyCount() == 0) {
+        break;
+      }
+    }
+    double sizeFactor = totalRowCount / countRows(largest);
+    PageReads reads =
+        PageReads.ofIndexLookup(
+            largest,
+            // Each partition has only its share of the keys, and finds the others missing early.
+            Math.max(1, descentCount / sizeFactor),
+            countRows(largest) * selectivity,
+            correlation,
+            spanFraction);
+    double cpuSeconds =
+        WorkFormulas.estimateIndexScanSeconds(
+                descentCount * partitionCount,
+                totalRowCount * selectivity,
+                (reads.sequentialPageCount() + reads.randomPageCount()) * sizeFactor)
+            + (hasLeadingCondition
+                ? 0
+                : FULL_INDEX_SCAN_FRACTION * WorkFormulas.estimateScanSeconds(totalRowCount, 0, 1));
+    return createCost(cpuSeconds, reads, sizeFactor, prices);
+  }
+
+  /** {@code reads} are those of the largest partition, and {@code factor} scales them to all. */
+  private Cost createCost(double cpuSeconds, PageReads reads, double factor, PagePrices prices) {
+    return new Cost(
+        cpuSeconds,
+        List.of(
+            new Cost.TableRead(
+                scan,
+                reads.access() != PageReads.Access.INDEX,
+                reads.sequentialPageCount() * factor,
+                reads.randomPageCount() * factor,
+                prices.predictReadSeconds(largest, reads) * factor)));
+  }
+
+  private void addDisjunction(Scalar disjunction) {
+    SelectivityEstimator estimator = createEstimator(largest);
+    List<Map<String, IndexCondition>> operands = new ArrayList<>();
+    for (Scalar operand : Scalars.listDisjuncts(disjunction)) {
+      Map<String, IndexCondition> own = new HashMap<>();
+      groupByIndexableColumn(Scalars.listConjuncts(operand))
+          .forEach((column, group) ->
+              column.ifPresent(variable ->
+                  own.put(
+                      getName(variable),
+                      new IndexCondition(estimator.estimateConjunction(group), countKeys(group)))));
+      if (own.isEmpty()) {
+        return;
+      }
+      operands.add(own);
+    }
+    disjunctions.add(operands);
+  }
+
+  private Map<Optional<Variable>, List<Scalar>> groupByIndexableColumn(List<Scalar> conjuncts) {
+    return conjuncts.stream()
+        .collect(
+            Collectors.groupingBy(
+                this::findSearchedColumn, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  private Optional<Variable> findSearchedColumn(Scalar conjunct) {
+    return switch (conjunct) {
+      case Comparison(var comparator, var left, var right)
+          when comparator != Comparator.NOT_EQUAL && comparator != Comparator.NOT_DISTINCT ->
+          findComparedColumn(left, right).or(() -> findComparedColumn(right, left));
+      case ArrayComparison(var comparator, var isAny, var left, var array)
+          when isAny && comparator == Comparator.EQUAL ->
+          findComparedColumn(left, array);
+      case NullTest test when test.isNull() -> findIndexableColumn(test.operand());
+      default -> Optional.empty();
+    };
+  }
+
+  private Optional<Variable> findComparedColumn(Scalar operand, Scalar value) {
+    return findIndexableColumn(operand)
+        .filter(_ -> Collections.disjoint(Scalars.listVariables(value), scan.columns()));
+  }
+
+  private Optional<Variable> findIndexableColumn(Scalar operand) {
+    return VariableStatistics.removeCasts(operand) instanceof Variable variable
+            && scan.columns().contains(variable)
+            && (operand.equals(variable)
+                || (Types.isString(variable.type()) && Types.isString(operand.type())))
+        ? Optional.of(variable)
+        : Optional.empty();
+  }
+
+  /** Returns how many values the conditions on one column name; 0 if they are a range. */
+  private static double countKeys(List<Scalar> conjuncts) {
+    double keyCount = 0;
+    for (Scalar conjunct : conjuncts) {
+      if (conjunct instanceof ArrayComparison comparison) {
+        List<Scalar> elements = ConstantFolder.listElements(comparison.array());
+        keyCount = elements == null ? SelectivityEstimator.DEFAULT_ARRAY_LENGTH : elements.size();
+      } else if (!(conjunct instanceof Comparison comparison
+          && SelectivityEstimator.isInequality(comparison.comparator()))) {
+        return 1;
+      }
+    }
+    return keyCount;
+  }
+
+  private void defineVariables(LogicalTable table, Map<Variable, Double> keptFractions) {
+    double readFraction = (double) partitionCount / table.partitions().size();
+    // A range of one column in storage order is also a range of each other such column.
+    double clusteredFraction =
+        conditions.entrySet().stream()
+            .filter(entry -> new StoredColumn(largest, entry.getKey()).isClustered())
+            .mapToDouble(entry -> entry.getValue().spanFraction())
+            .min()
+            .orElse(1);
+    for (Variable variable : scan.columns()) {
+      var column = new StoredColumn(largest, getName(variable));
+      ColumnDomains.Domain domain = ColumnDomains.getDomain(table, column.name(), variable.type());
+      ValueCounts all = domain.values();
+      ValueCounts read =
+          new ValueCounts(
+              all.distinctCount() * Math.min(1, readFraction * all.spread()),
+              all.domainSize(),
+              Math.min(all.spread(), partitionCount),
+              all.widthBytes());
+      double keptFraction = keptFractions.getOrDefault(variable, 1.0);
+      statistics.defineColumn(
+          variable,
+          new VariableStatistics.Origin(
+              column,
+              keptFraction,
+              column.isClustered() ? clusteredFraction : 1,
+              domain.hasDisjointRanges()),
+          read.restrictDomain(keptFraction));
+    }
+  }
+
+  private SelectivityEstimator createEstimator(SourceTable partition) {
+    return new SelectivityEstimator(
+        scan.columns(),
+        variable ->
+            scan.columns().contains(variable)
+                ? new StoredColumn(partition, getName(variable))
+                : null,
+        operand ->
+            Math.min(totalRowCount, statistics.countValues(operand, Map.of()).distinctCount()));
+  }
+
+  private String getName(Variable variable) {
+    return scan.columnNames().get(scan.columns().indexOf(variable));
+  }
+
+  private static double countRows(SourceTable table) {
+    return Math.max(1, table.rowCount());
+  }
+}

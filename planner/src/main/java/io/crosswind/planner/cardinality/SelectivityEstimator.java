@@ -1,0 +1,211 @@
+package io.crosswind.planner.cardinality;
+
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.And;
+import io.crosswind.planner.algebra.Scalar.ArrayComparison;
+import io.crosswind.planner.algebra.Scalar.Call;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Not;
+import io.crosswind.planner.algebra.Scalar.NullTest;
+import io.crosswind.planner.algebra.Scalar.Or;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.cardinality.ConstantFolder.Value;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates the fraction of rows that predicates keep, from most common values and histograms.
+ * Columns are assumed to be independent.
+ */
+final class SelectivityEstimator {
+  static final double DEFAULT_INEQUALITY = 1 / 3.0;
+
+  /** PostgreSQL's guess for a range whose bounds are unknown. */
+  static final double DEFAULT_RANGE = 0.005;
+
+  private static final double DEFAULT_MATCH = 0.05;
+  private static final double DEFAULT_PREDICATE = 0.5;
+  static final int DEFAULT_ARRAY_LENGTH = 10;
+  private static final int MAX_SAMPLED_ELEMENT_COUNT = 16;
+
+  private final Function<Variable, @Nullable StoredColumn> storedColumns;
+  private final ToDoubleFunction<Scalar> distinctCounts;
+  private final Collection<Variable> columns;
+
+  /** The tightest bounds on one operand, as the fractions of rows below each; NaN if unknown. */
+  private static final class Range {
+    double lowerFraction;
+    double upperFraction = 1;
+    boolean hasUnknownLower;
+    boolean hasUnknownUpper;
+  }
+
+  /** A variable that is not in {@code columns} is an unknown constant. */
+  SelectivityEstimator(
+      Collection<Variable> columns,
+      Function<Variable, @Nullable StoredColumn> storedColumns,
+      ToDoubleFunction<Scalar> distinctCounts) {
+    this.columns = columns;
+    this.storedColumns = storedColumns;
+    this.distinctCounts = distinctCounts;
+  }
+
+  double estimateConjunction(List<Scalar> conjuncts) {
+    Map<Scalar, Range> ranges = new LinkedHashMap<>();
+    double selectivity = 1;
+    for (Scalar conjunct : conjuncts) {
+      if (conjunct instanceof Comparison comparison && isInequality(comparison.comparator())) {
+        Comparison directed = putColumnFirst(comparison);
+        addBound(ranges.computeIfAbsent(directed.left(), _ -> new Range()), directed);
+      } else {
+        selectivity *= Math.clamp(estimatePredicate(conjunct), 0, 1);
+      }
+    }
+    for (Map.Entry<Scalar, Range> entry : ranges.entrySet()) {
+      Range range = entry.getValue();
+      double unknownFraction =
+          range.hasUnknownLower && range.hasUnknownUpper
+              ? DEFAULT_RANGE
+              : (range.hasUnknownLower || range.hasUnknownUpper ? DEFAULT_INEQUALITY : 1);
+      // Rows added since the last ANALYZE lie beyond the histogram, so no range counts as empty.
+      selectivity *=
+          Math.max(
+              (range.upperFraction - range.lowerFraction) * unknownFraction,
+              Math.min(1e-3, estimateEquality(entry.getKey(), null)));
+    }
+    return selectivity;
+  }
+
+  static boolean isInequality(Comparator comparator) {
+    return comparator != Comparator.EQUAL
+        && comparator != Comparator.NOT_EQUAL
+        && comparator != Comparator.NOT_DISTINCT;
+  }
+
+  static boolean isUpperBound(Comparator comparator) {
+    return comparator == Comparator.LESS || comparator == Comparator.LESS_OR_EQUAL;
+  }
+
+  @SuppressWarnings("ArgumentSelectionDefectChecker")
+  private Comparison putColumnFirst(Comparison comparison) {
+    return usesColumn(comparison.left())
+        ? comparison
+        : new Comparison(comparison.comparator().commute(), comparison.right(), comparison.left());
+  }
+
+  private boolean usesColumn(Scalar scalar) {
+    return !(scalar instanceof Constant)
+        && !Collections.disjoint(Scalars.listVariables(scalar), columns);
+  }
+
+  private void addBound(Range range, Comparison bound) {
+    boolean isUpper = isUpperBound(bound.comparator());
+    Scalar operand =
+        bound.left() instanceof Call call && call.routine().syntax() == Routine.Syntax.CAST
+            ? call.arguments().getFirst()
+            : bound.left();
+    ColumnDistribution column = findDistribution(operand);
+    Value value = ConstantFolder.foldConstant(bound.right());
+    boolean isInclusive = bound.comparator().getSymbol().endsWith("=");
+    if (column == null || value == null || value.scale() != column.getScale()) {
+      range.hasUnknownUpper |= isUpper;
+      range.hasUnknownLower |= !isUpper;
+    } else if (isUpper) {
+      range.upperFraction = Math.min(range.upperFraction, column.estimateBelow(value, isInclusive));
+    } else {
+      range.lowerFraction =
+          Math.max(range.lowerFraction, column.estimateBelow(value, !isInclusive));
+      range.upperFraction = Math.min(range.upperFraction, 1 - column.getNullFraction());
+    }
+  }
+
+  private double estimatePredicate(Scalar predicate) {
+    return switch (predicate) {
+      case And and -> estimateConjunction(and.operands());
+      case Or or -> {
+        double rejectedFraction = 1;
+        for (Scalar operand : or.operands()) {
+          rejectedFraction *= 1 - estimateConjunction(List.of(operand));
+        }
+        yield 1 - rejectedFraction;
+      }
+      case Not not -> Math.max(DEFAULT_RANGE, 1 - estimateConjunction(List.of(not.operand())));
+      case NullTest test -> {
+        ColumnDistribution column = findDistribution(test.operand());
+        double nullFraction = column == null ? DEFAULT_MATCH : column.getNullFraction();
+        yield test.isNull() ? nullFraction : 1 - nullFraction;
+      }
+      case Comparison comparison -> {
+        Comparison directed = putColumnFirst(comparison);
+        double equal =
+            estimateEquality(directed.left(), ConstantFolder.foldConstant(directed.right()));
+        yield comparison.comparator() == Comparator.NOT_EQUAL ? 1 - equal : equal;
+      }
+      case ArrayComparison comparison -> estimateArrayComparison(comparison);
+      case Call call when call.arguments().size() == 2 -> estimateMatch(call);
+      case Variable _ when findDistribution(predicate) != null ->
+          estimateEquality(predicate, Value.ofText(ValueScale.TEXT, "t"));
+      case Constant constant -> constant.equals(Constant.TRUE) ? 1 : 0;
+      default -> DEFAULT_PREDICATE;
+    };
+  }
+
+  private double estimateMatch(Call call) {
+    String symbol = call.routine().name();
+    double selectivity = DEFAULT_MATCH;
+    Value value = ConstantFolder.foldConstant(call.arguments().getLast());
+    if (symbol.contains("~~") && value != null) {
+      var pattern = new LikePattern(value.text(), symbol.endsWith("*"));
+      ColumnDistribution column = findDistribution(call.arguments().getFirst());
+      selectivity =
+          column == null
+              ? pattern.guessSelectivity()
+              : column.estimateMatching(pattern, pattern.guessSelectivity());
+    }
+    return symbol.startsWith("!") || symbol.equals("<>") ? 1 - selectivity : selectivity;
+  }
+
+  private double estimateEquality(Scalar operand, @Nullable Value value) {
+    ColumnDistribution column = findDistribution(operand);
+    return column == null
+        ? 1 / Math.max(1, distinctCounts.applyAsDouble(operand))
+        : column.estimateEqual(value);
+  }
+
+  /** Equalities with different constants are disjoint, so their fractions add up. */
+  private double estimateArrayComparison(ArrayComparison comparison) {
+    if (isInequality(comparison.comparator())) {
+      return DEFAULT_INEQUALITY;
+    }
+    List<Scalar> elements = ConstantFolder.listElements(comparison.array());
+    double sum = 0;
+    if (elements == null) {
+      sum = DEFAULT_ARRAY_LENGTH * estimateEquality(comparison.left(), null);
+    } else {
+      int sampleSize = Math.min(elements.size(), MAX_SAMPLED_ELEMENT_COUNT);
+      for (int index = 0; index < sampleSize; index++) {
+        Value value = ConstantFolder.foldConstant(elements.get(index));
+        sum += estimateEquality(comparison.left(), value) * elements.size() / sampleSize;
+      }
+    }
+    return comparison.comparator() == Comparator.EQUAL ? sum : Math.max(DEFAULT_RANGE, 1 - sum);
+  }
+
+  private @Nullable ColumnDistribution findDistribution(Scalar scalar) {
+    StoredColumn column =
+        VariableStatistics.removeCasts(scalar) instanceof Variable variable
+            ? storedColumns.apply(variable)
+            : null;
+    return column == null ? null : column.findDistribution();
+  }
+}

@@ -1,0 +1,465 @@
+package io.crosswind.planner.dataflow;
+
+import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.cardinality.OperatorEstimator;
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.transfer.KeyFilterPushdown;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Creates the datasets of one plan, and fuses operators into fragments where it can. */
+public final class Dataflow {
+  /** Up to this many rows, an operator costs less than the stage that a change of engine adds. */
+  private static final double MAX_FUSED_ROW_COUNT = 2_000;
+
+  private static final int MAX_LOCAL_STAGE_COUNT = 4;
+
+  private final Capabilities capabilities;
+  private final CostModel costModel;
+  private final Observations observations;
+
+  private final Timeline timeline;
+  private int datasetCount;
+  private int feedCount;
+
+  /** How a node operator reads one of its inputs. */
+  public record Read(Dataset dataset, Routing routing, List<Variable> hashKeys) {
+    public Read(Dataset dataset, Routing routing) {
+      this(dataset, routing, List.of());
+    }
+  }
+
+  /** An input within the consumer's fragment. */
+  private record Operand(Relation relation, List<Feed> feeds, Estimate estimate, long shape) {}
+
+  public Dataflow(
+      Catalog catalog, Capabilities capabilities, CostModel costModel, Observations observations) {
+    this.capabilities = capabilities;
+    this.costModel = costModel;
+    this.observations = observations;
+    timeline = new Timeline(costModel, new StageWork(catalog, costModel), observations);
+  }
+
+  public Timeline getTimeline() {
+    return timeline;
+  }
+
+  public int getNextSequenceNumber() {
+    return datasetCount;
+  }
+
+  public List<Placement> placeAtCoordinator() {
+    return List.of(Placement.ofNode(costModel.getCoordinatorNode(), 1));
+  }
+
+  public Feed createFeed(Dataset producer, Routing routing) {
+    return createFeed(producer, producer.columns(), routing);
+  }
+
+  /** Returns a feed of the distinct {@code keys} of all rows. */
+  public Feed createKeyFeed(Dataset producer, List<Variable> keys) {
+    return new Feed(feedCount++, producer, keys, Routing.ALL, List.of(), true);
+  }
+
+  public Feed createFeed(Dataset producer, List<Variable> columns, Routing routing) {
+    return new Feed(feedCount++, producer, columns, routing, List.of(), false);
+  }
+
+  /** A private PostgreSQL uses one core for a stage, so each node gets several such stages. */
+  public List<Placement> placeOnAllNodes(Relation operator) {
+    List<String> nodes = new ArrayList<>();
+    for (String node : costModel.listNodes()) {
+      double coreCount = costModel.getLoad(new Site.Node(node, 0)).coreCount();
+      int stageCount =
+          capabilities.canEvaluateInJava(operator)
+              ? 1
+              : (int) Math.clamp(coreCount / 2, 1, MAX_LOCAL_STAGE_COUNT);
+      nodes.addAll(Collections.nCopies(stageCount, node));
+    }
+    return nodes.stream().map(node -> Placement.ofNode(node, 1.0 / nodes.size())).toList();
+  }
+
+  /** Returns a reader of {@code dataset} beside its stages, into which operators may be fused. */
+  public Dataset openCopy(Dataset dataset, Routing routing) {
+    Feed feed = createFeed(dataset, routing);
+    List<Placement> placements =
+        routing == Routing.SAME_NODE
+            ? dataset.listNodePlacements()
+            : dataset.listPlacements().stream()
+                .map(each ->
+                    Placement.ofNode(
+                        each.destination(), each.share() / dataset.getFragments().size()))
+                .toList();
+    Estimate estimate =
+        dataset
+            .getEstimate()
+            .addSeconds(
+                WorkFormulas.estimateInputSeconds(dataset.rowCount(), dataset.columns().size()));
+    return createDataset(
+        createFragment(
+            new Task.Evaluation(Engine.JAVA, feed.toRelation(), List.of()),
+            List.of(feed),
+            placements,
+            estimate,
+            0,
+            Fingerprints.mix(dataset.getLogicalKey(), 1)),
+        new Dataset.Properties(
+            dataset.getProperties().isOrdered(),
+            dataset.getProperties().partitionKeys(),
+            listOrigins(List.of(dataset))));
+  }
+
+  /**
+   * Returns the same rows without the datasets that they derive from, whose variables may recur.
+   */
+  public Dataset forgetOrigins(Dataset dataset) {
+    Dataset.Properties properties = dataset.getProperties();
+    if (properties.origins().isEmpty()) {
+      return dataset;
+    }
+    Dataset open = dataset.isShared() ? openCopy(dataset, Routing.SAME_NODE) : dataset;
+    return createDataset(
+        open.getFragments(),
+        open.getEstimate(),
+        new Dataset.Properties(properties.isOrdered(), properties.partitionKeys(), List.of()));
+  }
+
+  /** Replaces the estimate of a dataset that has one fragment and no consumer yet. */
+  public Dataset reviseEstimate(Dataset dataset, UnaryOperator<Estimate> revision) {
+    Fragment old = dataset.getFragments().getFirst();
+    return createDataset(
+        createFragment(
+            old.task(),
+            old.feeds(),
+            old.placements(),
+            revision.apply(old.estimate().withRowCount(old.priorRowCount())),
+            old.shape(),
+            old.logicalKey()),
+        dataset.getProperties());
+  }
+
+  /**
+   * Applies a filter or projection. Few rows go to one private PostgreSQL instead of to several.
+   */
+  public Dataset applyRowwise(Dataset input, Relation operator) {
+    return input.countParts() > 1
+            && input.rowCount() <= MAX_FUSED_ROW_COUNT
+            && !canApplyAtSources(input, operator)
+            && !capabilities.canEvaluateInJava(operator)
+        ? evaluate(operator, List.of(new Read(input, Routing.ALL)), placeAtCoordinator(), false)
+        : applyInPlace(input, operator, true);
+  }
+
+  /** Creates a fragment, with its rows corrected by earlier queries and by this one's stages. */
+  public Fragment createFragment(
+      Task task,
+      List<Feed> feeds,
+      List<Placement> placements,
+      Estimate estimate,
+      long shape,
+      long logicalKey) {
+    double rowCount = estimate.rowCount();
+    OptionalDouble observed = observations.estimateRowCount(logicalKey, placements.size());
+    if (observed.isPresent()) {
+      rowCount = observed.getAsDouble();
+    } else if (placements.getFirst().site() instanceof Site.Server) {
+      double meanCount = rowCount / placements.size();
+      rowCount *= costModel.correctWork(shape, new Work(meanCount, 1, 1)).rowCount() / meanCount;
+    }
+    return new Fragment(
+        task,
+        feeds,
+        placements,
+        estimate.withRowCount(rowCount),
+        estimate.rowCount(),
+        shape,
+        logicalKey);
+  }
+
+  public Dataset createDataset(Fragment fragment, Dataset.Properties properties) {
+    return createDataset(List.of(fragment), fragment.estimate(), properties);
+  }
+
+  /** {@code estimate} is scaled to the rows of {@code fragments}. */
+  public Dataset createDataset(
+      List<Fragment> fragments, Estimate estimate, Dataset.Properties properties) {
+    double rowCount = fragments.stream().mapToDouble(each -> each.estimate().rowCount()).sum();
+    return new Dataset(
+        datasetCount++, fragments, estimate.withRowCount(rowCount).withCost(Cost.ZERO), properties);
+  }
+
+  /** Evaluates a relation over {@code feeds} at the coordinator. */
+  public Dataset evaluateAtCoordinator(
+      Relation relation, List<Feed> feeds, Estimate estimate, long logicalKey) {
+    boolean isJava = relation instanceof Values && capabilities.canEvaluateInJava(relation);
+    double seconds = estimate.cost().cpuSeconds();
+    for (Feed feed : feeds) {
+      seconds += WorkFormulas.estimateInputSeconds(feed.countRows(), feed.columns().size());
+      logicalKey = Fingerprints.mix(logicalKey, feed.producer().getLogicalKey());
+    }
+    return createDataset(
+        createFragment(
+            new Task.Evaluation(isJava ? Engine.JAVA : Engine.POSTGRES, relation, List.of()),
+            feeds,
+            placeAtCoordinator(),
+            estimate.withCost(Cost.ZERO.addSeconds(seconds)),
+            Fingerprints.hashRelation(relation),
+            logicalKey),
+        new Dataset.Properties(
+            Orderings.isOrdered(relation),
+            List.of(),
+            listOrigins(Lists.transform(feeds, Feed::producer))));
+  }
+
+  /** Returns whether {@link #applyInPlace} would run {@code operator} at the sources. */
+  public boolean canApplyAtSources(Dataset input, Relation operator) {
+    return input.isOpenAtSources()
+        && input.getFragments().stream()
+            .allMatch(each -> capabilities.canEvaluateAtSources(operator, each.listSources()));
+  }
+
+  /**
+   * Applies a unary operator apart to the rows of each stage, or else of each node.
+   *
+   * @param isDivisible whether the consumer accepts the operator's results for any split of its
+   *     rows
+   */
+  public Dataset applyInPlace(Dataset input, Relation operator, boolean isDivisible) {
+    if (!canApplyAtSources(input, operator)) {
+      return applyAtNodes(input, operator);
+    }
+    List<Fragment> fragments =
+        input.getFragments().stream()
+            .map(fragment -> extendStatement(fragment, operator, List.of(), isDivisible))
+            .toList();
+    return createDataset(
+        fragments,
+        fragments.size() == 1
+            ? fragments.getFirst().estimate()
+            : OperatorEstimator.estimatePartial(operator, input.getEstimate(), input.countParts()),
+        new Dataset.Properties(
+            Orderings.isOrdered(operator, input.getProperties().isOrdered()),
+            listPartitionKeys(operator, new Read(input, Routing.SAME_INDEX)),
+            input.getProperties().origins()));
+  }
+
+  /** Applies a unary operator apart to the rows of each node. */
+  public Dataset applyAtNodes(Dataset input, Relation operator) {
+    Fragment first = input.getFragments().getFirst();
+    boolean isOpenAtNodes =
+        !input.isShared() && input.getFragments().size() == 1 && first.engine() != Engine.SOURCE;
+    // A private PostgreSQL uses one core, so each producer of many rows gets a stage of its own.
+    if (isOpenAtNodes
+        || (input.getFragments().size() == 1
+            && input.rowCount() > MAX_FUSED_ROW_COUNT * input.countParts()
+            && !capabilities.canEvaluateInJava(operator))) {
+      List<Placement> placements =
+          first.placements().stream()
+              .map(each -> Placement.ofNode(each.destination(), each.share()))
+              .toList();
+      return evaluate(operator, List.of(new Read(input, Routing.SAME_INDEX)), placements, true);
+    }
+    return evaluate(
+        operator, List.of(new Read(input, Routing.SAME_NODE)), input.listNodePlacements(), true);
+  }
+
+  /**
+   * Adds an operator to a source's statement. A join's right input is the only one of {@code
+   * feeds}.
+   */
+  public Fragment extendStatement(
+      Fragment fragment, Relation operator, List<Feed> feeds, boolean isDivisible) {
+    Task.Evaluation task = (Task.Evaluation) fragment.task();
+    List<Relation> inputs = new ArrayList<>(List.of(task.relation()));
+    long logicalKey = Fingerprints.mix(fragment.logicalKey(), hashOperator(operator));
+    int partCount = fragment.placements().size();
+    Estimate estimate;
+    if (feeds.isEmpty()) {
+      estimate = OperatorEstimator.estimatePartial(operator, fragment.estimate(), partCount);
+    } else {
+      Feed feed = feeds.getFirst();
+      inputs.add(feed.toRelation());
+      logicalKey = Fingerprints.mix(logicalKey, feed.producer().getLogicalKey());
+      double rowCount = feed.countRows() * partCount;
+      estimate =
+          OperatorEstimator.estimateOperator(
+                  operator, List.of(fragment.estimate(), feed.producer().getEstimate()))
+              .addSeconds(
+                  WorkFormulas.estimateInputSeconds(rowCount, feed.columns().size())
+                      + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0));
+    }
+    return createFragment(
+        new Task.Evaluation(
+            Engine.SOURCE,
+            Relations.withInputs(operator, inputs),
+            isDivisible ? task.divisibleScans() : List.of()),
+        Stream.concat(fragment.feeds().stream(), feeds.stream()).toList(),
+        fragment.placements(),
+        estimate,
+        Fingerprints.mix(fragment.shape(), hashOperator(operator)),
+        logicalKey);
+  }
+
+  /**
+   * Evaluates {@code operator} at nodes, with its inputs replaced by {@code reads}.
+   *
+   * @param isPartial whether rows with equal keys of the operator may be in different stages
+   */
+  public Dataset evaluate(
+      Relation operator, List<Read> reads, List<Placement> placements, boolean isPartial) {
+    Engine engine = chooseEngine(operator, reads, placements);
+    List<Operand> operands =
+        reads.stream().map(read -> createOperand(read, placements, engine)).toList();
+    List<Estimate> estimates = Lists.transform(operands, Operand::estimate);
+    long shape = Fingerprints.mix(engine.name().hashCode(), hashOperator(operator));
+    long logicalKey = hashOperator(operator);
+    for (int index = 0; index < reads.size(); index++) {
+      shape = Fingerprints.mix(shape, operands.get(index).shape());
+      logicalKey = Fingerprints.mix(logicalKey, reads.get(index).dataset().getLogicalKey());
+    }
+    List<Feed> feeds = operands.stream().flatMap(each -> each.feeds().stream()).toList();
+    Fragment fragment =
+        createFragment(
+            new Task.Evaluation(
+                engine,
+                Relations.withInputs(operator, operands.stream().map(Operand::relation).toList()),
+                List.of()),
+            feeds,
+            placements,
+            isPartial && reads.size() == 1
+                ? OperatorEstimator.estimatePartial(
+                    operator, estimates.getFirst(), placements.size())
+                : OperatorEstimator.estimateOperator(operator, estimates),
+            shape,
+            logicalKey);
+    List<Dataset> origins = new ArrayList<>(Lists.transform(feeds, Feed::producer));
+    origins.retainAll(Lists.transform(reads, Read::dataset));
+    reads.forEach(read -> origins.addAll(read.dataset().getProperties().origins()));
+    Read first = reads.getFirst();
+    return createDataset(
+        fragment,
+        new Dataset.Properties(
+            Orderings.isOrdered(operator, first.dataset().getProperties().isOrdered()),
+            listPartitionKeys(operator, first),
+            origins.stream().distinct().toList()));
+  }
+
+  /** Returns the UNION ALL of datasets that have the columns of {@code union}. */
+  public Dataset unite(SetOperation union, List<Dataset> inputs) {
+    List<Fragment> fragments = new ArrayList<>();
+    for (Dataset input : inputs) {
+      fragments.addAll(
+          (input.isShared() ? openCopy(input, Routing.SAME_NODE) : input).getFragments());
+    }
+    return createDataset(
+        fragments,
+        OperatorEstimator.estimateOperator(union, Lists.transform(inputs, Dataset::getEstimate)),
+        Dataset.Properties.NONE);
+  }
+
+  /** Returns a placeholder for the rows of {@code dataset} as an operator's input. */
+  public static Relation createPlaceholder(Dataset dataset) {
+    return new Relation.Input(-1, dataset.columns());
+  }
+
+  private Engine chooseEngine(Relation operator, List<Read> reads, List<Placement> placements) {
+    if (!capabilities.canEvaluateInJava(operator)
+        || (reads.getFirst().dataset().getProperties().isOrdered()
+            && Orderings.observesInputOrder(operator))) {
+      return Engine.POSTGRES;
+    }
+    boolean followsPostgres =
+        reads.stream()
+            .anyMatch(read ->
+                isFusable(read, placements)
+                    && read.dataset().getFragments().getFirst().engine() == Engine.POSTGRES);
+    // A LIMIT stops its input early, which may be endless.
+    return followsPostgres
+            && (operator instanceof Limit
+                || reads.stream()
+                    .allMatch(read -> read.dataset().rowCount() <= MAX_FUSED_ROW_COUNT))
+            && reads.size() == 1
+        ? Engine.POSTGRES
+        : Engine.JAVA;
+  }
+
+  private static boolean isFusable(Read read, List<Placement> placements) {
+    Dataset dataset = read.dataset();
+    Fragment fragment = dataset.getFragments().getFirst();
+    return !dataset.isShared()
+        && dataset.getFragments().size() == 1
+        && fragment.task() instanceof Task.Evaluation
+        && read.routing() != Routing.HASH
+        && (read.routing() != Routing.ALL || placements.size() == 1)
+        && Lists.transform(fragment.placements(), Placement::site)
+            .equals(Lists.transform(placements, Placement::site));
+  }
+
+  private Operand createOperand(Read read, List<Placement> placements, Engine engine) {
+    Dataset dataset = read.dataset();
+    Fragment fragment = dataset.getFragments().getFirst();
+    if (isFusable(read, placements)
+        && fragment.task() instanceof Task.Evaluation task
+        && (task.engine() == engine
+            || (task.engine() == Engine.JAVA && Relations.listInputs(task.relation()).isEmpty()))) {
+      return new Operand(task.relation(), fragment.feeds(), fragment.estimate(), fragment.shape());
+    }
+    var feed =
+        new Feed(feedCount++, dataset, dataset.columns(), read.routing(), read.hashKeys(), false);
+    double rowCount = dataset.rowCount();
+    double repeatedRowCount =
+        read.routing() == Routing.ALL ? rowCount * (placements.size() - 1) : 0;
+    double seconds =
+        WorkFormulas.estimateInputSeconds(rowCount + repeatedRowCount, dataset.columns().size())
+            + WorkFormulas.estimateJoinSeconds(repeatedRowCount, repeatedRowCount, 0);
+    return new Operand(
+        feed.toRelation(), List.of(feed), dataset.getEstimate().addSeconds(seconds), 0);
+  }
+
+  private static List<List<Variable>> listPartitionKeys(Relation operator, Read first) {
+    if (operator instanceof SetOperation
+        || (operator instanceof Join join && join.kind() == JoinKind.FULL)) {
+      return List.of();
+    }
+    List<List<Variable>> keys =
+        switch (first.routing()) {
+          case ALL -> List.of();
+          case HASH -> List.of(first.hashKeys());
+          case SAME_NODE, SAME_INDEX -> first.dataset().getProperties().partitionKeys();
+        };
+    return operator instanceof Aggregate aggregate
+        ? keys.stream().filter(KeyFilterPushdown.listGroupKeys(aggregate)::containsAll).toList()
+        : keys;
+  }
+
+  private static List<Dataset> listOrigins(List<Dataset> producers) {
+    return producers.stream()
+        .flatMap(each -> Stream.concat(Stream.of(each), each.getProperties().origins().stream()))
+        .distinct()
+        .toList();
+  }
+
+  private static long hashOperator(Relation operator) {
+    return Fingerprints.hashOperator(operator, Map.of());
+  }
+}

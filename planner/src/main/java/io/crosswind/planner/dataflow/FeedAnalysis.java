@@ -1,0 +1,123 @@
+package io.crosswind.planner.dataflow;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Recursion;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.SetOperator;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.ArrayComparison;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.InputArray;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.cardinality.VariableStatistics;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds how a fragment's relation uses its feeds. */
+final class FeedAnalysis {
+  private FeedAnalysis() {}
+
+  /** Returns the feeds without whose rows {@code relation} has none. */
+  static Set<Integer> listRequiredFeeds(Relation relation) {
+    Set<Integer> required = new HashSet<>();
+    switch (relation) {
+      case Relation.Input input -> required.add(input.index());
+      case Filter filter -> {
+        required.addAll(listRequiredFeeds(filter.input()));
+        for (Scalar conjunct : Scalars.listConjuncts(filter.condition())) {
+          if (conjunct instanceof ArrayComparison(var _, var isAny, var _, InputArray array)
+              && isAny) {
+            required.add(array.inputIndex());
+          }
+        }
+      }
+      case Join join when join.kind() != JoinKind.FULL -> {
+        required.addAll(listRequiredFeeds(join.left()));
+        if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) {
+          required.addAll(listRequiredFeeds(join.right()));
+        }
+      }
+      case Aggregate aggregate
+          when !aggregate.keys().isEmpty()
+              && !aggregate.groupingSets().contains(List.<Variable>of()) ->
+          required.addAll(listRequiredFeeds(aggregate.input()));
+      case SetOperation operation when operation.operator() != SetOperator.UNION_ALL ->
+          required.addAll(listRequiredFeeds(operation.inputs().getFirst()));
+      case Project _, Window _, DistinctOn _, Sort _, Limit _ ->
+          required.addAll(listRequiredFeeds(Relations.listInputs(relation).getFirst()));
+      default -> {}
+    }
+    return required;
+  }
+
+  /** Returns the variables that an operator of {@code relation} reads, by name or by position. */
+  static Set<Variable> listUsedVariables(Relation relation) {
+    Set<Variable> used = new HashSet<>();
+    Relations.visit(
+        relation,
+        operator -> {
+          used.addAll(Relations.listUsedVariables(operator));
+          if (operator instanceof SetOperation
+              || operator instanceof Recursion
+              || operator instanceof With) {
+            Relations.listInputs(operator).forEach(input -> used.addAll(input.columns()));
+          }
+          Relations.listScalars(operator).stream()
+              .flatMap(scalar -> Scalars.listSubqueries(scalar).stream())
+              .forEach(subquery -> used.addAll(subquery.relation().columns()));
+        });
+    return used;
+  }
+
+  /** Returns the sets of {@code columns} that correlated subtrees search by equality. */
+  static List<List<Integer>> listLookupColumns(Relation relation, List<Variable> columns) {
+    Set<List<Integer>> lookups = new LinkedHashSet<>();
+    Relations.visit(
+        relation,
+        operator -> {
+          if (operator instanceof Filter filter) {
+            List<Integer> indexes = new ArrayList<>();
+            for (Scalar conjunct : Scalars.listConjuncts(filter.condition())) {
+              if (conjunct instanceof Comparison(var comparator, var left, var right)
+                  && comparator == Comparator.EQUAL) {
+                addLookupColumn(filter, left, right, columns, indexes);
+                addLookupColumn(filter, right, left, columns, indexes);
+              }
+            }
+            if (!indexes.isEmpty()) {
+              lookups.add(indexes);
+            }
+          }
+        });
+    return List.copyOf(lookups);
+  }
+
+  private static void addLookupColumn(
+      Filter filter, Scalar operand, Scalar value, List<Variable> columns, List<Integer> indexes) {
+    Set<Variable> variables = Scalars.listVariables(value);
+    if (VariableStatistics.removeCasts(operand) instanceof Variable column
+        && columns.contains(column)
+        && filter.columns().contains(column)
+        && !variables.isEmpty()
+        && Collections.disjoint(variables, filter.columns())) {
+      indexes.add(columns.indexOf(column));
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.crosswind.planner.dataflow;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Call;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Hashes that ignore constants and the IDs of variables. */
+public final class Fingerprints {
+  private Fingerprints() {}
+
+  public static long mix(long first, long second) {
+    long hash = (Long.rotateLeft(first, 23) ^ second) * 0x9E3779B97F4A7C15L + first;
+    return hash ^ (hash >>> 29);
+  }
+
+  /** Returns the shape of a subtree. */
+  public static long hashRelation(Relation relation) {
+    Map<Variable, String> names = new HashMap<>();
+    Relations.visit(
+        relation,
+        operator -> {
+          if (operator instanceof Scan scan) {
+            for (int index = 0; index < scan.columns().size(); index++) {
+              names.put(scan.columns().get(index), scan.columnNames().get(index));
+            }
+          }
+        });
+    long[] hash = {0};
+    Relations.visit(relation, operator -> hash[0] = mix(hash[0], hashOperator(operator, names)));
+    return hash[0];
+  }
+
+  /** Returns the shape of one operator. {@code names} identifies the variables that it has. */
+  static long hashOperator(Relation operator, Map<Variable, String> names) {
+    long[] hash = {operator.getClass().getName().hashCode()};
+    if (operator instanceof Scan scan) {
+      hash[0] = mix(scan.table().hashCode(), scan.columnNames().hashCode());
+    } else if (operator instanceof Join join) {
+      hash[0] += join.kind().name().hashCode();
+    } else if (operator instanceof Values) {
+      return hash[0];
+    }
+    List<Scalar> scalars = new ArrayList<>(Relations.listKeyVariables(operator));
+    scalars.addAll(Relations.listScalars(operator));
+    scalars.forEach(
+        scalar -> Scalars.visit(scalar, node -> hash[0] = mix(hash[0], hashNode(node, names))));
+    return hash[0];
+  }
+
+  private static int hashNode(Scalar node, Map<Variable, String> names) {
+    return switch (node) {
+      case Variable variable -> names.getOrDefault(variable, variable.type().name()).hashCode();
+      case Call call -> call.routine().name().hashCode();
+      case Comparison comparison -> comparison.comparator().name().hashCode();
+      default -> node.getClass().getName().hashCode();
+    };
+  }
+}

@@ -1,0 +1,30 @@
+package io.crosswind.planner.dataflow;
+
+import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.plan.Site;
+import java.util.List;
+
+/**
+ * One task at several sites. Its rows are the UNION ALL of theirs.
+ *
+ * @param estimate its rows, and its own work as PostgreSQL would do it
+ * @param priorRowCount the rows before the corrections that were learned for {@code shape}
+ * @param shape see {@link WorkEstimate#shape}
+ * @param logicalKey see {@link WorkEstimate#logicalKey}
+ */
+public record Fragment(
+    Task task,
+    List<Feed> feeds,
+    List<Placement> placements,
+    Estimate estimate,
+    double priorRowCount,
+    long shape,
+    long logicalKey) {
+  public Engine engine() {
+    return task instanceof Task.Evaluation evaluation ? evaluation.engine() : Engine.JAVA;
+  }
+
+  public List<String> listSources() {
+    return placements.stream().map(each -> ((Site.Server) each.site()).source()).toList();
+  }
+}

@@ -1,0 +1,438 @@
+package io.crosswind.planner.dataflow;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar.InputArray;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.dialect.Dialect;
+import io.crosswind.planner.dialect.PostgresDialect;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.Partitioning;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Translates datasets to stages, each with only the columns that its consumers read. */
+public final class PlanEmitter {
+  private final Catalog catalog;
+  private final StageWork stageWork;
+  private final Dialect dialect;
+  private final CostModel costModel;
+  private final VariableAllocator allocator;
+  private final ChunkingPolicy chunkingPolicy;
+
+  /** The columns that consumers read, for each dataset that the result depends on. */
+  private final TreeMap<Dataset, Set<Variable>> neededColumns =
+      new TreeMap<>(comparingInt(Dataset::getSequenceNumber));
+
+  private final IdentityHashMap<Fragment, BoundFragment> boundFragments = new IdentityHashMap<>();
+  private final Map<Dataset, List<Stage>> stagesByDataset = new HashMap<>();
+  private final Map<Dataset, PartitionSelection> selections = new HashMap<>();
+  private final Map<Long, Stage> stages = new LinkedHashMap<>();
+
+  /** Whether large scans are divided into page ranges; {@code ALWAYS} divides any scan. */
+  public enum ChunkingPolicy {
+    IF_LARGE,
+    NEVER,
+    ALWAYS
+  }
+
+  /** A fragment whose feeds are numbered from 0 and have only the columns that it uses. */
+  private record BoundFragment(@Nullable Relation relation, List<Feed> feeds) {}
+
+  public PlanEmitter(
+      Catalog catalog,
+      Dialect dialect,
+      CostModel costModel,
+      VariableAllocator allocator,
+      ChunkingPolicy chunkingPolicy) {
+    this.catalog = catalog;
+    stageWork = new StageWork(catalog, costModel);
+    this.dialect = dialect;
+    this.costModel = costModel;
+    this.allocator = allocator;
+    this.chunkingPolicy = chunkingPolicy;
+  }
+
+  public Plan emitPlan(Dataset result, List<Variable> columns) {
+    neededColumns.put(result, new HashSet<>(columns));
+    for (Dataset dataset = result; dataset != null; dataset = neededColumns.lowerKey(dataset)) {
+      bindFragments(dataset);
+    }
+    for (Dataset dataset : neededColumns.keySet()) {
+      List<Stage> own = new ArrayList<>();
+      dataset.getFragments().forEach(fragment -> emitFragment(fragment, getLayout(dataset), own));
+      stagesByDataset.put(dataset, own);
+      PartitionSelection.find(dataset, catalog).ifPresent(each -> selections.put(dataset, each));
+    }
+    var feed = new Feed(0, result, columns, Routing.ALL, List.of(), false);
+    Input input =
+        createInput(
+            feed,
+            List.of(Placement.ofNode(costModel.getCoordinatorNode(), 1)),
+            0,
+            false,
+            List.of());
+    return new Plan(List.copyOf(stages.values()), input);
+  }
+
+  private List<Variable> getLayout(Dataset dataset) {
+    return dataset.columns().stream()
+        .filter(requireNonNull(neededColumns.get(dataset))::contains)
+        .toList();
+  }
+
+  private void bindFragments(Dataset dataset) {
+    for (Fragment fragment : dataset.getFragments()) {
+      if (fragment.task() instanceof Task.Selection selection) {
+        requireNonNull(neededColumns.get(dataset)).addAll(selection.keys());
+      }
+    }
+    List<Variable> layout = getLayout(dataset);
+    for (Fragment fragment : dataset.getFragments()) {
+      BoundFragment bound = bindFragment(fragment, layout);
+      boundFragments.put(fragment, bound);
+      for (Feed feed : bound.feeds()) {
+        Set<Variable> needed = neededColumns.computeIfAbsent(feed.producer(), _ -> new HashSet<>());
+        needed.addAll(feed.columns());
+        needed.addAll(feed.hashKeys());
+      }
+    }
+  }
+
+  private static BoundFragment bindFragment(Fragment fragment, List<Variable> layout) {
+    List<Feed> feeds = new ArrayList<>(fragment.feeds());
+    if (!(fragment.task() instanceof Task.Evaluation task)) {
+      if (fragment.task() instanceof Task.Selection) {
+        feeds.set(0, withColumns(feeds.getFirst(), layout));
+      }
+      return new BoundFragment(null, feeds);
+    }
+    Relation projected = Relations.project(task.relation(), layout);
+    if (feeds.isEmpty()) {
+      return new BoundFragment(projected, feeds);
+    }
+    Set<Variable> used = FeedAnalysis.listUsedVariables(projected);
+    used.addAll(layout);
+    feeds.replaceAll(feed ->
+        feed.isKeySet()
+            ? feed
+            : withColumns(feed, feed.columns().stream().filter(used::contains).toList()));
+    List<Integer> ids = Lists.transform(feeds, Feed::id);
+    Relation numbered =
+        Relations.rewrite(
+            projected,
+            operator -> {
+              if (!(operator instanceof Relation.Input input)) {
+                return operator;
+              }
+              int index = ids.indexOf(input.index());
+              Feed feed = feeds.get(index);
+              return new Relation.Input(index, feed.isKeySet() ? input.columns() : feed.columns());
+            });
+    if (task.engine() == Engine.SOURCE) {
+      numbered =
+          Relations.rewriteScalars(
+              numbered,
+              scalar ->
+                  scalar instanceof InputArray array
+                      ? new InputArray(
+                          ids.indexOf(array.inputIndex()), array.columnIndex(), array.type())
+                      : scalar);
+    }
+    return new BoundFragment(numbered, feeds);
+  }
+
+  private static Feed withColumns(Feed feed, List<Variable> columns) {
+    return new Feed(feed.id(), feed.producer(), columns, feed.routing(), feed.hashKeys(), false);
+  }
+
+  private void emitFragment(Fragment fragment, List<Variable> layout, List<Stage> emitted) {
+    BoundFragment bound = requireNonNull(boundFragments.get(fragment));
+    Relation relation = bound.relation();
+    Set<Integer> required = relation == null ? Set.of() : FeedAnalysis.listRequiredFeeds(relation);
+    Function<Site, Operation> operations = createOperations(fragment, bound, layout);
+    double widthBytes = fragment.estimate().estimateWidth(layout);
+    List<Placement> placements = fragment.placements();
+    List<Input> inputs = List.of();
+    boolean areInputsEqual =
+        bound.feeds().stream()
+            .allMatch(
+                each -> each.routing() == Routing.ALL && !selections.containsKey(each.producer()));
+    for (int index = 0; index < placements.size(); index++) {
+      if (index == 0 || !areInputsEqual) {
+        inputs = new ArrayList<>();
+        for (Feed feed : bound.feeds()) {
+          List<List<Integer>> lookupColumns =
+              relation != null && fragment.engine() == Engine.POSTGRES
+                  ? FeedAnalysis.listLookupColumns(relation, feed.columns())
+                  : List.of();
+          inputs.add(
+              createInput(
+                  feed, placements, index, required.contains(inputs.size()), lookupColumns));
+        }
+      }
+      Placement placement = placements.get(index);
+      Operation operation = operations.apply(placement.site());
+      Stage stage =
+          Stage.create(
+              placement.site(),
+              operation,
+              inputs,
+              Math.max(1, layout.size()),
+              estimateWork(fragment, placement, operation, layout.size(), widthBytes));
+      if (operation instanceof Operation.SourceSql || operation instanceof Operation.LocalSql) {
+        stage = stage.withColumnTypes(layout.stream().map(Variable::type).toList());
+      }
+      stages.putIfAbsent(stage.id(), stage);
+      emitted.add(stage);
+    }
+  }
+
+  private WorkEstimate estimateWork(
+      Fragment fragment,
+      Placement placement,
+      Operation operation,
+      int columnCount,
+      double widthBytes) {
+    Work prior =
+        stageWork.estimateWork(
+            fragment, placement, fragment.priorRowCount(), columnCount, widthBytes);
+    if (operation instanceof Operation.SourceSql sql && sql.chunking() != null) {
+      TableName chunked = sql.chunking().table();
+      prior =
+          prior.withPageReads(
+              prior.pageReads().stream()
+                  .map(reads ->
+                      reads.access() == PageReads.Access.SCAN && reads.table().equals(chunked)
+                          ? new PageReads(
+                              chunked,
+                              reads.tablePageCount(),
+                              PageReads.Access.CHUNKED_SCAN,
+                              reads.sequentialPageCount(),
+                              0)
+                          : reads)
+                  .toList());
+    }
+    Work learned = costModel.correctWork(fragment.shape(), prior);
+    double rowCount = fragment.estimate().rowCount() * placement.share();
+    double learnedWidth =
+        learned.rowCount() > 0 ? learned.byteCount() / learned.rowCount() : widthBytes;
+    double surplusSeconds =
+        WorkFormulas.estimateOutputSeconds(
+            Math.max(0, rowCount - Math.max(prior.rowCount(), learned.rowCount())), columnCount);
+    return new WorkEstimate(
+        fragment.shape(),
+        fragment.logicalKey(),
+        prior,
+        new Work(
+            rowCount,
+            rowCount * learnedWidth,
+            learned.idleSeconds() + surplusSeconds,
+            prior.pageReads()));
+  }
+
+  private Function<Site, Operation> createOperations(
+      Fragment fragment, BoundFragment bound, List<Variable> layout) {
+    Operation operation;
+    switch (fragment.task()) {
+      case Task.Summary _ -> operation = new Operation.KeySummaryBuild();
+      case Task.Selection selection -> operation = selection.operations().apply(layout);
+      case Task.Evaluation task -> {
+        Relation relation = requireNonNull(bound.relation());
+        if (task.engine() == Engine.SOURCE) {
+          return site -> createStatement(fragment, task, bound, ((Site.Server) site).source());
+        }
+        operation =
+            task.engine() == Engine.JAVA
+                ? new Operation.Evaluate(renumberVariables(relation))
+                : new Operation.LocalSql(
+                    PostgresDialect.printLocalSql(relation) + formatSalt(fragment, relation));
+      }
+    }
+    return _ -> operation;
+  }
+
+  private Operation createStatement(
+      Fragment fragment, Task.Evaluation task, BoundFragment bound, String source) {
+    Relation relation = requireNonNull(bound.relation());
+    List<TableName> tables = new ArrayList<>();
+    Relations.visit(
+        relation,
+        operator -> {
+          if (operator instanceof Scan scan) {
+            stageWork.listTables(scan, source).forEach(table -> tables.add(table.name()));
+          }
+        });
+    List<Integer> columnCounts = bound.feeds().stream().map(feed -> feed.columns().size()).toList();
+    Operation.Chunking chunking = null;
+    StatementDivider.ChunkedScan chunked = findChunkedScan(fragment, task).orElse(null);
+    List<SourceTable> own =
+        chunked == null ? List.of() : stageWork.listTables(chunked.scan(), source);
+    if (chunked != null && own.size() == 1 && own.getFirst().isHeap()) {
+      chunking =
+          new Operation.Chunking(
+              own.getFirst().name(),
+              own.getFirst().pageCount(),
+              chunked.maxChunkCount(),
+              chunkingPolicy == ChunkingPolicy.ALWAYS ? List.of("(0,2)", "(0,9)") : List.of());
+      relation =
+          StatementDivider.addPageRange(
+              relation,
+              chunked.scan(),
+              columnCounts.stream().mapToInt(Integer::intValue).sum(),
+              StatementDivider.createAddress(allocator));
+    }
+    var statement =
+        new Operation.SourceSql(
+            dialect.printSourceSql(relation, source, columnCounts) + formatSalt(fragment, relation),
+            tables.stream().distinct().toList(),
+            StatementDivider.findSplittableFeed(fragment, task)
+                .map(fragment.feeds()::indexOf)
+                .orElse(-1));
+    return chunking == null ? statement : statement.withChunking(chunking);
+  }
+
+  private Optional<StatementDivider.ChunkedScan> findChunkedScan(
+      Fragment fragment, Task.Evaluation task) {
+    return switch (chunkingPolicy) {
+      case IF_LARGE -> StatementDivider.findChunkedScan(fragment, task);
+      case NEVER -> Optional.empty();
+      case ALWAYS ->
+          task.divisibleScans().stream()
+              .findFirst()
+              .map(scan -> new StatementDivider.ChunkedScan(scan, 3));
+    };
+  }
+
+  /** Equal stages share one run, which two evaluations of a volatile expression must not. */
+  private static String formatSalt(Fragment fragment, Relation relation) {
+    if (!Relations.isVolatile(relation)) {
+      return "";
+    }
+    Set<Integer> ids = new TreeSet<>();
+    Relations.visit(
+        relation, each -> Relations.listDefinedVariables(each).forEach(own -> ids.add(own.id())));
+    return " /* %x */"
+        .formatted(Fingerprints.mix(fragment.logicalKey(), ids.toString().hashCode()));
+  }
+
+  /** Numbers variables by their first appearance, so that equal fragments get equal stage IDs. */
+  private static Relation renumberVariables(Relation relation) {
+    Map<Variable, Variable> numbers = new HashMap<>();
+    return Relations.renameVariables(
+        relation,
+        variable ->
+            numbers.computeIfAbsent(variable, _ -> new Variable(numbers.size(), variable.type())));
+  }
+
+  private Input createInput(
+      Feed feed,
+      List<Placement> consumers,
+      int consumerIndex,
+      boolean isRequired,
+      List<List<Integer>> lookupColumns) {
+    List<Stage> producers = requireNonNull(stagesByDataset.get(feed.producer()));
+    List<Variable> layout = getLayout(feed.producer());
+    var projection =
+        new Projection(feed.columns().stream().map(layout::indexOf).toList(), feed.isKeySet());
+    switch (feed.routing()) {
+      case ALL -> {
+        PartitionSelection selection = selections.get(feed.producer());
+        if (selection != null) {
+          producers =
+              List.of(
+                  unitePartitions(
+                      feed, projection, selection, consumers.get(consumerIndex).node()));
+          projection = Projection.ofAllColumns(feed.columns().size());
+        }
+      }
+      case SAME_INDEX -> producers = List.of(producers.get(consumerIndex));
+      case SAME_NODE -> {
+        List<Placement> placements = feed.producer().listPlacements();
+        String node = consumers.get(consumerIndex).node();
+        producers =
+            IntStream.range(0, placements.size())
+                .filter(index -> placements.get(index).destination().equals(node))
+                .mapToObj(producers::get)
+                .toList();
+      }
+      case HASH ->
+          projection =
+              projection.withPartitioning(
+                  Partitioning.of(
+                      feed.hashKeys().stream().map(layout::indexOf).toList(),
+                      feed.hashKeys().stream().map(Variable::type).toList(),
+                      consumers.size(),
+                      consumerIndex));
+    }
+    return new Input(
+        producers.stream().map(Stage::id).toList(),
+        projection,
+        feed.columns().stream().map(Variable::type).toList(),
+        isRequired,
+        lookupColumns);
+  }
+
+  private Stage unitePartitions(
+      Feed feed, Projection projection, PartitionSelection selection, String node) {
+    List<Stage> producers = requireNonNull(stagesByDataset.get(feed.producer()));
+    Fragment statement = feed.producer().getFragments().getFirst();
+    List<Input> inputs = new ArrayList<>();
+    inputs.add(
+        createInput(
+            statement.feeds().get(selection.feedIndex()),
+            List.of(Placement.ofNode(node, 1)),
+            0,
+            false,
+            List.of()));
+    List<ValueType> types = feed.columns().stream().map(Variable::type).toList();
+    producers.forEach(
+        each -> inputs.add(new Input(List.of(each.id()), projection, types, false, List.of())));
+    var work = new Work(feed.countRows(), feed.countBytes(), WorkFormulas.OPERATOR_SECONDS);
+    Stage union =
+        Stage.create(
+            new Site.Node(node, 0),
+            new Operation.PartitionUnion(selection.valuesByStage()),
+            inputs,
+            Math.max(1, types.size()),
+            new WorkEstimate(
+                WorkEstimate.UNLEARNED_SHAPE,
+                Fingerprints.mix(statement.logicalKey(), 2),
+                work,
+                work));
+    stages.putIfAbsent(union.id(), union);
+    return union;
+  }
+}

@@ -1,0 +1,88 @@
+package io.crosswind.planner.dataflow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.LogicalTable.Partition;
+import io.crosswind.planner.schema.SourceTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Divides a fragment's work among its stages. */
+final class StageWork {
+  /** The Java engine's time for an operator, as a fraction of PostgreSQL's. */
+  private static final double JAVA_TIME_FRACTION = 0.25;
+
+  /** A core is worth starting for about this much work. */
+  private static final double MIN_CORE_SECONDS = 0.002;
+
+  private final Catalog catalog;
+  private final CostModel costModel;
+
+  StageWork(Catalog catalog, CostModel costModel) {
+    this.catalog = catalog;
+    this.costModel = costModel;
+  }
+
+  /** Returns the work of one stage whose output has {@code rowCount} rows in all stages. */
+  Work estimateWork(
+      Fragment fragment, Placement placement, double rowCount, int columnCount, double widthBytes) {
+    Cost cost = fragment.estimate().cost();
+    double ownRowCount = rowCount * placement.share();
+    double outputSeconds = WorkFormulas.estimateOutputSeconds(ownRowCount, columnCount);
+    if (!(placement.site() instanceof Site.Server server)) {
+      double seconds = cost.cpuSeconds() * placement.share() + outputSeconds;
+      if (fragment.engine() == Engine.POSTGRES) {
+        seconds += WorkFormulas.STATEMENT_SECONDS;
+      } else {
+        seconds *= JAVA_TIME_FRACTION;
+        double coreCount = Math.max(1, costModel.getLoad(placement.site()).coreCount());
+        seconds /= Math.clamp(seconds / MIN_CORE_SECONDS, 1, coreCount);
+        seconds += WorkFormulas.OPERATOR_SECONDS;
+      }
+      return new Work(ownRowCount, ownRowCount * widthBytes, seconds);
+    }
+    List<PageReads> pageReads = new ArrayList<>(cost.reads().size());
+    double workShare = placement.share();
+    for (Cost.TableRead read : cost.reads()) {
+      for (SourceTable table : listTables(read.scan(), server.source())) {
+        if (read.isFullScan()) {
+          pageReads.add(PageReads.ofScan(table, false));
+          workShare = 1.0 / fragment.placements().size();
+        } else {
+          pageReads.add(
+              new PageReads(
+                  table.name(),
+                  table.pageCount(),
+                  PageReads.Access.INDEX,
+                  read.sequentialPageCount() * placement.share(),
+                  read.randomPageCount() * placement.share()));
+        }
+      }
+    }
+    return new Work(
+        ownRowCount,
+        ownRowCount * widthBytes,
+        WorkFormulas.STATEMENT_SECONDS + cost.cpuSeconds() * workShare + outputSeconds,
+        pageReads);
+  }
+
+  /** Returns the tables of {@code scan} at {@code source}. */
+  List<SourceTable> listTables(Scan scan, String source) {
+    List<Partition> partitions = requireNonNull(catalog.tables().get(scan.table())).partitions();
+    List<SourceTable> tables = new ArrayList<>(1);
+    for (int index : scan.partitionIndexes()) {
+      if (partitions.get(index).table().source().equals(source)) {
+        tables.add(partitions.get(index).table());
+      }
+    }
+    return tables;
+  }
+}

@@ -1,0 +1,130 @@
+package io.crosswind.planner.dataflow;
+
+import static java.util.Comparator.comparingDouble;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.ArrayComparison;
+import io.crosswind.planner.algebra.Scalar.InputArray;
+import io.crosswind.planner.algebra.Scalar.Template;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.schema.ValueType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Decides how a gateway may divide a source's statement: by page ranges, or by its keys. */
+final class StatementDivider {
+
+  /** The share of a statement's time that its chunks may spend on repeated work. */
+  private static final double MAX_REPEATED_FRACTION = 0.25;
+
+  private static final ValueType TID = ValueType.of("tid");
+
+  private StatementDivider() {}
+
+  /** A scan to divide into at most {@code maxChunkCount} page ranges. */
+  record ChunkedScan(Scan scan, int maxChunkCount) {}
+
+  /** Returns the longest full scan of a fragment that may be divided, if dividing it pays. */
+  static Optional<ChunkedScan> findChunkedScan(Fragment fragment, Task.Evaluation task) {
+    Cost cost = fragment.estimate().cost();
+    List<Cost.TableRead> fullScans =
+        cost.reads().stream().filter(Cost.TableRead::isFullScan).toList();
+    Cost.TableRead longest =
+        fullScans.stream().max(comparingDouble(Cost.TableRead::sequentialPageCount)).orElse(null);
+    int partCount = fragment.placements().size();
+    if (longest == null
+        || !longest.isLongScan()
+        || !task.divisibleScans().contains(longest.scan())) {
+      return Optional.empty();
+    }
+    double otherPageCount =
+        fullScans.stream().mapToDouble(Cost.TableRead::sequentialPageCount).sum()
+            - longest.sequentialPageCount();
+    double repeatedSeconds =
+        partCount * WorkFormulas.STATEMENT_SECONDS
+            + cost.getSeconds() * otherPageCount / longest.sequentialPageCount();
+    for (Feed feed : fragment.feeds()) {
+      double rowCount = feed.countRows() * partCount;
+      repeatedSeconds +=
+          WorkFormulas.estimateInputSeconds(rowCount, feed.columns().size())
+              + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0);
+    }
+    if (Relations.contains(
+        task.relation(), each -> each instanceof Aggregate || each instanceof DistinctOn)) {
+      Estimate groups = fragment.estimate();
+      repeatedSeconds +=
+          WorkFormulas.estimateOutputSeconds(groups.rowCount(), groups.columns().size())
+              + WorkFormulas.estimateAggregateSeconds(0, groups.rowCount(), 0);
+    }
+    double chunkCount = 1 + MAX_REPEATED_FRACTION * cost.getSeconds() / repeatedSeconds;
+    return chunkCount < 2
+        ? Optional.empty()
+        : Optional.of(new ChunkedScan(longest.scan(), (int) chunkCount));
+  }
+
+  /**
+   * Restricts {@code scan} to the page range in the two parameters after {@code parameterCount}.
+   */
+  static Relation addPageRange(Relation relation, Scan scan, int parameterCount, Variable address) {
+    List<String> texts =
+        List.of(Operation.Chunking.formatCondition("\0", parameterCount).split("\0\\.ctid", -1));
+    var condition = new Template(texts, List.of(address, address), List.of(), Types.BOOLEAN);
+    Scan addressed =
+        scan.withColumns(
+            Stream.concat(scan.columnNames().stream(), Stream.of("ctid")).toList(),
+            Stream.concat(scan.columns().stream(), Stream.of(address)).toList());
+    return Relations.rewrite(
+        relation,
+        operator ->
+            operator.equals(scan)
+                ? Relations.project(new Filter(addressed, condition), scan.columns())
+                : operator);
+  }
+
+  static Variable createAddress(VariableAllocator allocator) {
+    return allocator.createVariable(TID);
+  }
+
+  /**
+   * Returns the feed of an index lookup whose keys may be sent in several statements: each row of a
+   * divisible scan matches the keys of at most one of them.
+   */
+  static Optional<Feed> findSplittableFeed(Fragment fragment, Task.Evaluation task) {
+    List<Feed> feeds = new ArrayList<>();
+    Relations.visit(
+        task.relation(),
+        operator -> {
+          if (operator instanceof Filter(Scan scan, var condition)
+              && task.divisibleScans().contains(scan)) {
+            for (Scalar conjunct : Scalars.listConjuncts(condition)) {
+              if (conjunct
+                      instanceof ArrayComparison(var _, var _, Variable column, InputArray keys)
+                  && Types.hasIdentityEquality(column.type())
+                  && !column.type().equals(Types.TIMESTAMPTZ)) {
+                fragment.feeds().stream()
+                    .filter(feed -> feed.id() == keys.inputIndex())
+                    .forEach(feeds::add);
+              }
+            }
+          }
+        });
+    return fragment.estimate().cost().reads().stream().anyMatch(Cost.TableRead::isFullScan)
+        ? Optional.empty()
+        : feeds.stream().max(comparingDouble(Feed::countRows));
+  }
+}

@@ -1,0 +1,30 @@
+package io.crosswind.planner.dataflow;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.plan.Operation;
+import java.util.List;
+import java.util.function.Function;
+
+/** What each stage of a fragment computes. */
+public sealed interface Task {
+  /**
+   * A relation whose {@code Relation.Input} leaves are the fragment's feeds.
+   *
+   * @param divisibleScans the scans whose rows may be split among statements, because the consumer
+   *     accepts the UNION ALL of the results
+   */
+  record Evaluation(Engine engine, Relation relation, List<Scan> divisibleScans) implements Task {}
+
+  /**
+   * An operation that passes on rows of its first feed.
+   *
+   * @param operations creates it from the columns of that feed, which include {@code keys}
+   */
+  record Selection(List<Variable> keys, Function<List<Variable>, Operation> operations)
+      implements Task {}
+
+  /** The key summary of the only feed. */
+  record Summary() implements Task {}
+}

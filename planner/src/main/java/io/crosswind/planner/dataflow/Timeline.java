@@ -1,0 +1,162 @@
+package io.crosswind.planner.dataflow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Compares alternatives for a part of a plan by their critical path and their total work. It adds
+ * up the cost model's times for single stages and transfers, without their contention.
+ */
+public final class Timeline {
+  /** The delay of other queries that one second of a server's or a link's time stands for. */
+  private static final double WORK_WEIGHT = 0.5;
+
+  private final CostModel costModel;
+  private final StageWork stageWork;
+  private final Observations observations;
+  private final IdentityHashMap<Fragment, Schedule> schedules = new IdentityHashMap<>();
+
+  /** When each node has a fragment's rows, and what computing them costs. */
+  private record Schedule(Map<String, NodeOutput> outputs, double workSeconds) {}
+
+  private record NodeOutput(String node, String destination, double finishSeconds, double share) {
+    NodeOutput merge(NodeOutput other) {
+      return new NodeOutput(
+          node, destination, Math.max(finishSeconds, other.finishSeconds), share + other.share);
+    }
+  }
+
+  private record Arrival(double seconds, double linkSeconds) {}
+
+  Timeline(CostModel costModel, StageWork stageWork, Observations observations) {
+    this.costModel = costModel;
+    this.stageWork = stageWork;
+    this.observations = observations;
+  }
+
+  /**
+   * Returns the time until the coordinator has {@code outputFraction} of the rows, plus the
+   * weighted work of {@code dataset} and of its inputs from {@code firstSequenceNumber} on.
+   */
+  public double scoreDataset(Dataset dataset, double outputFraction, int firstSequenceNumber) {
+    double seconds = 0;
+    double workSeconds = 0;
+    Set<Dataset> visited = new HashSet<>();
+    for (Fragment fragment : dataset.getFragments()) {
+      Schedule schedule =
+          outputFraction == 1 ? getSchedule(fragment) : computeSchedule(fragment, outputFraction);
+      double byteCount = fragment.estimate().getByteCount() * outputFraction;
+      Arrival arrival =
+          predictArrival(schedule, byteCount, costModel.getCoordinatorNode(), Routing.ALL);
+      seconds = Math.max(seconds, arrival.seconds());
+      workSeconds +=
+          schedule.workSeconds()
+              + arrival.linkSeconds()
+              + sumInputWork(fragment, firstSequenceNumber, visited);
+    }
+    return seconds + WORK_WEIGHT * workSeconds;
+  }
+
+  private double sumInputWork(Fragment consumer, int firstSequenceNumber, Set<Dataset> visited) {
+    double seconds = 0;
+    for (Feed feed : consumer.feeds()) {
+      if (feed.producer().getSequenceNumber() >= firstSequenceNumber
+          && visited.add(feed.producer())) {
+        for (Fragment fragment : feed.producer().getFragments()) {
+          seconds +=
+              getSchedule(fragment).workSeconds()
+                  + sumInputWork(fragment, firstSequenceNumber, visited);
+        }
+      }
+    }
+    return seconds;
+  }
+
+  private Schedule getSchedule(Fragment fragment) {
+    Schedule schedule = schedules.get(fragment);
+    if (schedule == null) {
+      schedule = computeSchedule(fragment, 1);
+      schedules.put(fragment, schedule);
+    }
+    return schedule;
+  }
+
+  private Schedule computeSchedule(Fragment fragment, double outputFraction) {
+    double remainingFraction = observations.getRemainingFraction(fragment.logicalKey());
+    Map<String, Double> nodeShares = new HashMap<>();
+    fragment.placements().forEach(each -> nodeShares.merge(each.node(), each.share(), Double::sum));
+    Map<String, Double> startSeconds = new HashMap<>();
+    double workSeconds = 0;
+    double inputByteCount = 0;
+    for (String node : nodeShares.keySet()) {
+      startSeconds.put(
+          node, costModel.predictTransferSeconds(costModel.getCoordinatorNode(), node, 0));
+    }
+    for (Feed feed : fragment.feeds()) {
+      double byteCount = feed.countBytes();
+      inputByteCount += byteCount;
+      for (Fragment producer : feed.producer().getFragments()) {
+        double ownByteCount =
+            byteCount * Math.min(1, producer.estimate().rowCount() / feed.producer().rowCount());
+        for (Map.Entry<String, Double> share : nodeShares.entrySet()) {
+          Arrival arrival =
+              predictArrival(
+                  getSchedule(producer),
+                  ownByteCount * (feed.routing() == Routing.HASH ? share.getValue() : 1),
+                  share.getKey(),
+                  feed.routing());
+          startSeconds.merge(share.getKey(), arrival.seconds(), Math::max);
+          workSeconds += arrival.linkSeconds();
+        }
+      }
+    }
+    Estimate estimate = fragment.estimate();
+    double widthBytes = estimate.estimateWidth(estimate.columns());
+    Map<String, NodeOutput> outputs = new HashMap<>();
+    for (Placement placement : fragment.placements()) {
+      Work work =
+          stageWork.estimateWork(
+              fragment,
+              placement,
+              estimate.rowCount() * outputFraction,
+              estimate.columns().size(),
+              widthBytes);
+      double seconds = costModel.predictStageSeconds(placement.site(), work, inputByteCount);
+      double latencySeconds = costModel.predictStageSeconds(placement.site(), new Work(0, 0, 0), 0);
+      workSeconds += seconds - latencySeconds;
+      double finishSeconds = requireNonNull(startSeconds.get(placement.node())) + seconds;
+      outputs.merge(
+          placement.node(),
+          new NodeOutput(
+              placement.node(),
+              placement.destination(),
+              finishSeconds * remainingFraction,
+              placement.share()),
+          NodeOutput::merge);
+    }
+    return new Schedule(outputs, workSeconds * remainingFraction);
+  }
+
+  private Arrival predictArrival(
+      Schedule producer, double byteCount, String node, Routing routing) {
+    double seconds = 0;
+    double linkSeconds = 0;
+    for (NodeOutput output : producer.outputs().values()) {
+      if (routing == Routing.ALL || routing == Routing.HASH || output.destination().equals(node)) {
+        double transferSeconds =
+            costModel.predictTransferSeconds(output.node(), node, byteCount * output.share());
+        seconds = Math.max(seconds, output.finishSeconds() + transferSeconds);
+        linkSeconds += transferSeconds - costModel.predictTransferSeconds(output.node(), node, 0);
+      }
+    }
+    return new Arrival(seconds, linkSeconds);
+  }
+}

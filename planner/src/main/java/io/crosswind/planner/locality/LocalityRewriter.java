@@ -1,0 +1,220 @@
+package io.crosswind.planner.locality;
+
+import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Recursion;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.cardinality.RelationEstimator;
+import io.crosswind.planner.transfer.JoinGraph;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reshapes filters and joins, so that what the sources can evaluate together is one subtree. */
+public final class LocalityRewriter {
+  /**
+   * A source joins two tables only if that yields at most this many times the larger one's rows.
+   */
+  private static final double MAX_EXPANSION_FACTOR = 2;
+
+  private final Locator locator;
+  private final RelationEstimator estimator;
+  private final VariableAllocator allocator;
+
+  public LocalityRewriter(
+      Locator locator, RelationEstimator estimator, VariableAllocator allocator) {
+    this.locator = locator;
+    this.estimator = estimator;
+    this.allocator = allocator;
+  }
+
+  /** The result has the same columns in the same order. */
+  public Relation rewrite(Relation relation) {
+    Relation rewritten = rewriteOperator(relation);
+    return rewritten.columns().equals(relation.columns())
+        ? rewritten
+        : Relations.project(rewritten, relation.columns());
+  }
+
+  /** Returns whether an inner join is one member of the inner joins above it. */
+  public boolean isCluster(Join join) {
+    return !join.condition().equals(Constant.TRUE) && locator.isLocal(join);
+  }
+
+  /** Returns whether the sources evaluate {@code relation} whole, as one member of a join. */
+  public boolean isStatement(Relation relation) {
+    return (relation instanceof Join join && join.kind() == JoinKind.INNER)
+        ? isCluster(join)
+        : locator.isLocal(relation);
+  }
+
+  private Relation rewriteOperator(Relation relation) {
+    if (locator.isLocal(relation)) {
+      return relation;
+    }
+    if (relation instanceof Join join && JoinGraph.isReorderable(join)) {
+      return clusterJoins(JoinGraph.ofInnerJoins(join, _ -> false));
+    }
+    Relation operator =
+        relation instanceof SetOperation
+                || relation instanceof With
+                || relation instanceof Recursion
+            ? Relations.mapChildren(relation, this::rewrite)
+            : Relations.mapSubqueries(
+                Relations.mapInputs(relation, this::rewriteOperator), this::rewrite);
+    return switch (operator) {
+      case Filter filter -> splitFilter(filter);
+      case Join join when join.kind() != JoinKind.INNER && join.kind() != JoinKind.FULL ->
+          sinkJoin(join, join.left()).orElse(join);
+      default -> operator;
+    };
+  }
+
+  /** Separates the conjuncts that the sources evaluate, and joins with closed scalar subqueries. */
+  private Relation splitFilter(Filter filter) {
+    if (locator.isLocal(filter)) {
+      return filter;
+    }
+    List<Scalar> pushed = new ArrayList<>();
+    List<Scalar> remaining = new ArrayList<>();
+    for (Scalar conjunct : Scalars.listConjuncts(filter.condition())) {
+      (locator.isLocal(new Filter(filter.input(), conjunct)) ? pushed : remaining).add(conjunct);
+    }
+    Relation relation = Relations.filter(filter.input(), pushed);
+    List<Scalar> residual = new ArrayList<>();
+    for (Scalar conjunct : remaining) {
+      if (conjunct instanceof Comparison(var comparator, var left, var right)
+          && isClosedSubqueryValue(left) != isClosedSubqueryValue(right)
+          && Scalars.hasSubquery(left) != Scalars.hasSubquery(right)) {
+        boolean isLeftValue = Scalars.hasSubquery(left);
+        Scalar value = isLeftValue ? left : right;
+        Variable variable = allocator.createVariable(value.type());
+        relation =
+            new Join(
+                JoinKind.INNER,
+                relation,
+                new Project(Values.SINGLE_ROW, List.of(new Assignment(variable, value)), false),
+                new Comparison(
+                    comparator, isLeftValue ? variable : left, isLeftValue ? right : variable));
+      } else {
+        residual.add(conjunct);
+      }
+    }
+    return residual.isEmpty() ? relation : new Filter(relation, Scalars.conjoin(residual));
+  }
+
+  private static boolean isClosedSubqueryValue(Scalar scalar) {
+    return Scalars.hasSubquery(scalar)
+        && Scalars.listVariables(scalar).isEmpty()
+        && !Scalars.isVolatile(scalar)
+        && Types.isTransportable(scalar.type());
+  }
+
+  /**
+   * Moves a left, semi or anti join down to the local part of {@code left} that supplies its
+   * columns. It commutes with the joins and filters that it passes, which never use its right side.
+   */
+  private Optional<Relation> sinkJoin(Join join, Relation left) {
+    var moved = new Join(join.kind(), left, join.right(), join.condition());
+    boolean isChain =
+        left instanceof Join inner && inner.kind() == JoinKind.INNER && !isCluster(inner);
+    if (!isChain && locator.isLocal(moved)) {
+      return Optional.of(moved);
+    }
+    if (isStatement(left) || Relations.isVolatile(moved)) {
+      return Optional.empty();
+    }
+    Set<Variable> used = new HashSet<>(Scalars.listVariables(join.condition()));
+    used.addAll(Relations.listFreeVariables(join.right()));
+    used.retainAll(left.columns());
+    List<Relation> inputs = Relations.listInputs(left);
+    int passableCount =
+        switch (left) {
+          case Join inner when JoinGraph.isReorderable(inner) -> 2;
+          case Join inner when inner.kind() != JoinKind.FULL -> 1;
+          case Filter _ -> 1;
+          default -> 0;
+        };
+    for (int index = 0; index < passableCount; index++) {
+      if (!used.isEmpty() && inputs.get(index).columns().containsAll(used)) {
+        int inputIndex = index;
+        return sinkJoin(join, inputs.get(index))
+            .map(sunk -> {
+              List<Relation> newInputs = new ArrayList<>(inputs);
+              newInputs.set(inputIndex, sunk);
+              return Relations.withInputs(left, newInputs);
+            });
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns a chain of joins with all conditions at the top, over clusters and other members. */
+  private Relation clusterJoins(JoinGraph graph) {
+    List<Relation> members =
+        new ArrayList<>(Lists.transform(graph.members(), this::rewriteOperator));
+    List<Scalar> conjuncts = new ArrayList<>(graph.conjuncts());
+    for (int first = 0; first < members.size(); first++) {
+      for (int second = first + 1; second < members.size(); second++) {
+        Optional<Join> cluster = findCluster(graph, members.get(first), members.get(second));
+        if (cluster.isPresent()) {
+          conjuncts.removeAll(Scalars.listConjuncts(cluster.get().condition()));
+          members.set(first, cluster.get());
+          members.remove(second);
+          second = first;
+        }
+      }
+    }
+    if (members.size() == 1) {
+      return conjuncts.isEmpty()
+          ? members.getFirst()
+          : new Filter(members.getFirst(), Scalars.conjoin(conjuncts));
+    }
+    Relation chain = members.getFirst();
+    for (int index = 1; index < members.size(); index++) {
+      Scalar condition = index == members.size() - 1 ? Scalars.conjoin(conjuncts) : Constant.TRUE;
+      chain = new Join(JoinKind.INNER, chain, members.get(index), condition);
+    }
+    return chain;
+  }
+
+  private Optional<Join> findCluster(JoinGraph graph, Relation left, Relation right) {
+    if (!locator.isLocal(left) && !locator.isLocal(right)) {
+      return Optional.empty();
+    }
+    List<Scalar> conditions = graph.listConditions(left.columns(), right.columns());
+    if (conditions.isEmpty()) {
+      return Optional.empty();
+    }
+    List<String> sources =
+        locator.findLocation(locator.isLocal(left) ? left : right).orElseThrow().sources();
+    conditions.removeIf(
+        each -> !locator.canEvaluate(new Filter(left, each), sources.subList(0, 1)));
+    var join = new Join(JoinKind.INNER, left, right, Scalars.conjoin(conditions));
+    if (!isCluster(join)) {
+      return Optional.empty();
+    }
+    double largerRowCount =
+        Math.max(estimator.estimateRows(left).rowCount(), estimator.estimateRows(right).rowCount());
+    return estimator.estimateRows(join).rowCount() <= MAX_EXPANSION_FACTOR * largerRowCount
+        ? Optional.of(join)
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,370 @@
+package io.crosswind.planner.locality;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Sets;
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.CommonTableScan;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Recursion;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.SetOperator;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.TableFunction;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.dataflow.Orderings;
+import io.crosswind.planner.dialect.Dialect;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.LogicalTable.Partition;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.transfer.JoinGraph;
+import io.crosswind.planner.transfer.KeyFilterPushdown;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the {@link Location} of the subtrees of one query. */
+public final class Locator {
+  /** A longer list travels as parameters instead of in the text of each source's statement. */
+  private static final int MAX_PRINTED_ROW_COUNT = 100;
+
+  private static final Cache<LogicalTable, Map<String, Set<String>>> LAYOUTS =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+  private final Catalog catalog;
+  private final Dialect dialect;
+  private final Predicate<Relation> isAllowed;
+  private final IdentityHashMap<Relation, Optional<Location>> locations = new IdentityHashMap<>();
+  private final IdentityHashMap<Relation, Set<Integer>> freeTables = new IdentityHashMap<>();
+  private final Set<Relation> partialOperators = Sets.newIdentityHashSet();
+
+  /** Only operators that {@code isAllowed} accepts go to a source. */
+  public Locator(Catalog catalog, Dialect dialect, Predicate<Relation> isAllowed) {
+    this.catalog = catalog;
+    this.dialect = dialect;
+    this.isAllowed = isAllowed;
+  }
+
+  /** Returns the location of a subtree that reads source tables, and no table of an outer WITH. */
+  public Optional<Location> findLocation(Relation relation) {
+    return locate(relation)
+        .filter(each -> !each.isAnywhere() && listFreeTables(relation).isEmpty());
+  }
+
+  public boolean isLocal(Relation relation) {
+    return findLocation(relation).isPresent();
+  }
+
+  /** Declares that the consumer of {@code operator} accepts its results for any split of rows. */
+  public void markPartial(Relation operator) {
+    partialOperators.add(operator);
+  }
+
+  public boolean isPartial(Relation operator) {
+    return partialOperators.contains(operator);
+  }
+
+  /** Returns whether each of {@code sources} evaluates this one operator exactly. */
+  public boolean canEvaluate(Relation operator, List<String> sources) {
+    return isAllowed.test(operator)
+        && sources.stream().allMatch(source -> dialect.canEvaluateOperator(operator, source));
+  }
+
+  /** Returns the common tables that the subtree reads and does not define. */
+  public Set<Integer> listFreeTables(Relation relation) {
+    Set<Integer> tables = freeTables.get(relation);
+    if (tables == null) {
+      tables = new HashSet<>();
+      for (Relation child : Relations.listChildren(relation)) {
+        tables.addAll(listFreeTables(child));
+      }
+      switch (relation) {
+        case CommonTableScan scan -> tables.add(scan.tableId());
+        case With with -> tables.remove(with.tableId());
+        case Recursion recursion -> tables.remove(recursion.tableId());
+        default -> {}
+      }
+      freeTables.put(relation, tables);
+    }
+    return tables;
+  }
+
+  /** Returns the scans whose rows a local subtree processes one at a time, or partially. */
+  public List<Scan> listDivisibleScans(Relation relation) {
+    return switch (relation) {
+      case Scan scan -> scan.isVolatile() || scan.sample() != null ? List.of() : List.of(scan);
+      case Filter filter -> listDivisibleScans(filter.input());
+      case Project project -> listDivisibleScans(project.input());
+      case Aggregate aggregate when isPartial(aggregate) -> listDivisibleScans(aggregate.input());
+      case Join join when join.kind() != JoinKind.FULL -> {
+        List<Scan> scans = new ArrayList<>();
+        if (isRepeatable(join.right())) {
+          scans.addAll(listDivisibleScans(join.left()));
+        }
+        if (JoinGraph.isReorderable(join) && isRepeatable(join.left())) {
+          scans.addAll(listDivisibleScans(join.right()));
+        }
+        yield scans;
+      }
+      default -> List.of();
+    };
+  }
+
+  /** Returns whether every evaluation in one snapshot yields the same rows. */
+  public static boolean isRepeatable(Relation relation) {
+    return !Relations.isVolatile(relation)
+        && !Relations.contains(
+            relation,
+            operator ->
+                operator instanceof Limit
+                    || operator instanceof DistinctOn
+                    || operator instanceof Window
+                    || (operator instanceof Scan scan && scan.sample() != null)
+                    || (operator instanceof Aggregate aggregate
+                        && !aggregate.columns().stream()
+                            .map(Variable::type)
+                            .allMatch(Locator::isIndependentOfRowOrder)));
+  }
+
+  private static boolean isIndependentOfRowOrder(ValueType type) {
+    return Types.isExactNumber(type) || Types.hasIdentityEquality(type);
+  }
+
+  private Optional<Location> locate(Relation relation) {
+    Optional<Location> location = locations.get(relation);
+    if (location == null) {
+      location =
+          Optional.ofNullable(locateOperator(relation))
+              .map(own -> addSubqueries(relation, own))
+              .filter(own -> own.isAnywhere() || canEvaluateWithConstants(relation, own.sources()));
+      locations.put(relation, location);
+    }
+    return location;
+  }
+
+  /** Also checks the children without tables, whose source was unknown until now. */
+  private boolean canEvaluateWithConstants(Relation operator, List<String> sources) {
+    return canEvaluate(operator, sources)
+        && Relations.listChildren(operator).stream()
+            .filter(child -> locate(child).filter(Location::isAnywhere).isPresent())
+            .noneMatch(child -> Relations.contains(child, each -> !canEvaluate(each, sources)));
+  }
+
+  private @Nullable Location locateOperator(Relation relation) {
+    return switch (relation) {
+      case Scan scan -> locateScan(scan);
+      case Values values -> values.rows().size() > MAX_PRINTED_ROW_COUNT ? null : Location.ANYWHERE;
+      case TableFunction _ -> Location.ANYWHERE;
+      case CommonTableScan _ -> Location.ANY_ONE_SOURCE;
+      case Relation.Input _ -> null;
+      case Join join -> locateJoin(join);
+      case SetOperation _, With _, Recursion _ -> locateTogether(relation);
+      case Filter _, Project _, Aggregate _, Window _, DistinctOn _, Sort _, Limit _ ->
+          locate(Relations.listInputs(relation).getFirst())
+              .map(input -> locateUnary(relation, input))
+              .orElse(null);
+    };
+  }
+
+  private @Nullable Location locateUnary(Relation operator, Location input) {
+    if (operator instanceof Project project) {
+      return input.withKeys(
+          project.assignments().stream()
+              .filter(assignment -> input.isKey(assignment.value()))
+              .map(Assignment::variable)
+              .collect(Collectors.toSet()));
+    }
+    if (operator instanceof Filter
+        || (operator instanceof Limit limit
+            && limit.isBarrier()
+            && limit.order().isEmpty()
+            && !Orderings.isOrdered(limit.input()))) {
+      return input;
+    }
+    if (input.isAnywhere()) {
+      return Location.ANY_ONE_SOURCE;
+    }
+    List<Variable> keys = KeyFilterPushdown.listGroupKeys(operator);
+    Set<Variable> keptKeys = Set.copyOf(Sets.intersection(input.partitionKeys(), Set.copyOf(keys)));
+    if (input.isPartitioned() && keptKeys.isEmpty() && !isPartial(operator)) {
+      return null;
+    }
+    return operator instanceof Aggregate ? input.withKeys(keptKeys) : input;
+  }
+
+  private @Nullable Location locateJoin(Join join) {
+    Location left = locate(join.left()).orElse(null);
+    if (left == null) {
+      return null;
+    }
+    if (left.isPartitioned() && isBoundToSource(join.right(), left)) {
+      return left;
+    }
+    Location right = locate(join.right()).orElse(null);
+    if (right == null) {
+      return null;
+    }
+    JoinKind kind = join.kind();
+    if (!left.isPartitioned() && !right.isPartitioned()) {
+      return merge(left, right);
+    }
+    if (right.isAnywhere()) {
+      return kind == JoinKind.FULL || right.needsOneSource() ? null : left;
+    }
+    if (left.isAnywhere()) {
+      return kind != JoinKind.INNER || left.needsOneSource() ? null : right;
+    }
+    List<String> sources =
+        left.sources().stream().filter(Set.copyOf(right.sources())::contains).toList();
+    boolean keepsPreservedSources =
+        switch (kind) {
+          case INNER, SEMI -> !sources.isEmpty();
+          case LEFT, ANTI -> sources.size() == left.sources().size();
+          case FULL -> left.sources().equals(right.sources());
+        };
+    if (!keepsPreservedSources || !left.isColocated(right, join.condition())) {
+      return null;
+    }
+    Set<Variable> keys =
+        switch (kind) {
+          case INNER -> Set.copyOf(Sets.union(left.partitionKeys(), right.partitionKeys()));
+          case LEFT, SEMI, ANTI -> left.partitionKeys();
+          case FULL -> Set.of();
+        };
+    return new Location(sources, keys, left.layout(), false);
+  }
+
+  /** Returns the one source of both locations, or null if they have none. */
+  private static @Nullable Location merge(Location first, Location second) {
+    if (first.isPartitioned() || second.isPartitioned()) {
+      return null;
+    }
+    if (first.isAnywhere() || second.isAnywhere()) {
+      return !first.isAnywhere() || (second.isAnywhere() && first.needsOneSource())
+          ? first
+          : second;
+    }
+    return first.sources().equals(second.sources()) ? first : null;
+  }
+
+  private @Nullable Location locateTogether(Relation operator) {
+    boolean isUnion =
+        operator instanceof SetOperation set && set.operator() == SetOperator.UNION_ALL;
+    Location merged = null;
+    for (Relation input : Relations.listInputs(operator)) {
+      Location own = locate(input).orElse(null);
+      if (own == null) {
+        return null;
+      }
+      merged =
+          merged == null
+                  || (isUnion && own.isPartitioned() && own.sources().equals(merged.sources()))
+              ? own
+              : merge(merged, own);
+      if (merged == null) {
+        return null;
+      }
+    }
+    return requireNonNull(merged).withKeys(Set.of());
+  }
+
+  private @Nullable Location addSubqueries(Relation operator, Location own) {
+    Location location = own;
+    for (Scalar scalar : Relations.listScalars(operator)) {
+      for (Subquery subquery : Scalars.listSubqueries(scalar)) {
+        Location inner = locate(subquery.relation()).orElse(null);
+        if (location.isPartitioned()) {
+          Location outer =
+              Relations.listInputs(operator).size() == 1
+                  ? locate(Relations.listInputs(operator).getFirst()).orElse(location)
+                  : location;
+          if (!Location.ANYWHERE.equals(inner) && !isBoundToSource(subquery.relation(), outer)) {
+            return null;
+          }
+        } else {
+          location = inner == null ? null : merge(location, inner);
+          if (location == null) {
+            return null;
+          }
+        }
+      }
+    }
+    return location;
+  }
+
+  /** Returns whether a correlated subtree reads only the source that its outer row is from. */
+  private boolean isBoundToSource(Relation relation, Location outer) {
+    if (relation instanceof Filter filter
+        && findLocation(filter)
+            .filter(inner ->
+                inner.isColocated(outer, filter.condition())
+                    && inner.sources().containsAll(outer.sources()))
+            .isPresent()) {
+      return true;
+    }
+    List<Relation> inputs = Relations.listInputs(relation);
+    return inputs.size() == 1
+        && isBoundToSource(inputs.getFirst(), outer)
+        && !Relations.hasSubquery(relation)
+        && canEvaluate(relation, outer.sources());
+  }
+
+  private Location locateScan(Scan scan) {
+    LogicalTable table = requireNonNull(catalog.tables().get(scan.table()));
+    List<String> sources =
+        scan.partitionIndexes().stream()
+            .map(index -> table.partitions().get(index).table().source())
+            .distinct()
+            .toList();
+    int keyIndex =
+        table.partitionColumn() == null ? -1 : scan.columnNames().indexOf(table.partitionColumn());
+    Map<String, Set<String>> layout = LAYOUTS.get(table, Locator::createLayout);
+    return keyIndex < 0
+            || layout.isEmpty()
+            || !Types.hasIdentityEquality(scan.columns().get(keyIndex).type())
+        ? new Location(sources, Set.of(), Map.of(), false)
+        : new Location(sources, Set.of(scan.columns().get(keyIndex)), layout, false);
+  }
+
+  /** Returns the proven values by source; empty unless they assign each value to one source. */
+  private static Map<String, Set<String>> createLayout(LogicalTable table) {
+    Map<String, Set<String>> layout = new HashMap<>();
+    Set<String> seenValues = new HashSet<>();
+    for (Partition partition : table.partitions()) {
+      if (partition.values().isEmpty() || !partition.values().stream().allMatch(seenValues::add)) {
+        return Map.of();
+      }
+      layout
+          .computeIfAbsent(partition.table().source(), _ -> new HashSet<>())
+          .addAll(partition.values());
+    }
+    return layout;
+  }
+}

@@ -1,0 +1,58 @@
+package io.crosswind.planner.physical;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.dataflow.Dataflow;
+import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.Fingerprints;
+import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.dataflow.Task;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.WorkEstimate;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The guards of one plan. No row may reach the client before all that it needs have passed. */
+final class Guards {
+  private final Dataflow dataflow;
+  private boolean hasGuard;
+
+  Guards(Dataflow dataflow) {
+    this.dataflow = dataflow;
+  }
+
+  /**
+   * Returns {@code rows}, once {@code guard} has compared their count and that of {@code witness}.
+   */
+  Dataset addGuard(Operation.Guard guard, Dataset rows, Dataset witness) {
+    hasGuard = true;
+    return passRows(guard, rows, List.of(witness));
+  }
+
+  /**
+   * A branch of a UNION ALL could otherwise stream to the client before another one's guard fails.
+   */
+  Dataset holdResult(Relation root, Dataset result) {
+    return !hasGuard
+            || !Relations.contains(root, SetOperation.class::isInstance)
+            || result.getProperties().isOrdered()
+        ? result
+        : passRows(new Operation.Guard(0, 0, 0), result, List.of());
+  }
+
+  private Dataset passRows(Operation.Guard guard, Dataset rows, List<Dataset> witnesses) {
+    List<Feed> feeds = new ArrayList<>(List.of(dataflow.createFeed(rows, Routing.ALL)));
+    witnesses.forEach(witness -> feeds.add(dataflow.createFeed(witness, List.of(), Routing.ALL)));
+    return dataflow.createDataset(
+        dataflow.createFragment(
+            new Task.Selection(List.of(), _ -> guard),
+            feeds,
+            dataflow.placeAtCoordinator(),
+            rows.getEstimate(),
+            WorkEstimate.UNLEARNED_SHAPE,
+            Fingerprints.mix(rows.getLogicalKey(), guard.id())),
+        new Dataset.Properties(rows.getProperties().isOrdered(), List.of(), List.of()));
+  }
+}

@@ -1,0 +1,246 @@
+package io.crosswind.planner.physical;
+
+import static java.util.Comparator.comparingDouble;
+
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.ArrayComparison;
+import io.crosswind.planner.algebra.Scalar.InputArray;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.dataflow.Dataflow;
+import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.Engine;
+import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.Fingerprints;
+import io.crosswind.planner.dataflow.Fragment;
+import io.crosswind.planner.dataflow.Placement;
+import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.dataflow.Task;
+import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.transfer.KeyFilter;
+import io.crosswind.planner.transfer.KeyFilterPushdown;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses where the join of two datasets runs, and which rows move there. */
+final class JoinPlacer {
+  /** Below this, moving everything to one node costs less than any further stage. */
+  static final double MAX_GATHERED_BYTES = 100e3;
+
+  private static final int GATHER_OPTION_COUNT = 3;
+
+  private final PlanBuilder builder;
+  private final LogicalQuery query;
+  private final Dataflow dataflow;
+
+  JoinPlacer(PlanBuilder builder) {
+    this.builder = builder;
+    query = builder.query;
+    dataflow = builder.dataflow;
+  }
+
+  Dataset placeJoin(
+      long key,
+      JoinKind kind,
+      Dataset first,
+      Dataset second,
+      List<Scalar> conditions,
+      double outputFraction) {
+    double firstBytes = first.getEstimate().getByteCount();
+    double secondBytes = second.getEstimate().getByteCount();
+    // The larger input is the left one, which stays where it is and is not hashed.
+    boolean isSwapped =
+        kind == JoinKind.INNER
+            && builder.chooseFlag(Fingerprints.mix(key, 1), firstBytes < secondBytes);
+
+    Dataset left = isSwapped ? second : first;
+    Dataset right = isSwapped ? first : second;
+    var join =
+        new Join(
+            kind,
+            Dataflow.createPlaceholder(left),
+            Dataflow.createPlaceholder(right),
+            Scalars.conjoin(conditions));
+    String coordinator = builder.costModel.getCoordinatorNode();
+    String leftNode = left.findMainNode();
+    String rightNode = right.findMainNode();
+    List<Supplier<@Nullable Dataset>> options =
+        List.of(
+            () -> gatherInputs(join, left, right, coordinator),
+            () -> leftNode.equals(coordinator) ? null : gatherInputs(join, left, right, leftNode),
+            () ->
+                rightNode.equals(coordinator) || rightNode.equals(leftNode)
+                    ? null
+                    : gatherInputs(join, left, right, rightNode),
+            () -> broadcastRight(join, left, right),
+            () -> partitionInputs(join, left, right),
+            () -> trackMatches(join, left, right),
+            () -> shipRight(join, left, right));
+    boolean isLarge = firstBytes + secondBytes > MAX_GATHERED_BYTES;
+    boolean isInOneRegion =
+        left.getNodeShares().size() == 1
+            && left.getNodeShares().keySet().equals(right.getNodeShares().keySet());
+    int firstSequenceNumber = Math.min(left.getSequenceNumber(), right.getSequenceNumber());
+    return builder.chooseDataset(
+        key,
+        options,
+        index -> isLarge || (isInOneRegion && index < GATHER_OPTION_COUNT),
+        dataset ->
+            dataflow.getTimeline().scoreDataset(dataset, outputFraction, firstSequenceNumber));
+  }
+
+  private Dataset gatherInputs(Join join, Dataset left, Dataset right, String node) {
+    return dataflow.evaluate(
+        join,
+        List.of(new Dataflow.Read(left, Routing.ALL), new Dataflow.Read(right, Routing.ALL)),
+        List.of(Placement.ofNode(node, 1)),
+        false);
+  }
+
+  private @Nullable Dataset broadcastRight(Join join, Dataset left, Dataset right) {
+    List<Placement> placements = left.listNodePlacements();
+    if (join.kind() == JoinKind.FULL || placements.size() == 1) {
+      return null;
+    }
+    return dataflow.evaluate(
+        join,
+        List.of(new Dataflow.Read(left, Routing.SAME_NODE), new Dataflow.Read(right, Routing.ALL)),
+        placements,
+        false);
+  }
+
+  private @Nullable Dataset partitionInputs(Join join, Dataset left, Dataset right) {
+    List<Placement> placements = dataflow.placeOnAllNodes(join);
+    KeyedInputs inputs = placements.size() == 1 ? null : findKeys(join, left, right);
+    return inputs == null
+        ? null
+        : dataflow.evaluate(
+            join,
+            List.of(
+                new Dataflow.Read(inputs.left(), Routing.HASH, inputs.leftKeys()),
+                new Dataflow.Read(inputs.right(), Routing.HASH, inputs.rightKeys())),
+            placements,
+            false);
+  }
+
+  private @Nullable Dataset trackMatches(Join join, Dataset left, Dataset right) {
+    KeyedInputs inputs =
+        join.kind() == JoinKind.FULL || !query.isEnabled(Rewrite.GATEWAY_FILTER)
+            ? null
+            : findKeys(join, left, right);
+    return inputs == null ? null : new TrackJoin(dataflow, query.allocator, inputs).placeJoin(join);
+  }
+
+  /** Sends the right rows to the sources of the left ones, which join them. */
+  private @Nullable Dataset shipRight(Join join, Dataset left, Dataset right) {
+    if (join.kind() == JoinKind.FULL
+        || !query.isEnabled(Rewrite.JOIN_SHIPPING)
+        || left.getFragments().size() > 1
+        || right.columns().isEmpty()
+        || right.getEstimate().getByteCount() > SourcePlanner.MAX_PARAMETER_BYTES
+        || !dataflow.canApplyAtSources(left, join)) {
+      return null;
+    }
+    Fragment statement = left.getFragments().getFirst();
+    if (!right.columns().stream()
+        .allMatch(column ->
+            !Types.isArray(column.type())
+                && query.canSendValues(column.type(), statement.listSources()))) {
+      return null;
+    }
+    Fragment joined =
+        dataflow.extendStatement(
+            removeKeysOf(statement, right),
+            join,
+            List.of(dataflow.createFeed(right, Routing.ALL)),
+            true);
+    return dataflow.createDataset(
+        joined, new Dataset.Properties(false, left.getProperties().partitionKeys(), List.of()));
+  }
+
+  /** PostgreSQL would count the selectivity of a key filter and of its join twice. */
+  private static Fragment removeKeysOf(Fragment statement, Dataset shipped) {
+    var task = (Task.Evaluation) statement.task();
+    if (Relations.contains(
+        task.relation(), each -> !KeyFilterPushdown.listGroupKeys(each).isEmpty())) {
+      return statement;
+    }
+    List<Feed> feeds = new ArrayList<>(statement.feeds());
+    Predicate<Scalar> removeFeed =
+        conjunct ->
+            conjunct instanceof ArrayComparison(var _, var _, var _, InputArray keys)
+                && feeds.removeIf(feed ->
+                    feed.id() == keys.inputIndex()
+                        && (feed.producer().equals(shipped)
+                            || shipped.getProperties().origins().contains(feed.producer())));
+    Relation relation =
+        Relations.rewrite(
+            task.relation(),
+            operator ->
+                operator instanceof Filter(var input, var condition)
+                    ? Relations.filter(
+                        input,
+                        Scalars.listConjuncts(condition).stream()
+                            .filter(removeFeed.negate())
+                            .toList())
+                    : operator);
+    return new Fragment(
+        new Task.Evaluation(Engine.SOURCE, relation, task.divisibleScans()),
+        feeds,
+        statement.placements(),
+        statement.estimate(),
+        statement.priorRowCount(),
+        statement.shape(),
+        statement.logicalKey());
+  }
+
+  /** Returns null if the join has no equality that Java can hash. */
+  private @Nullable KeyedInputs findKeys(Join join, Dataset left, Dataset right) {
+    List<KeyFilter> keys =
+        KeyFilter.deriveFilters(
+            Scalars.listConjuncts(join.condition()), left.columns(), right, true);
+    keys.removeIf(each ->
+        !each.isEquality()
+            || each.keepsNulls()
+            || Scalars.needsGuard(each.target())
+            || Scalars.needsGuard(each.key())
+            || !query.javaSupport.canHashAlike(each.target().type(), each.key().type()));
+    if (keys.isEmpty()) {
+      return null;
+    }
+    KeyFilter best =
+        Collections.max(
+            keys, comparingDouble(each -> right.countValues(each.key()).distinctCount()));
+    Variable leftKey = toVariable(best.target());
+    Variable rightKey = toVariable(best.key());
+    return new KeyedInputs(
+        addColumn(left, leftKey, best.target()),
+        addColumn(right, rightKey, best.key()),
+        List.of(leftKey),
+        List.of(rightKey));
+  }
+
+  private Variable toVariable(Scalar key) {
+    return key instanceof Variable variable ? variable : query.allocator.createVariable(key.type());
+  }
+
+  private Dataset addColumn(Dataset dataset, Variable column, Scalar value) {
+    return column.equals(value)
+        ? dataset
+        : dataflow.applyAtNodes(
+            dataset,
+            Relations.extend(
+                Dataflow.createPlaceholder(dataset), List.of(new Assignment(column, value))));
+  }
+}

@@ -1,0 +1,263 @@
+package io.crosswind.planner.physical;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.cardinality.OperatorEstimator;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.Fingerprints;
+import io.crosswind.planner.locality.Locator;
+import io.crosswind.planner.transfer.JoinGraph;
+import io.crosswind.planner.transfer.KeyFilter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the members of a join. It always fetches the cheapest member next, given the keys of those
+ * before it, and joins it with each group of earlier members that it has a condition with.
+ */
+final class JoinPlanner {
+  /** Older inputs of a long chain are rarely the best source of keys. */
+  private static final int MAX_ORIGIN_COUNT = 6;
+
+  private final PlanBuilder builder;
+  private final LogicalQuery query;
+  private final Join join;
+  private final Demand demand;
+  private final JoinGraph graph;
+  private final JoinPlacer placer;
+
+  /** The joins of the members so far, no two of which have a condition. */
+  private final List<Dataset> components = new ArrayList<>();
+
+  /** The equalities that join the results of domain joins to their outer rows. */
+  private final List<Scalar> domainConditions = new ArrayList<>();
+
+  /** How to fetch a member: by key filters, or else by a join with the values of {@code outer}. */
+  private record Access(double filteredSeconds, double domainSeconds, @Nullable Dataset outer) {
+    double getSeconds() {
+      return Math.min(filteredSeconds, domainSeconds);
+    }
+  }
+
+  JoinPlanner(PlanBuilder builder, Join join, Demand demand) {
+    this.builder = builder;
+    this.join = join;
+    this.demand = demand;
+    query = builder.query;
+    placer = new JoinPlacer(builder);
+    graph =
+        query.derive(
+            join,
+            JoinGraph.class,
+            () ->
+                JoinGraph.isReorderable(join)
+                    ? JoinGraph.ofInnerJoins(join, query.localityRewriter::isCluster)
+                    : JoinGraph.ofPair(join));
+  }
+
+  Dataset planJoin() {
+    int memberCount = graph.members().size();
+    boolean isReorderable = JoinGraph.isReorderable(join);
+    Map<Integer, Dataset> planned = new HashMap<>();
+    for (int step = 0; step < memberCount; step++) {
+      Map<Integer, Access> accesses = new HashMap<>();
+      double[] costs = new double[memberCount];
+      for (int index = 0; index < memberCount; index++) {
+        costs[index] = Chooser.INVALID;
+        if (!planned.containsKey(index) && (index == step || graph.isReducible(0))) {
+          accesses.put(index, findAccess(index));
+          costs[index] = accesses.get(index).getSeconds();
+        }
+      }
+      int index = builder.choose(query.getKey(join, "order") + step, costs);
+      Dataset member = planMember(index, requireNonNull(accesses.get(index)));
+      planned.put(index, member);
+      components.add(isReorderable ? joinNeighbors(member, step) : member);
+    }
+    if (!isReorderable) {
+      domainConditions.addAll(graph.conjuncts());
+      return placer.placeJoin(
+          query.getKey(join, "placement"),
+          join.kind(),
+          requireNonNull(planned.get(0)),
+          requireNonNull(planned.get(1)),
+          domainConditions,
+          demand.outputFraction());
+    }
+    components.sort(comparingDouble(Dataset::rowCount));
+    Dataset result = components.getFirst();
+    for (int index = 1; index < components.size(); index++) {
+      long key = query.getKey(join, "product") + index;
+      result = placer.placeJoin(key, JoinKind.INNER, result, components.get(index), List.of(), 1);
+    }
+    List<Scalar> local = graph.listLocalConjuncts();
+    return local.isEmpty()
+        ? result
+        : builder.applyRowwise(result, new Filter(join, Scalars.conjoin(local)));
+  }
+
+  private Access findAccess(int index) {
+    Relation member = getMember(index);
+    double filteredSeconds =
+        builder.estimator.estimateRows(member, listFilters(index, 0)).estimateFetchSeconds()
+            * builder.observations.getRemainingFraction(query.getKey(member, "statement"));
+    Access best = new Access(filteredSeconds, Chooser.INVALID, null);
+    for (Dataset outer : graph.isReducible(index) ? components : List.<Dataset>of()) {
+      double seconds =
+          findCorrelatedMember(index, outer)
+              .map(correlated -> new DomainJoin(builder, correlated, outer).estimateSeconds())
+              .orElse(Chooser.INVALID);
+      if (seconds < best.domainSeconds()) {
+        best = new Access(filteredSeconds, seconds, outer);
+      }
+    }
+    return best;
+  }
+
+  private Dataset planMember(int index, Access access) {
+    Relation member = getMember(index);
+    Dataset outer = access.outer();
+    long key = query.getKey(member, "access");
+    if (outer != null
+        && builder.choose(key, access.filteredSeconds(), access.domainSeconds()) == 1) {
+      var domainJoin =
+          new DomainJoin(builder, findCorrelatedMember(index, outer).orElseThrow(), outer);
+      Dataset dataset = domainJoin.planJoin();
+      domainConditions.addAll(domainJoin.listConditions());
+      return dataset;
+    }
+    boolean isExistenceTest = isExistenceTest(index);
+    Dataset dataset =
+        builder.planRelation(
+            member,
+            new Demand(
+                listFilters(index, MAX_ORIGIN_COUNT),
+                index == 0 && !JoinGraph.isReorderable(join) ? demand.outputFraction() : 1));
+    return isExistenceTest ? builder.groupPlanner.removeDuplicatesIfMany(member, dataset) : dataset;
+  }
+
+  /** A semi or anti join without columns of its right side needs only one row of it. */
+  private Relation getMember(int index) {
+    Relation member = graph.members().get(index);
+    return isExistenceTest(index)
+            && Collections.disjoint(Scalars.listVariables(join.condition()), member.columns())
+        ? query.derive(member, "first", () -> RowGoalPlanner.takeFirstRow(member))
+        : member;
+  }
+
+  private boolean isExistenceTest(int index) {
+    return index == 1 && (join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI);
+  }
+
+  /**
+   * Returns a local member filtered by its conditions with {@code outer}, if key filters cannot
+   * express them, or if one match for each outer row suffices.
+   */
+  private Optional<Relation> findCorrelatedMember(int index, Dataset outer) {
+    Relation member = graph.members().get(index);
+    if ((index == 0 && join.kind() != JoinKind.INNER)
+        || !query.locator.isLocal(member)
+        || !Locator.isRepeatable(member)) {
+      return Optional.empty();
+    }
+    List<Scalar> conditions = graph.listConditions(outer.columns(), member.columns());
+    boolean hasEquality =
+        graph.deriveFilters(index, outer, true).stream().anyMatch(KeyFilter::isEquality);
+    boolean needsOneRow = isExistenceTest(index) && conditions.size() == graph.conjuncts().size();
+    if (conditions.isEmpty() || (hasEquality && !needsOneRow)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        query.derive(
+            member,
+            conditions,
+            () -> {
+              Relation filtered = query.normalize(Relations.filter(member, conditions));
+              return needsOneRow ? RowGoalPlanner.takeFirstRow(filtered) : filtered;
+            }));
+  }
+
+  private List<KeyFilter> listFilters(int index, int originCount) {
+    List<KeyFilter> filters = graph.listInheritedFilters(index, demand.filters());
+    for (Dataset component : graph.isReducible(index) ? components : List.<Dataset>of()) {
+      List<KeyFilter> direct = graph.deriveFilters(index, component, true);
+      filters.addAll(direct);
+      if (!direct.isEmpty()) {
+        component.getProperties().origins().stream()
+            .map(origin -> graph.deriveFilters(index, origin, false))
+            .filter(Predicate.not(List::isEmpty))
+            .limit(originCount)
+            .forEach(filters::addAll);
+      }
+    }
+    return filters;
+  }
+
+  /** Joins the smallest result first. */
+  private Dataset joinNeighbors(Dataset member, int step) {
+    Dataset joined = member;
+    boolean isLast = step == graph.members().size() - 1;
+    for (int round = 0; !components.isEmpty(); round++) {
+      List<List<Scalar>> conditions = new ArrayList<>();
+      double[] costs = new double[components.size()];
+      for (Dataset component : components) {
+        List<Scalar> own = listConditions(component, joined);
+        costs[conditions.size()] =
+            own.isEmpty()
+                ? Chooser.INVALID
+                : WorkFormulas.estimateOutputSeconds(
+                    OperatorEstimator.estimateJoin(
+                            JoinKind.INNER,
+                            component.getEstimate(),
+                            joined.getEstimate(),
+                            Scalars.conjoin(own))
+                        .rowCount(),
+                    1);
+        conditions.add(own);
+      }
+      if (conditions.stream().allMatch(List::isEmpty)) {
+        break;
+      }
+      long key = Fingerprints.mix(query.getKey(join, "neighbor") + step, round);
+      int index = builder.choose(key, costs);
+      joined =
+          placer.placeJoin(
+              key + 1,
+              JoinKind.INNER,
+              components.remove(index),
+              joined,
+              conditions.get(index),
+              isLast ? demand.outputFraction() : 1);
+    }
+    return joined;
+  }
+
+  private List<Scalar> listConditions(Dataset left, Dataset right) {
+    List<Scalar> conditions = graph.listConditions(left.columns(), right.columns());
+    for (Scalar condition : domainConditions) {
+      Set<Variable> variables = Scalars.listVariables(condition);
+      if (!Collections.disjoint(variables, left.columns())
+          && !Collections.disjoint(variables, right.columns())) {
+        conditions.add(condition);
+      }
+    }
+    return conditions;
+  }
+}

@@ -1,0 +1,298 @@
+package io.crosswind.planner.physical;
+
+import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.AggregateCall;
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.ArrayComparison;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.InputArray;
+import io.crosswind.planner.algebra.Scalar.NullTest;
+import io.crosswind.planner.algebra.Scalar.Or;
+import io.crosswind.planner.algebra.Scalar.Template;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.dataflow.Dataflow;
+import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.transfer.JoinGraph;
+import io.crosswind.planner.transfer.KeyFilter;
+import io.crosswind.planner.transfer.KeyFilterPushdown;
+import io.crosswind.planner.transfer.KeySource;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes key filters into one statement, as conditions on its scans, and collects their feeds. */
+final class KeyPredicates {
+  /** With more values than this in two columns of a key, their combinations are too many. */
+  private static final double MAX_SEPARATE_KEY_COUNT = 30;
+
+  /** A dataset with more stages supplies one range for each node instead of for each stage. */
+  private static final int MAX_RANGE_COUNT = 32;
+
+  private static final Set<String> TYPES_WITH_EXTREMES =
+      Set.of(
+          "numeric",
+          "date",
+          "interval",
+          "timestamp with time zone",
+          "timestamp without time zone",
+          "real",
+          "double precision");
+
+  private final PlanBuilder builder;
+  private final Dataflow dataflow;
+
+  private final List<Feed> feeds = new ArrayList<>();
+  private boolean hasCorrelatedJoin;
+
+  KeyPredicates(PlanBuilder builder) {
+    this.builder = builder;
+
+    dataflow = builder.dataflow;
+  }
+
+  static boolean hasExtremes(ValueType type) {
+    return Types.isInteger(type) || TYPES_WITH_EXTREMES.contains(Types.getBaseName(type));
+  }
+
+  List<Feed> listFeeds() {
+    return feeds;
+  }
+
+  boolean hasCorrelatedJoin() {
+    return hasCorrelatedJoin;
+  }
+
+  Relation insertFilters(Relation relation, List<KeyFilter> filters) {
+    if (relation instanceof Scan || (relation instanceof Filter(Scan _, var _))) {
+      return filters.isEmpty() ? relation : filterScan(relation, filters);
+    }
+    Relation lateral = relation instanceof Join join ? correlateJoin(join, filters) : null;
+    if (lateral != null) {
+      return lateral;
+    }
+    int[] inputIndex = {0};
+    return Relations.mapInputs(
+        relation,
+        input ->
+            insertFilters(
+                input, KeyFilterPushdown.pushFilters(relation, inputIndex[0]++, filters)));
+  }
+
+  /**
+   * PostgreSQL moves no join key below an aggregate or window. Returns the join with that input
+   * evaluated for each row of the other, or null if that is not cheaper.
+   */
+  private @Nullable Relation correlateJoin(Join join, List<KeyFilter> filters) {
+    JoinGraph graph = JoinGraph.ofPair(join);
+    for (int index : JoinGraph.isReorderable(join) ? List.of(1, 0) : List.of(1)) {
+      Relation inner = graph.members().get(index);
+      Relation outer = graph.members().get(1 - index);
+      if (!graph.isReducible(index)
+          || !Relations.contains(inner, each -> !KeyFilterPushdown.listGroupKeys(each).isEmpty())
+          || Relations.isVolatile(inner)) {
+        continue;
+      }
+      List<KeyFilter> outerFilters = graph.listDirectFilters(1 - index, filters);
+      Estimate outerRows = builder.estimator.estimateRows(outer, outerFilters);
+      List<KeyFilter> keys = graph.deriveFilters(index, outerRows, true);
+      keys.removeIf(
+          each -> !each.isEquality() || each.keepsNulls() || Scalars.needsGuard(each.target()));
+      if (keys.isEmpty()) {
+        continue;
+      }
+      double repetitionCount =
+          outerRows.rowCount() / outerRows.countGroups(Lists.transform(keys, KeyFilter::key), 1);
+      double seconds = builder.estimator.estimateRows(inner, keys).cost().getSeconds();
+      List<KeyFilter> innerFilters = graph.listDirectFilters(index, filters);
+      Cost whole = builder.estimator.estimateRows(inner, innerFilters).cost();
+      if (builder.estimator.estimateRows(inner, keys).cost().reads().stream()
+              .noneMatch(Cost.TableRead::isFullScan)
+          && 2 * seconds * repetitionCount < whole.getSeconds()) {
+        hasCorrelatedJoin = true;
+        var lateral =
+            new Join(
+                join.kind(),
+                insertFilters(outer, outerFilters),
+                insertFilters(inner, keys),
+                join.condition());
+        return index == 1 ? lateral : Relations.project(lateral, join.columns());
+      }
+    }
+    return null;
+  }
+
+  private Relation filterScan(Relation scan, List<KeyFilter> filters) {
+    List<Scalar> conjuncts = new ArrayList<>();
+    List<Join> semiJoins = new ArrayList<>();
+    Map<KeySource, List<KeyFilter>> filtersBySource = new LinkedHashMap<>();
+    for (KeyFilter filter : filters) {
+      var comparison = new Comparison(filter.comparator(), filter.target(), filter.key());
+      if (!(filter.source() instanceof Dataset)) {
+        conjuncts.add(comparison);
+      } else if (!Scalars.needsGuard(filter.target())) {
+        filtersBySource.computeIfAbsent(filter.source(), _ -> new ArrayList<>()).add(filter);
+      }
+    }
+    filtersBySource.forEach((source, own) -> {
+      List<KeyFilter> bounds = own.stream().filter(each -> !each.isEquality()).toList();
+      if (!bounds.isEmpty()) {
+        conjuncts.add(createRangePredicate((Dataset) source, bounds));
+      }
+      List<KeyFilter> keys = new ArrayList<>(own.stream().filter(KeyFilter::isEquality).toList());
+      List<KeyFilter> composite =
+          keys.stream()
+              .filter(each ->
+                  !each.keepsNulls()
+                      && source.countValues(each.key()).distinctCount() > MAX_SEPARATE_KEY_COUNT)
+              .toList();
+      if (composite.size() > 1 || composite.stream().anyMatch(each -> isUnhashable(scan, each))) {
+        keys.removeAll(composite);
+        semiJoins.add(createSemiJoin(scan, (Dataset) source, composite));
+      }
+      keys.forEach(each -> conjuncts.add(createArrayPredicate((Dataset) source, each)));
+    });
+    Relation filtered = Relations.filter(scan, conjuncts);
+    for (Join join : semiJoins) {
+      filtered = new Join(JoinKind.SEMI, filtered, join.right(), join.condition());
+    }
+    return filtered;
+  }
+
+  /** PostgreSQL compares each scanned row with every element of an array of another type. */
+  private boolean isUnhashable(Relation scan, KeyFilter filter) {
+    return !Types.hasSameBase(chooseElementType(filter), filter.target().type())
+        && !Types.isString(filter.target().type())
+        && builder.estimator.estimateRows(scan, List.of(filter)).cost().reads().stream()
+            .anyMatch(Cost.TableRead::isFullScan);
+  }
+
+  /** The text of an integer is also that of any wider one. */
+  private static ValueType chooseElementType(KeyFilter filter) {
+    ValueType targetType = filter.target().type();
+    return Types.isWiderInteger(targetType, filter.key().type())
+        ? targetType
+        : Types.removeModifier(filter.key().type());
+  }
+
+  private Scalar createArrayPredicate(Dataset source, KeyFilter filter) {
+    Feed feed = addKeyFeed(source, List.of(filter));
+    var keys = new InputArray(feed.id(), 0, Types.arrayOf(chooseElementType(filter)));
+    Scalar match = new ArrayComparison(Comparator.EQUAL, true, filter.target(), keys);
+    if (!filter.keepsNulls()) {
+      return match;
+    }
+    var hasNullKey =
+        new Template(
+            List.of("(pg_catalog.array_position(", ", NULL) IS NOT NULL)"),
+            List.of(keys),
+            List.of(),
+            Types.BOOLEAN);
+    return new Or(List.of(match, new NullTest(filter.target(), true), hasNullKey));
+  }
+
+  private Join createSemiJoin(Relation scan, Dataset source, List<KeyFilter> filters) {
+    Feed feed = addKeyFeed(source, filters);
+    List<Variable> keys =
+        feed.columns().stream()
+            .map(each -> builder.query.allocator.createVariable(each.type()))
+            .toList();
+    return new Join(
+        JoinKind.SEMI,
+        scan,
+        new Relation.Input(feed.id(), keys),
+        Scalars.conjoin(
+            IntStream.range(0, keys.size())
+                .mapToObj(index ->
+                    new Comparison(Comparator.EQUAL, filters.get(index).target(), keys.get(index)))
+                .toList()));
+  }
+
+  /**
+   * Each stage of {@code source} supplies one range. The source folds the subscripts when it plans,
+   * so it sees constant bounds.
+   */
+  private Scalar createRangePredicate(Dataset source, List<KeyFilter> bounds) {
+    List<AggregateCall> calls = new ArrayList<>();
+    for (KeyFilter bound : bounds) {
+      ValueType type = Types.removeModifier(bound.key().type());
+      boolean isUpper =
+          bound.comparator() == Comparator.LESS || bound.comparator() == Comparator.LESS_OR_EQUAL;
+      calls.add(
+          AggregateCall.of(
+              builder.query.allocator.createVariable(type),
+              Routine.ofFunction(isUpper ? "max" : "min", type.name()),
+              bound.key()));
+    }
+    Dataset copy =
+        dataflow.openCopy(
+            source, source.countParts() > MAX_RANGE_COUNT ? Routing.SAME_NODE : Routing.SAME_INDEX);
+    Dataset extremes =
+        dataflow.applyAtNodes(
+            copy, new Aggregate(Dataflow.createPlaceholder(copy), List.of(), List.of(), calls));
+    Feed feed = dataflow.createKeyFeed(extremes, extremes.columns());
+    feeds.add(feed);
+    List<Scalar> ranges = new ArrayList<>();
+    for (int subscript = 1; subscript <= extremes.countParts(); subscript++) {
+      List<Scalar> comparisons = new ArrayList<>();
+      for (int index = 0; index < bounds.size(); index++) {
+        ValueType type = calls.get(index).variable().type();
+        var value =
+            new Template(
+                List.of("(", ")[" + subscript + "]"),
+                List.of(new InputArray(feed.id(), index, Types.arrayOf(type))),
+                List.of(),
+                type);
+        comparisons.add(
+            new Comparison(bounds.get(index).comparator(), bounds.get(index).target(), value));
+      }
+      ranges.add(Scalars.conjoin(comparisons));
+    }
+    return Scalars.disjoin(ranges);
+  }
+
+  /** A node beside the producer computes the keys that are not columns. */
+  private Feed addKeyFeed(Dataset source, List<KeyFilter> filters) {
+    List<Variable> keys = new ArrayList<>();
+    List<Assignment> assignments = new ArrayList<>();
+    for (KeyFilter filter : filters) {
+      Variable key =
+          filter.key() instanceof Variable variable && !keys.contains(variable)
+              ? variable
+              : builder.query.allocator.createVariable(filter.key().type());
+      keys.add(key);
+      assignments.add(new Assignment(key, filter.key()));
+    }
+    Dataset producer = source;
+    if (!source.columns().containsAll(keys)) {
+      Dataset copy = dataflow.openCopy(source, Routing.SAME_NODE);
+      producer =
+          dataflow.applyAtNodes(
+              copy, new Project(Dataflow.createPlaceholder(copy), assignments, false));
+    }
+    Feed feed = dataflow.createKeyFeed(producer, keys);
+    feeds.add(feed);
+    return feed;
+  }
+}

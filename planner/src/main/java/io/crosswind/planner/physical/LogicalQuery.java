@@ -1,0 +1,171 @@
+package io.crosswind.planner.physical;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.cardinality.RelationEstimator;
+import io.crosswind.planner.dataflow.Capabilities;
+import io.crosswind.planner.dataflow.Fingerprints;
+import io.crosswind.planner.dialect.Dialect;
+import io.crosswind.planner.dialect.PostgresDialect;
+import io.crosswind.planner.locality.LocalityRewriter;
+import io.crosswind.planner.locality.Locator;
+import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.plan.JavaSupport;
+import io.crosswind.planner.rules.Normalizer;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** A normalized query, with what all its physical plans share. Not thread-safe. */
+public final class LogicalQuery implements Capabilities {
+  final PlanningRequest request;
+  final VariableAllocator allocator;
+  final Dialect dialect;
+  final JavaSupport javaSupport;
+  final Locator locator;
+  final RelationEstimator estimator;
+  final LocalityRewriter localityRewriter;
+  final Relation root;
+  private final Set<String> sources = new LinkedHashSet<>();
+  private final boolean allowsNodeStages;
+  private final IdentityHashMap<Relation, Map<Object, Object>> derivedValues =
+      new IdentityHashMap<>();
+  private final Map<Long, Integer> guardFailureCounts = new HashMap<>();
+  private int idCount;
+
+  public LogicalQuery(PlanningRequest request) {
+    this.request = request;
+    allocator = new VariableAllocator(request.nextVariableId());
+    dialect = new PostgresDialect(request);
+    javaSupport = new JavaSupport(request.settings(), request.catalog().locale());
+    locator = new Locator(request.catalog(), dialect, this::isPushdownEnabled);
+    estimator = new RelationEstimator(request.catalog());
+    localityRewriter = new LocalityRewriter(locator, estimator, allocator);
+    Relation normalized = Normalizer.normalize(request, allocator);
+    Relations.visit(
+        normalized,
+        operator -> {
+          if (operator instanceof Scan) {
+            locator
+                .findLocation(operator)
+                .ifPresent(location -> sources.addAll(location.sources()));
+          }
+        });
+    SessionSettings settings = request.settings();
+    allowsNodeStages =
+        !request.options().disabledRewrites().contains(Rewrite.ALL)
+            && settings.equals(settings.toPortable())
+            && (!hasTimestampsWithZone(normalized)
+                || request.timeZones().agreeOn(List.copyOf(sources), settings.timeZone()));
+    root = localityRewriter.rewrite(new DisjunctionSplitter(this).splitDisjunctions(normalized));
+  }
+
+  public Set<String> listSources() {
+    return sources;
+  }
+
+  /** Makes later plans assume less than the guard {@code guardId}, which has failed. */
+  public void recordGuardFailure(long guardId) {
+    guardFailureCounts.merge(guardId, 1, Integer::sum);
+  }
+
+  int countGuardFailures(long guardId) {
+    return guardFailureCounts.getOrDefault(guardId, 0);
+  }
+
+  /**
+   * Returns false if one stage in the private PostgreSQL must do all that the sources do not,
+   * because the text of a value would change between nodes.
+   */
+  boolean allowsNodeStages() {
+    return allowsNodeStages;
+  }
+
+  boolean isEnabled(Rewrite rewrite) {
+    Set<String> disabled = request.options().disabledRewrites();
+    return disabled.isEmpty()
+        || !(disabled.contains(Rewrite.ALL) || disabled.contains(rewrite.getOptionName()));
+  }
+
+  /** Returns a rewritten subtree in the form that the physical planners expect. */
+  Relation normalize(Relation relation) {
+    return localityRewriter.rewrite(Normalizer.applyRules(relation, request, allocator));
+  }
+
+  /** Computes a value once for a subtree, so that all plans share its variables and identity. */
+  @SuppressWarnings("unchecked")
+  <T> T derive(Relation relation, Object tag, Supplier<T> supplier) {
+    Map<Object, Object> values = derivedValues.computeIfAbsent(relation, _ -> new HashMap<>());
+    Object value = values.get(tag);
+    if (value == null) {
+      value = requireNonNull(supplier.get());
+      values.put(tag, value);
+    }
+    return (T) value;
+  }
+
+  /** Returns a key that identifies one use of a subtree in all plans. */
+  long getKey(Relation relation, String purpose) {
+    return Fingerprints.mix(derive(relation, "id", () -> ++idCount), purpose.hashCode());
+  }
+
+  long getShape(Relation relation) {
+    return derive(relation, "shape", () -> Fingerprints.hashRelation(relation));
+  }
+
+  Set<Variable> listFreeVariables(Relation relation) {
+    return derive(relation, "free", () -> Relations.listFreeVariables(relation));
+  }
+
+  boolean canSendValues(ValueType type, List<String> targetSources) {
+    return targetSources.stream().allMatch(source -> dialect.canSendValues(type, source));
+  }
+
+  @Override
+  public boolean canEvaluateAtSources(Relation operator, List<String> targetSources) {
+    return !Relations.hasSubquery(operator) && locator.canEvaluate(operator, targetSources);
+  }
+
+  @Override
+  public boolean canEvaluateInJava(Relation operator) {
+    return allowsNodeStages
+        && isEnabled(Rewrite.JAVA_OPERATORS)
+        && javaSupport.canEvaluateOperator(operator);
+  }
+
+  private boolean isPushdownEnabled(Relation operator) {
+    return switch (operator) {
+      case Scan _ -> true;
+      case Filter _, Project _ -> isEnabled(Rewrite.FILTER_PUSHDOWN);
+      case Join _ -> isEnabled(Rewrite.JOIN_PUSHDOWN);
+      default -> isEnabled(Rewrite.SUBTREE_PUSHDOWN);
+    };
+  }
+
+  /** Any type but a built-in scalar may contain one. */
+  private static boolean hasTimestampsWithZone(Relation relation) {
+    return Relations.contains(
+        relation,
+        operator ->
+            Relations.listDefinedVariables(operator).stream()
+                .map(Variable::type)
+                .anyMatch(type ->
+                    !Types.isOrderedScalar(type) || Types.hasSameBase(type, Types.TIMESTAMPTZ)));
+  }
+}

@@ -1,0 +1,217 @@
+package io.crosswind.planner.physical;
+
+import io.crosswind.planner.algebra.AggregateCall;
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cardinality.OperatorEstimator;
+import io.crosswind.planner.dataflow.Orderings;
+import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.transfer.Renaming;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator split so that {@code partial} may run apart on any parts of its input.
+ *
+ * @param partial a chain of operators over the original input
+ * @param finalOperator runs on all results of {@code partial} that have equal keys
+ * @param projection restores the original columns; null if {@code finalOperator} has them
+ */
+record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project projection) {
+  private static final Set<String> DUPLICATE_INSENSITIVE_AGGREGATES =
+      Set.of("min", "max", "bool_and", "bool_or", "every", "GROUPING");
+  private static final Set<String> RANK_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
+
+  /** Returns the original result, given the rows of {@link #partial}. */
+  Relation complete(Relation partialRows) {
+    Relation merged = Relations.withInputs(finalOperator, List.of(partialRows));
+    return projection == null ? merged : Relations.withInputs(projection, List.of(merged));
+  }
+
+  static Optional<PartialSteps> split(LogicalQuery query, Relation operator) {
+    if (Relations.hasSubquery(operator)) {
+      return Optional.empty();
+    }
+    return query.derive(operator, PartialSteps.class, () -> createSteps(query, operator));
+  }
+
+  private static Optional<PartialSteps> createSteps(LogicalQuery query, Relation operator) {
+    boolean keepsFirstRows = query.isEnabled(Rewrite.TOP_N_PUSHDOWN);
+    return switch (operator) {
+      case Aggregate aggregate when query.isEnabled(Rewrite.PARTIAL_AGGREGATION) ->
+          splitAggregate(query, aggregate);
+      case DistinctOn distinct when keepsFirstRows ->
+          Optional.of(new PartialSteps(distinct, distinct, null));
+      case Limit limit when keepsFirstRows ->
+          OperatorEstimator.findRowGoal(limit).stream()
+              .mapToObj(goal ->
+                  new Limit(
+                      limit.input(),
+                      limit.order(),
+                      Limit.NO_OFFSET,
+                      Constant.ofBigint(goal),
+                      limit.hasTies()))
+              .filter(_ -> !limit.order().isEmpty() || !Orderings.isOrdered(limit.input()))
+              .map(partial -> new PartialSteps(partial, limit, null))
+              .findFirst();
+      case Filter(Window window, var condition) when keepsFirstRows && isRankLimit(operator) -> {
+        List<Scalar> bounds =
+            Scalars.listConjuncts(condition).stream()
+                .flatMap(each -> findRankBound(window, each).stream())
+                .toList();
+        Relation firstRows = new Filter(window, Scalars.conjoin(bounds));
+        yield Optional.of(
+            new PartialSteps(
+                Renaming.renameColumns(
+                    firstRows, window.input().columns(), window.input().columns()),
+                window,
+                null));
+      }
+      default -> Optional.empty();
+    };
+  }
+
+  /**
+   * Returns whether {@code operator} keeps only the first ranks of a window. A row's rank among all
+   * rows is at least its rank in a part, and depends only on rows that are kept too.
+   */
+  static boolean isRankLimit(Relation operator) {
+    return operator instanceof Filter(Window window, var condition)
+        && window.calls().size() == 1
+        && RANK_FUNCTIONS.contains(window.calls().getFirst().routine().name())
+        && Scalars.listConjuncts(condition).stream()
+            .anyMatch(each -> findRankBound(window, each).isPresent());
+  }
+
+  private static Optional<Scalar> findRankBound(Window window, Scalar conjunct) {
+    Variable rank = window.calls().getFirst().variable();
+    if (conjunct instanceof Comparison(var comparator, Constant bound, var right)
+        && right.equals(rank)) {
+      return findRankBound(window, new Comparison(comparator.commute(), rank, bound));
+    }
+    return conjunct instanceof Comparison(var comparator, var left, Constant bound)
+            && left.equals(rank)
+            && Set.of(Comparator.EQUAL, Comparator.LESS, Comparator.LESS_OR_EQUAL)
+                .contains(comparator)
+        ? Optional.of(new Comparison(Comparator.LESS_OR_EQUAL, rank, bound))
+        : Optional.empty();
+  }
+
+  /** The columns of the calls that ignore duplicates and cannot be split become partial keys. */
+  private static Optional<PartialSteps> splitAggregate(LogicalQuery query, Aggregate aggregate) {
+    return SplitCalls.split(
+            query,
+            aggregate,
+            call -> !call.isDistinct() && !call.routine().equals(Routine.GROUPING))
+        .flatMap(calls -> {
+          Set<Variable> keys = new LinkedHashSet<>(aggregate.keys());
+          for (Variable variable : calls.listKeptVariables()) {
+            if (aggregate.input().columns().contains(variable)
+                && keys.add(variable)
+                && !Types.hasIdentityEquality(variable.type())
+                && !calls.isPlainArgument(variable)) {
+              return Optional.empty();
+            }
+          }
+          var partial =
+              new Aggregate(aggregate.input(), List.copyOf(keys), List.of(), calls.partialCalls());
+          query.locator.markPartial(partial);
+          Aggregate merge = calls.createMerge(aggregate, partial);
+          return Optional.of(
+              new PartialSteps(partial, merge, calls.createProjection(aggregate, merge)));
+        });
+  }
+
+  /**
+   * The calls of an aggregate, of which some have a partial step and the others ignore duplicates.
+   *
+   * @param finalValues the value of each split call's variable
+   */
+  record SplitCalls(
+      List<AggregateCall> partialCalls,
+      List<AggregateCall> mergeCalls,
+      List<AggregateCall> keptCalls,
+      Map<Variable, Scalar> finalValues) {
+    /** Splits the calls that {@code isSplit} accepts. Returns empty if a call fits neither kind. */
+    static Optional<SplitCalls> split(
+        LogicalQuery query, Aggregate aggregate, Predicate<AggregateCall> isSplit) {
+      List<AggregateCall> kept = aggregate.calls().stream().filter(isSplit.negate()).toList();
+      if (Relations.listScalars(aggregate).stream().anyMatch(Scalars::isVolatile)
+          || !kept.stream()
+              .allMatch(call ->
+                  call.isDistinct()
+                      || DUPLICATE_INSENSITIVE_AGGREGATES.contains(call.routine().name()))) {
+        return Optional.empty();
+      }
+      var splitter = new AggregateSplitter(query.allocator);
+      Map<Variable, Scalar> finalValues = new HashMap<>();
+      for (AggregateCall call : aggregate.calls().stream().filter(isSplit).toList()) {
+        Optional<Scalar> value = splitter.splitCall(call);
+        if (value.isEmpty()) {
+          return Optional.empty();
+        }
+        finalValues.put(call.variable(), value.get());
+      }
+      return Optional.of(
+          new SplitCalls(
+              splitter.listPartialCalls(), splitter.listMergeCalls(), kept, finalValues));
+    }
+
+    Set<Variable> listKeptVariables() {
+      return Relations.listUsedVariables(
+          new Aggregate(Values.SINGLE_ROW, List.of(), List.of(), keptCalls));
+    }
+
+    /** Returns whether the kept calls use {@code variable} only as a whole argument of DISTINCT. */
+    boolean isPlainArgument(Variable variable) {
+      return Types.isOrderedScalar(variable.type())
+          && keptCalls.stream()
+              .allMatch(call ->
+                  call.filter() == null
+                      && call.arguments().stream()
+                          .allMatch(each ->
+                              each instanceof Variable
+                                  || !Scalars.listVariables(each).contains(variable)));
+    }
+
+    Aggregate createMerge(Aggregate original, Relation input) {
+      return new Aggregate(
+          input,
+          original.keys(),
+          original.groupingSets(),
+          Stream.concat(mergeCalls.stream(), keptCalls.stream()).toList());
+    }
+
+    Project createProjection(Aggregate original, Aggregate merge) {
+      return new Project(
+          merge,
+          original.columns().stream()
+              .map(each -> new Assignment(each, finalValues.getOrDefault(each, each)))
+              .toList(),
+          false);
+    }
+  }
+}

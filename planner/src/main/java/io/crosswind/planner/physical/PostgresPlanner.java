@@ -1,0 +1,236 @@
+package io.crosswind.planner.physical;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Recursion;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.SubqueryKind;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.Orderings;
+import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.transfer.JoinGraph;
+import io.crosswind.planner.transfer.KeyFilter;
+import io.crosswind.planner.transfer.KeyFilterPushdown;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans an operator that only a private PostgreSQL evaluates: one with subqueries, a dependent
+ * join, or one whose input cannot cross nodes. Its largest independent subtrees become inputs, each
+ * reduced by the keys of the inputs before it.
+ */
+final class PostgresPlanner {
+  private final PlanBuilder builder;
+  private final LogicalQuery query;
+  private final List<Feed> feeds = new ArrayList<>();
+
+  /** The inputs so far, latest first. Each has every value, but NULL, that its columns take. */
+  private final Deque<Dataset> inputs = new ArrayDeque<>();
+
+  /** The inputs whose rows are exactly those that the enclosing operators evaluate subtrees for. */
+  private final Set<Dataset> exactInputs = new HashSet<>();
+
+  private final IdentityHashMap<Relation, Dataset> datasets = new IdentityHashMap<>();
+  private boolean isBelowLimit;
+
+  PostgresPlanner(PlanBuilder builder) {
+    this.builder = builder;
+    query = builder.query;
+  }
+
+  static boolean isRequired(Relation operator) {
+    return Relations.hasSubquery(operator)
+        || (operator instanceof Join join && Relations.isDependent(join))
+        || (operator instanceof Limit limit && mayStopRecursion(limit))
+        || (operator instanceof Recursion && !isTransportable(operator))
+        || !Relations.listInputs(operator).stream().allMatch(PostgresPlanner::isTransportable);
+  }
+
+  Dataset planOperator(Relation operator, List<KeyFilter> filters) {
+    return evaluate(operator, rewriteOperator(operator, filters), filters);
+  }
+
+  /** Plans a whole query as one stage over the sources' statements. */
+  Dataset planRoot(Relation root) {
+    return evaluate(root, rewriteSubtree(root, List.of()), List.of());
+  }
+
+  private Dataset evaluate(Relation original, Relation rewritten, List<KeyFilter> filters) {
+    Estimate estimate = builder.estimator.estimateRows(original, filters);
+    List<Relation> operands = Relations.listInputs(original);
+    Dataset first = operands.isEmpty() ? null : datasets.get(operands.getFirst());
+    if (first != null) {
+      Estimate expected =
+          builder.estimator.estimateRows(
+              operands.getFirst(), KeyFilterPushdown.pushFilters(original, 0, filters));
+      estimate =
+          estimate.withRowCount(estimate.rowCount() * first.rowCount() / expected.rowCount());
+    }
+    double rowCount = estimate.rowCount() + inputs.stream().mapToDouble(Dataset::rowCount).sum();
+    double seconds = WorkFormulas.estimateJoinSeconds(rowCount, rowCount, estimate.rowCount());
+    return builder.dataflow.evaluateAtCoordinator(
+        rewritten,
+        feeds,
+        estimate.withCost(Cost.ZERO.addSeconds(seconds)),
+        query.getKey(original, "local"));
+  }
+
+  private Relation rewriteSubtree(Relation relation, List<KeyFilter> filters) {
+    if (isInput(relation)) {
+      Dataset dataset = builder.planRelation(relation, Demand.of(filters));
+      datasets.put(relation, dataset);
+      return Relations.project(addInput(dataset), relation.columns());
+    }
+    Relation joined = query.listFreeVariables(relation).isEmpty() ? null : joinWithDomain(relation);
+    return joined != null ? joined : rewriteOperator(relation, filters);
+  }
+
+  private boolean isInput(Relation relation) {
+    if (!query.listFreeVariables(relation).isEmpty() || !isTransportable(relation)) {
+      return false;
+    }
+    if (query.locator.isLocal(relation)) {
+      return true;
+    }
+    return query.allowsNodeStages()
+        && query.locator.listFreeTables(relation).stream().allMatch(builder::hasCommonTable)
+        && !(isBelowLimit && Relations.contains(relation, Recursion.class::isInstance))
+        && !(relation instanceof Values values && values.columns().isEmpty());
+  }
+
+  private Relation addInput(Dataset dataset) {
+    Feed feed = builder.dataflow.createFeed(dataset.share(), Routing.ALL);
+    feeds.add(feed);
+    dataset.getProperties().origins().reversed().forEach(inputs::addFirst);
+    inputs.addFirst(dataset);
+    return feed.toRelation();
+  }
+
+  private Relation rewriteOperator(Relation operator, List<KeyFilter> filters) {
+    isBelowLimit |= operator instanceof Limit limit && mayStopRecursion(limit);
+    List<Relation> rewritten = new ArrayList<>();
+    for (Relation input : Relations.listInputs(operator)) {
+      int index = rewritten.size();
+      List<KeyFilter> own = new ArrayList<>();
+      if (operator instanceof Join join) {
+        JoinGraph graph = JoinGraph.ofPair(join);
+        own.addAll(graph.listInheritedFilters(index, filters));
+        if (graph.isReducible(index)) {
+          own.addAll(deriveFilters(graph.conjuncts(), input));
+        }
+      } else {
+        own.addAll(KeyFilterPushdown.pushFilters(operator, index, filters));
+        if (operator instanceof Filter filter) {
+          own.addAll(deriveFilters(Scalars.listConjuncts(filter.condition()), input));
+        }
+      }
+
+      rewritten.add(rewriteSubtree(input, own));
+      Dataset dataset = datasets.get(input);
+      if (index == 0 && dataset != null && !isNullable(operator)) {
+        exactInputs.add(dataset);
+      }
+    }
+    Relation result =
+        Relations.mapScalars(Relations.withInputs(operator, rewritten), this::rewriteSubqueries);
+    Relations.listInputs(operator).stream().map(datasets::get).forEach(exactInputs::remove);
+    return result;
+  }
+
+  private static boolean isNullable(Relation operator) {
+    return operator instanceof Aggregate aggregate && !aggregate.groupingSets().isEmpty();
+  }
+
+  private Scalar rewriteSubqueries(Scalar scalar) {
+    if (!(scalar instanceof Subquery(var kind, var relation, var test, var type))) {
+      return Scalars.mapOperands(scalar, this::rewriteSubqueries);
+    }
+    List<KeyFilter> filters = new ArrayList<>();
+    if (kind == SubqueryKind.ANY
+        && test instanceof Comparison(var comparator, var left, var right)
+        && comparator == Comparator.EQUAL) {
+      // The result is NULL if no row matches and an operand is NULL, so those rows must stay.
+      List<Scalar> nullSafe = List.of(new Comparison(Comparator.NOT_DISTINCT, left, right));
+      filters.addAll(deriveFilters(nullSafe, relation));
+    }
+    Relation needed =
+        kind == SubqueryKind.EXISTS
+            ? query.derive(relation, "first", () -> RowGoalPlanner.takeFirstRow(relation))
+            : relation;
+    return new Subquery(
+        kind, rewriteSubtree(needed, filters), test == null ? null : rewriteSubqueries(test), type);
+  }
+
+  private List<KeyFilter> deriveFilters(List<Scalar> conjuncts, Relation target) {
+    List<KeyFilter> filters = new ArrayList<>();
+    for (Dataset input : inputs) {
+      filters.addAll(
+          KeyFilter.deriveFilters(conjuncts, target.columns(), input, exactInputs.contains(input)));
+    }
+    return filters;
+  }
+
+  /** Returns a correlated subtree over the result of a {@link DomainJoin}, or null. */
+  private @Nullable Relation joinWithDomain(Relation relation) {
+    boolean isWhole = query.locator.isLocal(relation) && !Orderings.isOrdered(relation);
+    PartialSteps steps = isWhole ? null : PartialSteps.split(query, relation).orElse(null);
+    if (!isWhole && (steps == null || relation instanceof Filter)) {
+      return null;
+    }
+    Relation inner = steps == null ? relation : steps.partial();
+    for (Dataset outer : inputs) {
+      var domainJoin = new DomainJoin(builder, inner, outer);
+      double seconds = domainJoin.estimateSeconds();
+      if (seconds == Chooser.INVALID
+          || !(exactInputs.contains(outer) || domainJoin.ignoresNulls())) {
+        continue;
+      }
+      boolean isScan =
+          builder.estimator.estimateRows(inner).cost().reads().stream()
+              .anyMatch(Cost.TableRead::isFullScan);
+      double wholeSeconds = builder.estimator.estimateTableScans(inner);
+      if (builder.choose(
+              query.getKey(relation, "domain"),
+              wholeSeconds,
+              isScan ? Math.max(seconds, wholeSeconds) : seconds)
+          == 0) {
+        return null;
+      }
+      Relation rows =
+          Relations.project(
+              new Filter(
+                  addInput(domainJoin.planJoin()), Scalars.conjoin(domainJoin.listConditions())),
+              inner.columns());
+      return steps == null ? rows : steps.complete(rows);
+    }
+    return null;
+  }
+
+  private static boolean mayStopRecursion(Limit limit) {
+    return limit.order().isEmpty() && Relations.contains(limit, Recursion.class::isInstance);
+  }
+
+  private static boolean isTransportable(Relation relation) {
+    return relation.columns().stream().allMatch(column -> Types.isTransportable(column.type()));
+  }
+}

@@ -1,0 +1,289 @@
+package io.crosswind.planner.physical;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.CommonTableScan;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.SetOperator;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cardinality.OperatorEstimator;
+import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.transfer.JoinGraph;
+import io.crosswind.planner.transfer.KeyFilter;
+import io.crosswind.planner.transfer.KeyFilterPushdown;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Plans a LIMIT over joins from a first batch of one member, in the limit's order. The batch's keys
+ * reduce the other members. A guard passes the result if it has enough rows or the batch was the
+ * whole member; otherwise the query is planned again with a larger batch.
+ */
+final class RowGoalPlanner {
+  /** A batch is this many times what the expected match rate requires. */
+  private static final double BATCH_MARGIN = 4;
+
+  private static final double MIN_BATCH_ROW_COUNT = 50;
+  private static final double BATCH_GROWTH_FACTOR = 16;
+
+  /** What waiting for a batch costs, against fetching all members at once. */
+  private static final double BATCH_SECONDS = 0.02;
+
+  private final PlanBuilder builder;
+  private final LogicalQuery query;
+  private final Limit limit;
+  private final long guardId;
+
+  /**
+   * A subtree whose first rows yield the limit's first rows.
+   *
+   * @param keys the values of a prefix of the limit's sort keys
+   * @param needsTies whether a batch must have all rows that are equal to its last one
+   * @param keepsEveryRow whether each of its rows yields at least one row of the limit's input
+   */
+  private record Driver(
+      Relation relation, List<Scalar> keys, boolean needsTies, boolean keepsEveryRow) {}
+
+  /** {@code batchRowCount} is 0 if the batch is certain to suffice. */
+  private record Alternative(With input, long batchRowCount) {}
+
+  RowGoalPlanner(PlanBuilder builder, Limit limit) {
+    this.builder = builder;
+    this.limit = limit;
+    query = builder.query;
+    guardId = query.getKey(limit, "guard");
+  }
+
+  static Relation takeFirstRow(Relation relation) {
+    return new Limit(relation, List.of(), Limit.NO_OFFSET, Constant.ofBigint(1), false);
+  }
+
+  Dataset planLimit() {
+    long goal = OperatorEstimator.findRowGoal(limit).orElse(0);
+    if (goal == 0
+        || !query.isEnabled(Rewrite.TOP_N_PUSHDOWN)
+        || query.locator.isLocal(limit.input())) {
+      return builder.groupPlanner.planOperator(limit, Demand.ALL_ROWS);
+    }
+    int failureCount = query.countGuardFailures(guardId);
+    List<Alternative> alternatives =
+        query.derive(limit, failureCount, () -> listAlternatives(goal, failureCount));
+    double[] costs = new double[alternatives.size() + 1];
+    costs[0] = estimateSeconds(limit.input());
+    for (int index = 1; index < costs.length; index++) {
+      costs[index] =
+          (failureCount + 1)
+              * (BATCH_SECONDS + estimateSeconds(alternatives.get(index - 1).input()));
+    }
+    int index = builder.choose(guardId + failureCount, costs);
+    if (index == 0) {
+      return builder.groupPlanner.planOperator(
+          query.derive(limit, "branches", () -> limitBranches(goal)), Demand.ALL_ROWS);
+    }
+    Alternative alternative = alternatives.get(index - 1);
+    With with = alternative.input();
+    Dataset batch = builder.getCommonTables().defineTable(with.tableId(), with.definition());
+    Dataset result =
+        builder.groupPlanner.planOperator(
+            query.derive(with, "limit", () -> Relations.withInputs(limit, List.of(with.body()))),
+            Demand.ALL_ROWS);
+    long count = Long.parseLong(requireNonNull(((Constant) limit.count()).text()));
+    return alternative.batchRowCount() == 0
+        ? result
+        : builder.guards.addGuard(
+            new Operation.Guard(guardId, count, alternative.batchRowCount()), result, batch);
+  }
+
+  /** The rows of every scan cross a link, which costs a few times what finding them does. */
+  private double estimateSeconds(Relation relation) {
+    return 3 * builder.estimator.estimateRows(relation).cost().getSeconds();
+  }
+
+  /** Gives each branch of a UNION ALL its own limit, if the branch is more than a statement. */
+  private Relation limitBranches(long goal) {
+    if (!(limit.input() instanceof SetOperation(var operator, var branches, var columns))
+        || operator != SetOperator.UNION_ALL) {
+      return limit;
+    }
+    List<Relation> limited = new ArrayList<>();
+    for (Relation branch : branches) {
+      List<SortKey> order =
+          limit.order().stream()
+              .map(key ->
+                  new SortKey(
+                      branch.columns().get(columns.indexOf(key.variable())),
+                      key.isDescending(),
+                      key.areNullsFirst()))
+              .toList();
+      boolean hasSameOrder =
+          IntStream.range(0, order.size())
+              .allMatch(index ->
+                  Types.hasSameBase(
+                      order.get(index).variable().type(),
+                      limit.order().get(index).variable().type()));
+      limited.add(
+          hasSameOrder
+              ? new Limit(branch, order, Limit.NO_OFFSET, Constant.ofBigint(goal), limit.hasTies())
+              : branch);
+    }
+    return Relations.withInputs(limit, List.of(new SetOperation(operator, limited, columns)));
+  }
+
+  private List<Alternative> listAlternatives(long goal, int failureCount) {
+    List<Driver> drivers = new ArrayList<>();
+    collectDrivers(
+        new Driver(
+            limit.input(),
+            limit.order().stream().<Scalar>map(SortKey::variable).toList(),
+            limit.hasTies(),
+            true),
+        false,
+        drivers);
+    double resultRowCount = builder.estimator.estimateRows(limit.input()).rowCount();
+    List<Alternative> alternatives = new ArrayList<>();
+    for (Driver driver : drivers) {
+      double driverRowCount = builder.estimator.estimateRows(driver.relation()).rowCount();
+      double batchRowCount =
+          Math.max(
+                  MIN_BATCH_ROW_COUNT,
+                  BATCH_MARGIN * (double) goal * Math.max(1, driverRowCount / resultRowCount))
+              * Math.pow(BATCH_GROWTH_FACTOR, failureCount);
+      if (driver.keepsEveryRow()) {
+        alternatives.add(new Alternative(createBatchedInput(driver, goal), 0));
+      } else if (batchRowCount < Integer.MAX_VALUE) {
+        long size =
+            (long)
+                Math.min(
+                    batchRowCount,
+                    Math.max((double) goal, driverRowCount / 2)
+                        * Math.pow(BATCH_GROWTH_FACTOR, failureCount));
+        alternatives.add(new Alternative(createBatchedInput(driver, size), size));
+      }
+    }
+    return alternatives;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private With createBatchedInput(Driver driver, long batchRowCount) {
+    List<Assignment> computed = new ArrayList<>();
+    List<SortKey> order = new ArrayList<>();
+    for (Scalar key : driver.keys()) {
+      Variable variable =
+          key instanceof Variable own ? own : query.allocator.createVariable(key.type());
+      if (!variable.equals(key)) {
+        computed.add(new Assignment(variable, key));
+      }
+      SortKey original = limit.order().get(order.size());
+      order.add(new SortKey(variable, original.isDescending(), original.areNullsFirst()));
+    }
+    Relation rows = driver.relation();
+    var batch =
+        new Limit(
+            computed.isEmpty() ? rows : Relations.extend(rows, computed),
+            order,
+            Limit.NO_OFFSET,
+            Constant.ofBigint(batchRowCount),
+            driver.needsTies() && !order.isEmpty());
+    int tableId = query.allocator.createVariable(Types.BOOLEAN).id();
+    var scan = new CommonTableScan(tableId, List.copyOf(batch.columns()));
+    return new With(
+        tableId, batch, Relations.rewrite(limit.input(), each -> each == rows ? scan : each));
+  }
+
+  /**
+   * Walks down through the operators that yield a prefix of their rows from a prefix of an input.
+   */
+  private void collectDrivers(Driver parent, boolean hasPassedOperator, List<Driver> drivers) {
+    Relation relation = parent.relation();
+    List<Scalar> keys =
+        parent.keys().stream()
+            .takeWhile(key ->
+                KeyFilter.isExpressionOf(key, relation.columns()) && !Scalars.needsGuard(key))
+            .toList();
+    if (keys.isEmpty() && !limit.order().isEmpty()) {
+      return;
+    }
+    boolean needsTies = parent.needsTies() || keys.size() < parent.keys().size();
+    boolean isJoinChain =
+        relation instanceof Join join
+            && join.kind() == JoinKind.INNER
+            && !query.localityRewriter.isCluster(join);
+    if (hasPassedOperator
+        && !isJoinChain
+        && query.listFreeVariables(relation).isEmpty()
+        && relation.columns().stream().map(Variable::type).allMatch(Types::isTransportable)
+        && query.locator.listFreeTables(relation).stream().allMatch(builder::hasCommonTable)) {
+      drivers.add(new Driver(relation, keys, needsTies, parent.keepsEveryRow()));
+    }
+    if (query.localityRewriter.isStatement(relation)) {
+      return;
+    }
+    switch (relation) {
+      case Project project when !project.returnsSets() -> {
+        Map<Variable, Scalar> values = KeyFilterPushdown.listPassableValues(project);
+        List<Scalar> inputKeys =
+            keys.stream()
+                .takeWhile(key -> values.keySet().containsAll(Scalars.listVariables(key)))
+                .map(key -> Scalars.substitute(key, values))
+                .toList();
+        collectDrivers(
+            new Driver(
+                project.input(),
+                inputKeys,
+                needsTies || inputKeys.size() < keys.size(),
+                parent.keepsEveryRow()),
+            hasPassedOperator || Relations.hasSubquery(project),
+            drivers);
+      }
+      case Filter filter ->
+          collectDrivers(new Driver(filter.input(), keys, needsTies, false), true, drivers);
+      case Join join when join.kind() != JoinKind.FULL -> {
+        boolean keepsEveryRow = parent.keepsEveryRow() && join.kind() == JoinKind.LEFT;
+        collectDrivers(new Driver(join.left(), keys, needsTies, keepsEveryRow), true, drivers);
+        if (JoinGraph.isReorderable(join)) {
+          collectDrivers(new Driver(join.right(), keys, needsTies, false), true, drivers);
+        }
+      }
+      case Aggregate aggregate
+          when aggregate.groupingSets().isEmpty() && !aggregate.keys().isEmpty() -> {
+        // With its ties, a batch has each group whole or not at all.
+        List<Scalar> groupKeys =
+            keys.stream()
+                .takeWhile(
+                    key -> key instanceof Variable variable && aggregate.keys().contains(variable))
+                .toList();
+        boolean isDistinct = aggregate.calls().isEmpty();
+        if (isDistinct || !groupKeys.isEmpty()) {
+          collectDrivers(
+              new Driver(
+                  aggregate.input(),
+                  groupKeys,
+                  needsTies || !isDistinct || groupKeys.size() < keys.size(),
+                  false),
+              true,
+              drivers);
+        }
+      }
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package io.crosswind.planner.physical;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.dataflow.Dataflow;
+import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.Engine;
+import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.Fingerprints;
+import io.crosswind.planner.dataflow.Orderings;
+import io.crosswind.planner.dataflow.Placement;
+import io.crosswind.planner.dataflow.Task;
+import io.crosswind.planner.locality.Location;
+import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.transfer.KeyFilter;
+import io.crosswind.planner.transfer.ValueCounts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a subtree that the sources evaluate, and chooses the key filters that it waits for. */
+final class SourcePlanner {
+  private static final int MAX_REDUCTION_COUNT = 3;
+
+  /** A reduction that leaves more than this fraction of the rows and of the work is not costed. */
+  private static final double MAX_REMAINING_FRACTION = 0.8;
+
+  /** Half of what a gateway accepts as the parameters of one statement. */
+  static final double MAX_PARAMETER_BYTES = 64e6;
+
+  /** From this many keys on, their range is an alternative to the keys themselves. */
+  private static final double MIN_RANGE_KEY_COUNT = 2_000;
+
+  private final PlanBuilder builder;
+  private final LogicalQuery query;
+  private final Dataflow dataflow;
+  private final Map<String, Site.Server> servers;
+
+  SourcePlanner(PlanBuilder builder, Map<String, Site.Server> servers) {
+    this.builder = builder;
+    this.servers = servers;
+    query = builder.query;
+    dataflow = builder.dataflow;
+  }
+
+  /** Adds one reduction at a time, as long as that improves the statement's score. */
+  Dataset planStatement(Relation relation, List<KeyFilter> filters) {
+    Location location = query.locator.findLocation(relation).orElseThrow();
+    int firstSequenceNumber = dataflow.getNextSequenceNumber();
+    ToDoubleFunction<Dataset> scorer =
+        dataset -> dataflow.getTimeline().scoreDataset(dataset, 1, firstSequenceNumber);
+    List<List<KeyFilter>> reductions = listReductions(filters, location.sources());
+    List<KeyFilter> applied = new ArrayList<>();
+    Dataset best = createStatement(relation, location, List.of());
+    if (builder
+        .observations
+        .estimateRowCount(best.getFragments().getFirst().logicalKey(), 1)
+        .isPresent()) {
+      builder.estimator.correctRowCount(relation, best.rowCount());
+    }
+    for (int round = 0; round < MAX_REDUCTION_COUNT && !reductions.isEmpty(); round++) {
+      Dataset current = best;
+      Estimate currentEstimate = builder.estimator.estimateRows(relation, applied);
+      List<Supplier<@Nullable Dataset>> options = new ArrayList<>(List.of(() -> current));
+      Map<Dataset, List<KeyFilter>> reductionsByOption = new HashMap<>();
+      for (List<KeyFilter> reduction : reductions) {
+        options.add(() -> {
+          Dataset dataset = createStatement(relation, location, concat(applied, reduction));
+          reductionsByOption.put(dataset, reduction);
+          return dataset;
+        });
+      }
+      best =
+          builder.chooseDataset(
+              query.getKey(relation, "reduction") + round,
+              options,
+              index ->
+                  isReduced(
+                      builder.estimator.estimateRows(
+                          relation, concat(applied, reductions.get(index - 1))),
+                      currentEstimate),
+              scorer);
+      List<KeyFilter> chosen = reductionsByOption.get(best);
+      if (chosen == null) {
+        break;
+      }
+      applied.addAll(chosen);
+      reductions.removeIf(other -> other.getFirst().target().equals(chosen.getFirst().target()));
+    }
+    applied.forEach(filter -> ((Dataset) filter.source()).share());
+    return best;
+  }
+
+  /** Creates a statement at the sources of {@code location}, without any key filter. */
+  Dataset createStatement(
+      Relation relation, Location location, List<Feed> feeds, Estimate estimate, long logicalKey) {
+    return createDataset(
+        new Task.Evaluation(Engine.SOURCE, relation, List.of()),
+        feeds,
+        location,
+        estimate,
+        Fingerprints.hashRelation(relation),
+        logicalKey);
+  }
+
+  private static boolean isReduced(Estimate reduced, Estimate current) {
+    return reduced.rowCount() < MAX_REMAINING_FRACTION * current.rowCount()
+        || reduced.cost().getSeconds() < MAX_REMAINING_FRACTION * current.cost().getSeconds();
+  }
+
+  /** Returns each equality alone, and the bounds that one dataset puts on one target together. */
+  private List<List<KeyFilter>> listReductions(List<KeyFilter> filters, List<String> sources) {
+    List<List<KeyFilter>> reductions = new ArrayList<>();
+    Map<List<Object>, List<KeyFilter>> ranges = new LinkedHashMap<>();
+    for (KeyFilter filter : filters) {
+      if (!query.isEnabled(Rewrite.SEMI_JOIN_REDUCTION) || !canSend(filter, sources)) {
+        continue;
+      }
+      boolean hasRange = query.allowsNodeStages() && KeyPredicates.hasExtremes(filter.key().type());
+      ValueCounts keys = filter.source().countValues(filter.key());
+      if (!filter.isEquality()) {
+        if (hasRange) {
+          ranges
+              .computeIfAbsent(List.of(filter.source(), filter.target()), _ -> new ArrayList<>())
+              .add(filter);
+        }
+        continue;
+      }
+      if (keys.distinctCount() * keys.widthBytes() < MAX_PARAMETER_BYTES) {
+        reductions.add(List.of(filter));
+      }
+      if (hasRange && !filter.keepsNulls() && keys.distinctCount() >= MIN_RANGE_KEY_COUNT) {
+        reductions.add(
+            Stream.of(Comparator.GREATER_OR_EQUAL, Comparator.LESS_OR_EQUAL)
+                .map(each ->
+                    new KeyFilter(filter.target(), each, filter.key(), filter.source(), false))
+                .toList());
+      }
+    }
+    reductions.addAll(ranges.values());
+    return reductions;
+  }
+
+  private boolean canSend(KeyFilter filter, List<String> sources) {
+    Scalar key = filter.key();
+    var condition =
+        new Comparison(filter.comparator(), filter.target(), new Variable(-1, key.type()));
+    return (key instanceof Variable || (query.allowsNodeStages() && !Scalars.needsGuard(key)))
+        && !Scalars.needsGuard(filter.target())
+        && !Types.isArray(key.type())
+        && query.canSendValues(key.type(), sources)
+        && sources.stream().allMatch(source -> query.dialect.canEvaluate(condition, source));
+  }
+
+  private Dataset createStatement(Relation relation, Location location, List<KeyFilter> filters) {
+    var predicates = new KeyPredicates(builder);
+    Relation reduced = predicates.insertFilters(relation, filters);
+    long shape = query.getShape(relation);
+    long logicalKey = query.getKey(relation, "statement");
+    for (KeyFilter filter : filters) {
+      long target = Fingerprints.hashRelation(new Filter(relation, filter.target()));
+      shape = Fingerprints.mix(shape, target + filter.comparator().name().hashCode());
+      logicalKey =
+          Fingerprints.mix(logicalKey + shape, ((Dataset) filter.source()).getLogicalKey());
+    }
+    return createDataset(
+        new Task.Evaluation(
+            Engine.SOURCE,
+            reduced,
+            predicates.hasCorrelatedJoin()
+                ? List.of()
+                : query.locator.listDivisibleScans(relation)),
+        predicates.listFeeds(),
+        location,
+        builder.estimator.estimateRows(relation, filters),
+        shape,
+        logicalKey);
+  }
+
+  private Dataset createDataset(
+      Task.Evaluation task,
+      List<Feed> feeds,
+      Location location,
+      Estimate estimate,
+      long shape,
+      long logicalKey) {
+    List<String> sources = location.sources();
+    double[] shares =
+        sources.stream()
+            .mapToDouble(each -> estimate.sourceShares().getOrDefault(each, 1.0 / sources.size()))
+            .toArray();
+    double totalShare = Arrays.stream(shares).sum();
+    List<Placement> placements =
+        IntStream.range(0, shares.length)
+            .mapToObj(index ->
+                new Placement(
+                    requireNonNull(servers.get(sources.get(index))), shares[index] / totalShare))
+            .toList();
+    return dataflow.createDataset(
+        dataflow.createFragment(task, feeds, placements, estimate, shape, logicalKey),
+        new Dataset.Properties(
+            placements.size() == 1 && Orderings.isOrdered(task.relation()),
+            location.partitionKeys().stream().map(List::of).toList(),
+            List.of()));
+  }
+
+  private static List<KeyFilter> concat(List<KeyFilter> first, List<KeyFilter> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,62 @@
+package io.crosswind.planner.search;
+
+import static java.util.Comparator.comparingDouble;
+
+import io.crosswind.planner.physical.Chooser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Takes each pinned option and otherwise the cheapest, and records the alternatives. */
+final class Decisions implements Chooser {
+  /**
+   * A decision sees only a part of the plan, so an option this many times as costly may still win.
+   */
+  private static final double MAX_COST_RATIO = 4;
+
+  private final Map<Long, Integer> pinnedOptions;
+  private final Map<Long, Integer> takenOptions = new HashMap<>();
+  private final List<Alternative> alternatives = new ArrayList<>();
+
+  /** An option that was not taken; {@code seconds} is the cost of the one that was. */
+  record Alternative(long key, int option, double seconds, double costRatio) {}
+
+  Decisions(Map<Long, Integer> pinnedOptions) {
+    this.pinnedOptions = pinnedOptions;
+  }
+
+  @Override
+  public int chooseOption(long key, double[] costs) {
+    int cheapest = 0;
+    for (int option = 1; option < costs.length; option++) {
+      cheapest = costs[option] < costs[cheapest] ? option : cheapest;
+    }
+    int pinned = pinnedOptions.getOrDefault(key, cheapest);
+    int taken = pinned < costs.length && costs[pinned] != INVALID ? pinned : cheapest;
+    takenOptions.put(key, taken);
+    for (int option = 0; option < costs.length; option++) {
+      if (option != taken && costs[option] < Math.min(UNCOSTED, MAX_COST_RATIO * costs[taken])) {
+        alternatives.add(
+            new Alternative(key, option, costs[cheapest], costs[option] / costs[taken]));
+      }
+    }
+    return taken;
+  }
+
+  Map<Long, Integer> getPinnedOptions() {
+    return pinnedOptions;
+  }
+
+  Map<Long, Integer> getTakenOptions() {
+    return takenOptions;
+  }
+
+  /** Returns the alternatives to decisions of at least {@code minSeconds}, the closest first. */
+  List<Alternative> listAlternatives(double minSeconds) {
+    return alternatives.stream()
+        .filter(each -> each.seconds() >= minSeconds)
+        .sorted(comparingDouble(Alternative::costRatio))
+        .toList();
+  }
+}

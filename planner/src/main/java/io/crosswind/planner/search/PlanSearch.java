@@ -1,0 +1,195 @@
+package io.crosswind.planner.search;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.dataflow.Observations;
+import io.crosswind.planner.optimizer.PlanSpace;
+import io.crosswind.planner.physical.Chooser;
+import io.crosswind.planner.physical.LogicalQuery;
+import io.crosswind.planner.physical.PlanBuilder;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the plan in which every decision takes its cheapest option, and then changes one close
+ * decision at a time. The cost model's simulation compares whole plans. The number of plans grows
+ * with the work that is at stake, so a lookup builds one.
+ */
+public final class PlanSearch implements PlanSpace {
+  /** One more plan is tried for each such amount of predicted work. */
+  private static final double SECONDS_PER_TRIAL = 0.1;
+
+  private static final int MAX_TRIAL_COUNT = 16;
+
+  /** Bounds the stages of all trials, because a simulation is quadratic in the partitions. */
+  private static final int MAX_TRIED_STAGE_COUNT = 1_500;
+
+  /** A trial must beat the local decision by this factor, which is the noise of the models. */
+  private static final double MIN_GAIN_FACTOR = 1.05;
+
+  private final LogicalQuery query;
+
+  /** The options of the plans that were returned, by their stages' logical keys. */
+  private final Map<Set<Long>, Map<Long, Integer>> optionsByPlan = new HashMap<>();
+
+  private Map<Long, Integer> runningOptions = Map.of();
+
+  private record Candidate(Plan plan, Decisions decisions, Map<String, Site.Server> servers) {}
+
+  public PlanSearch(LogicalQuery query) {
+    this.query = query;
+  }
+
+  @Override
+  public synchronized Plan choosePlan(
+      CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
+    var selector = new ServerSelector(query.listSources(), costModel, progress, random);
+    var search = new Search(costModel, progress);
+    Map<String, Site.Server> servers = selector.chooseInitialServers();
+    // The running plan comes first, because its stages correct the estimates of the others.
+    if (!runningOptions.isEmpty()) {
+      search.offer(search.build(runningOptions, servers));
+    }
+    Candidate greedy = search.build(Map.of(), servers);
+    search.offer(greedy);
+    Map<String, Site.Server> betterServers = selector.chooseServersForPlan(greedy.plan());
+    if (!betterServers.equals(servers)) {
+      greedy = search.build(Map.of(), betterServers);
+      search.offer(greedy);
+    }
+    search.tryAlternatives(greedy);
+    Candidate best = requireNonNull(search.best);
+    runningOptions = best.decisions().getTakenOptions();
+    optionsByPlan.put(listLogicalKeys(best.plan()), runningOptions);
+    return best.plan();
+  }
+
+  @Override
+  public synchronized Plan reestimatePlan(
+      Plan plan, CostModel costModel, ExecutionProgress progress) {
+    Map<Long, Integer> options = optionsByPlan.get(listLogicalKeys(plan));
+    Map<String, Site.Server> servers =
+        new ServerSelector(query.listSources(), costModel, progress, () -> 0)
+            .chooseInitialServers();
+    plan.listServers()
+        .forEach(site -> servers.put(site.source(), (Site.Server) site.withGeneration(0)));
+    if (options == null) {
+      return plan;
+    }
+    runningOptions = options;
+    Map<List<Object>, WorkEstimate> estimates = new HashMap<>();
+    for (Stage stage : new Search(costModel, progress).build(options, servers).plan().stages()) {
+      estimates.put(List.of(stage.work().logicalKey(), stage.site().getName()), stage.work());
+    }
+    return new Plan(
+        plan.stages().stream()
+            .map(stage ->
+                stage.withWork(
+                    estimates.getOrDefault(
+                        List.of(stage.work().logicalKey(), stage.site().getName()), stage.work())))
+            .toList(),
+        plan.result());
+  }
+
+  @Override
+  public synchronized void recordGuardFailure(long guardId) {
+    query.recordGuardFailure(guardId);
+    runningOptions = Map.of();
+  }
+
+  private static Set<Long> listLogicalKeys(Plan plan) {
+    return plan.stages().stream()
+        .map(stage -> stage.work().logicalKey())
+        .collect(Collectors.toSet());
+  }
+
+  /** One search under fixed conditions. */
+  private final class Search {
+    private final CostModel costModel;
+    private final ExecutionProgress progress;
+    private final Observations observations;
+    private @Nullable Candidate best;
+    private double bestObjective = Double.NaN;
+
+    Search(CostModel costModel, ExecutionProgress progress) {
+      this.costModel = costModel;
+      this.progress = progress;
+      observations = new Observations(progress);
+    }
+
+    Candidate build(Map<Long, Integer> pinnedOptions, Map<String, Site.Server> servers) {
+      var decisions = new Decisions(pinnedOptions);
+      Plan plan = new PlanBuilder(query, costModel, servers, observations, decisions).buildPlan();
+      return new Candidate(progress.bindPlan(plan), decisions, servers);
+    }
+
+    /** Keeps {@code candidate} if it is the best so far, and returns whether it is. */
+    boolean offer(Candidate candidate) {
+      if (best == null) {
+        best = candidate;
+        return true;
+      }
+      if (candidate.plan().result().equals(best.plan().result())) {
+        return false;
+      }
+      if (Double.isNaN(bestObjective)) {
+        bestObjective = computeObjective(best.plan());
+      }
+      double objective = computeObjective(candidate.plan());
+      if (objective * MIN_GAIN_FACTOR >= bestObjective) {
+        return false;
+      }
+      best = candidate;
+      bestObjective = objective;
+      return true;
+    }
+
+    void tryAlternatives(Candidate start) {
+      double workSeconds = 0;
+      for (Stage stage : start.plan().stages()) {
+        Work work = stage.work().expected();
+        workSeconds += work.idleSeconds() + WorkFormulas.estimateTransferSeconds(work.byteCount());
+      }
+      int trialCount =
+          (int)
+              Math.min(
+                  workSeconds / SECONDS_PER_TRIAL - 1,
+                  Math.min(MAX_TRIAL_COUNT, MAX_TRIED_STAGE_COUNT / start.plan().stages().size()));
+      Candidate current = start;
+      Set<List<Long>> tried = new HashSet<>();
+      for (int trial = 0; trial < trialCount; trial++) {
+        Decisions.Alternative alternative =
+            current.decisions().listAlternatives(workSeconds / 20).stream()
+                .filter(each -> tried.add(List.of(each.key(), (long) each.option())))
+                .findFirst()
+                .orElse(null);
+        if (alternative == null) {
+          return;
+        }
+        Map<Long, Integer> options = new HashMap<>(current.decisions().getPinnedOptions());
+        options.put(alternative.key(), alternative.option());
+        Candidate candidate = build(options, current.servers());
+        current = offer(candidate) ? candidate : current;
+      }
+    }
+
+    private double computeObjective(Plan plan) {
+      double seconds = costModel.predictPlan(plan, progress).objectiveSeconds();
+      return progress.repeatsFinishedWork(plan) ? seconds + Chooser.UNCOSTED : seconds;
+    }
+  }
+}

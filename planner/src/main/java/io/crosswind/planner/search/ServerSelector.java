@@ -1,0 +1,138 @@
+package io.crosswind.planner.search;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.UnreachableSource;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Chooses the one server that an attempt reads for each source. */
+final class ServerSelector {
+  /** Servers within this fraction of the best are all likely, so that queries do not herd. */
+  private static final double TIE_FRACTION = 0.1;
+
+  private static final Work NOMINAL_WORK = new Work(100, 5_000, 0.01);
+
+  private final CostModel costModel;
+  private final RandomGenerator random;
+  private final Map<String, List<Site.Server>> candidatesBySource = new LinkedHashMap<>();
+  private final Map<String, Site.Server> serversInUse = new HashMap<>();
+  private final Map<Site.Server, Double> tieBreakers = new HashMap<>();
+
+  /** Throws a connection failure if one of {@code sources} has no server. */
+  ServerSelector(
+      Set<String> sources,
+      CostModel costModel,
+      ExecutionProgress progress,
+      RandomGenerator random) {
+    this.costModel = costModel;
+    this.random = random;
+    Map<Site.Server, Double> finishedSeconds = new HashMap<>();
+    for (DispatchedStage stage : progress.stages().values()) {
+      if (stage.stage().site().withGeneration(0) instanceof Site.Server server
+          && !progress.excludedServers().contains(server.server())) {
+        double seconds =
+            finishedSeconds.merge(server, stage.progress().executionSeconds(), Double::sum);
+        serversInUse.merge(
+            server.source(),
+            server,
+            (old, _) -> seconds > finishedSeconds.getOrDefault(old, 0.0) ? server : old);
+      }
+    }
+    for (String source : sources) {
+      List<Site.Server> all = costModel.listServers(source);
+      List<Site.Server> candidates =
+          progress.excludedServers().isEmpty()
+              ? all
+              : all.stream()
+                  .filter(each -> !progress.excludedServers().contains(each.server()))
+                  .toList();
+      if (candidates.isEmpty()) {
+        candidates = all.isEmpty() ? Stream.ofNullable(serversInUse.get(source)).toList() : all;
+      }
+      if (candidates.isEmpty()) {
+        throw new QueryException(UnreachableSource.createError(source));
+      }
+      candidatesBySource.put(source, candidates);
+    }
+  }
+
+  /** Keeps the servers that are in use, and takes the nearest for the other sources. */
+  Map<String, Site.Server> chooseInitialServers() {
+    Map<String, Site.Server> servers = new HashMap<>();
+    candidatesBySource.forEach((source, candidates) -> {
+      Site.Server inUse = serversInUse.get(source);
+      servers.put(
+          source,
+          inUse != null && candidates.contains(inUse)
+              ? inUse
+              : chooseServer(candidates, NOMINAL_WORK));
+    });
+    return servers;
+  }
+
+  /** Takes the server that is best for the work that {@code plan} gives each source. */
+  Map<String, Site.Server> chooseServersForPlan(Plan plan) {
+    Map<String, Work> workBySource = new HashMap<>();
+    for (Stage stage : plan.stages()) {
+      if (stage.site() instanceof Site.Server server) {
+        workBySource.merge(server.source(), stage.work().expected(), ServerSelector::addWork);
+      }
+    }
+
+    Map<String, Site.Server> servers = new HashMap<>();
+    candidatesBySource.forEach((source, candidates) ->
+        servers.put(
+            source, chooseServer(candidates, workBySource.getOrDefault(source, NOMINAL_WORK))));
+    return servers;
+  }
+
+  Map<String, Site.Server> chooseRandomServers() {
+    Map<String, Site.Server> servers = new HashMap<>();
+    candidatesBySource.forEach((source, candidates) ->
+        servers.put(source, candidates.get(random.nextInt(candidates.size()))));
+    return servers;
+  }
+
+  private static Work addWork(Work first, Work second) {
+    return new Work(
+        first.rowCount() + second.rowCount(),
+        first.byteCount() + second.byteCount(),
+        first.idleSeconds() + second.idleSeconds(),
+        Stream.concat(first.pageReads().stream(), second.pageReads().stream()).toList());
+  }
+
+  private Site.Server chooseServer(List<Site.Server> candidates, Work work) {
+    return candidates.size() == 1
+        ? candidates.getFirst()
+        : Collections.min(
+            candidates, Comparator.comparingDouble(server -> scoreServer(server, work)));
+  }
+
+  /** Returns the time from the dispatch of {@code work} until the coordinator has its rows. */
+  static double predictRoundTripSeconds(CostModel costModel, Site.Server server, Work work) {
+    String coordinator = costModel.getCoordinatorNode();
+    return costModel.predictTransferSeconds(coordinator, server.node(), 0)
+        + costModel.predictStageSeconds(server, work, 0)
+        + costModel.predictTransferSeconds(server.node(), coordinator, work.byteCount());
+  }
+
+  private double scoreServer(Site.Server server, Work work) {
+
+    return predictRoundTripSeconds(costModel, server, work)
+        * tieBreakers.computeIfAbsent(server, _ -> 1 + TIE_FRACTION * random.nextDouble());
+  }
+}
