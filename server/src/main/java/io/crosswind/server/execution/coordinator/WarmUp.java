@@ -152,7 +152,7 @@ final class WarmUp {
               reportRouter);
       try {
         execution.start(AdoptableStages.NONE);
-        new ResultReader(execution, services.worker()).forEachBatch(_ -> {});
+        new ResultReader(execution, services.worker(), true).forEachBatch(_ -> {});
       } finally {
         var _ = execution.finish();
       }

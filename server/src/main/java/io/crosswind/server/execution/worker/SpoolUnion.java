@@ -30,14 +30,14 @@ public final class SpoolUnion implements BatchSource {
   }
 
   static BatchSource openUnion(List<Spool> spools, CancellationToken cancellation) {
-    return combineReaders(
+    return spools.size() == 1 ? spools.getFirst().openReader(cancellation) : combineReaders(
         spools.stream().map(spool -> spool.openReader(cancellation)).toList(), cancellation);
   }
 
-  /** Each of {@code readers} must return once {@code cancellation} fires. */
+  /** Reads one batch ahead in each of {@code readers}, which must return once {@code cancellation} fires. */
   public static BatchSource combineReaders(
       List<BatchSource> readers, CancellationToken cancellation) {
-    return readers.size() == 1 ? readers.getFirst() : new SpoolUnion(readers, cancellation);
+    return new SpoolUnion(readers, cancellation);
   }
 
   @Override
