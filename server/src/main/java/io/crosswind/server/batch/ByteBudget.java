@@ -25,13 +25,18 @@ public final class ByteBudget {
 
   /** Reserves {@code byteCount} bytes unless that would exceed the limit. Never blocks. */
   public boolean tryReserve(long byteCount) {
+    return tryReserve(byteCount, 1);
+  }
+
+  /** Like {@link #tryReserve(long)}, with the limit multiplied by {@code limitFactor}. */
+  public boolean tryReserve(long byteCount, double limitFactor) {
+    long limit = limitFactor == 1 ? maxByteCount : (long) (limitFactor * (double) maxByteCount);
     long previous =
-        usedByteCount.getAndUpdate(
-            used -> used + byteCount <= maxByteCount ? used + byteCount : used);
-    if (previous + byteCount > maxByteCount) {
+        usedByteCount.getAndUpdate(used -> used + byteCount <= limit ? used + byteCount : used);
+    if (previous + byteCount > limit) {
       return false;
     }
-    if (parent != null && !parent.tryReserve(byteCount)) {
+    if (parent != null && !parent.tryReserve(byteCount, limitFactor)) {
       usedByteCount.addAndGet(-byteCount);
       return false;
     }

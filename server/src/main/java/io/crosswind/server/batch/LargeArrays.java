@@ -3,7 +3,9 @@ package io.crosswind.server.batch;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 
 /**
  * Allocates the arrays whose size a query's values decide. One of several megabytes is refused if
@@ -27,8 +29,17 @@ public final class LargeArrays {
 
   /** Returns a new array, or throws SQLSTATE 53200. */
   public static byte[] allocateBytes(int byteCount) {
+    return allocateArray(byteCount, () -> new byte[byteCount]);
+  }
+
+  /** Like {@link Arrays#copyOf(long[], int)}, within the limit of {@link #allocateBytes}. */
+  public static long[] copyLongs(long[] values, int newLength) {
+    return allocateArray((long) Long.BYTES * newLength, () -> Arrays.copyOf(values, newLength));
+  }
+
+  private static <T> T allocateArray(long byteCount, Supplier<T> allocator) {
     if (byteCount < MIN_CHECKED_BYTE_COUNT) {
-      return new byte[byteCount];
+      return allocator.get();
     }
     LOCK.lock();
     try {
@@ -47,7 +58,7 @@ public final class LargeArrays {
                   RETRY_MILLIS));
         }
       }
-      return new byte[byteCount];
+      return allocator.get();
     } finally {
       LOCK.unlock();
     }
@@ -62,10 +73,10 @@ public final class LargeArrays {
     return copy;
   }
 
-  private static boolean hasHeapSpace(int byteCount) {
+  private static boolean hasHeapSpace(long byteCount) {
     Runtime runtime = Runtime.getRuntime();
     return (double) (runtime.totalMemory() - runtime.freeMemory())
-            + byteCount * (1 + HEADROOM_FRACTION)
+            + (double) byteCount * (1 + HEADROOM_FRACTION)
         <= MAX_HEAP_FRACTION * (double) runtime.maxMemory();
   }
 }

@@ -9,16 +9,22 @@ import io.crosswind.server.engine.expression.ExpressionCompiler;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.operator.HashJoin;
 import io.crosswind.server.engine.operator.JoinDefinition;
+import io.crosswind.server.engine.operator.RangeCondition;
 import io.crosswind.server.engine.runtime.RowSource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Splits a join's condition into hash keys and a residual. */
+/** Splits a join's condition into hash keys or bounds, and a residual. */
 final class JoinCompiler {
   private JoinCompiler() {}
 
@@ -28,7 +34,10 @@ final class JoinCompiler {
     List<Scalar.Comparison> equalities = new ArrayList<>();
     List<Scalar> residual = new ArrayList<>();
     for (Scalar conjunct : Scalars.listConjuncts(join.condition())) {
-      findKeyEquality(conjunct, leftVariables)
+      orientComparison(conjunct, leftVariables)
+          .filter(comparison ->
+              comparison.comparator() == Scalar.Comparator.EQUAL
+                  || comparison.comparator() == Scalar.Comparator.NOT_DISTINCT)
           .ifPresentOrElse(equalities::add, () -> residual.add(conjunct));
     }
     List<Variable> used = RelationCompiler.listVariables(outputs, residual);
@@ -41,6 +50,9 @@ final class JoinCompiler {
         equalities.stream().map(equality -> addKey(equality.left(), leftColumns)).toList();
     List<KeyColumn> rightKeys =
         equalities.stream().map(equality -> addKey(equality.right(), rightColumns)).toList();
+
+    RangeCondition range =
+        equalities.isEmpty() ? findRange(join, residual, leftColumns, rightColumns) : null;
 
     // No expression refers to the column of a computed key.
     List<Variable> layout =
@@ -58,9 +70,12 @@ final class JoinCompiler {
             equalities.stream()
                 .map(equality -> equality.comparator() == Scalar.Comparator.NOT_DISTINCT)
                 .toList(),
+            range,
             residual.isEmpty() ? null : expressions.compileFilter(residual),
             outputs.stream().map(expressions::findColumn).toList(),
-            used.stream().map(expressions::findColumn).collect(Collectors.toSet()),
+            range == null
+                ? used.stream().map(expressions::findColumn).collect(Collectors.toSet())
+                : IntStream.range(0, layout.size()).boxed().collect(Collectors.toSet()),
             layout.stream()
                 .map(column ->
                     ExpressionCompiler.getStorageType(column.type(), compiler.getSettings()))
@@ -75,17 +90,59 @@ final class JoinCompiler {
         0);
   }
 
-  /** Returns an equality of one expression of each input, with the left input's first. */
-  private static Optional<Scalar.Comparison> findKeyEquality(
+  /** Prefers a point with both bounds. A join that can stop at its first match needs both. */
+  private static @Nullable RangeCondition findRange(
+      Relation.Join join,
+      List<Scalar> conjuncts,
+      List<Scalar> leftColumns,
+      List<Scalar> rightColumns) {
+    Map<Scalar, Scalar> lowerBounds = new LinkedHashMap<>();
+    Map<Scalar, Scalar> upperBounds = new LinkedHashMap<>();
+    Set<Variable> leftVariables = Set.copyOf(join.left().columns());
+    for (Scalar conjunct : conjuncts) {
+      Scalar.Comparison comparison = orientComparison(conjunct, leftVariables).orElse(null);
+      if (comparison != null
+          && comparison.comparator() != Scalar.Comparator.NOT_EQUAL
+          && !Scalars.needsGuard(comparison)
+          && !VectorType.of(comparison.left().type()).isTextual()) {
+        boolean isLess =
+            comparison.comparator() == Scalar.Comparator.LESS
+                || comparison.comparator() == Scalar.Comparator.LESS_OR_EQUAL;
+        (isLess ? upperBounds : lowerBounds).put(comparison.left(), comparison.right());
+        (isLess ? lowerBounds : upperBounds).put(comparison.right(), comparison.left());
+      }
+    }
+    boolean returnsPairs =
+        join.kind() != Relation.JoinKind.SEMI && join.kind() != Relation.JoinKind.ANTI;
+    Scalar point =
+        Stream.concat(
+                lowerBounds.keySet().stream().filter(upperBounds::containsKey),
+                lowerBounds.keySet().stream().filter(_ -> returnsPairs))
+            .findFirst()
+            .orElse(null);
+    if (point == null) {
+      return null;
+    }
+    boolean isPointLeft = leftVariables.containsAll(Scalars.listVariables(point));
+    List<Scalar> boundColumns = isPointLeft ? rightColumns : leftColumns;
+    Scalar upper = upperBounds.get(point);
+    return new RangeCondition(
+        isPointLeft,
+        addKey(point, isPointLeft ? leftColumns : rightColumns),
+        addKey(Objects.requireNonNull(lowerBounds.get(point)), boundColumns),
+        upper == null ? null : addKey(upper, boundColumns));
+  }
+
+  /** Returns a comparison of one expression of each input, with the left input's first. */
+  private static Optional<Scalar.Comparison> orientComparison(
       Scalar conjunct, Set<Variable> leftVariables) {
     if (!(conjunct instanceof Scalar.Comparison(var comparator, var first, var second))
-        || (comparator != Scalar.Comparator.EQUAL && comparator != Scalar.Comparator.NOT_DISTINCT)
         || VectorType.of(first.type()) != VectorType.of(second.type())) {
       return Optional.empty();
     }
     return Stream.of(
             new Scalar.Comparison(comparator, first, second),
-            new Scalar.Comparison(comparator, second, first))
+            new Scalar.Comparison(comparator.commute(), second, first))
         .filter(candidate -> {
           Set<Variable> left = Scalars.listVariables(candidate.left());
           Set<Variable> right = Scalars.listVariables(candidate.right());

@@ -124,10 +124,12 @@ final class RelationCompiler {
   /** The result has at least the {@code required} columns. */
   private Rows compileOperator(Relation relation, List<Variable> required, boolean isOrdered) {
     return switch (relation) {
-      case Relation.Input(int index, var columns) ->
-          new Rows(
-              new SpoolScan(context, inputs.get(index), isOrdered && inputs.get(index).size() == 1),
-              columns);
+      case Relation.Input(int index, var columns) -> {
+        RowSource scan =
+            new SpoolScan(context, inputs.get(index), isOrdered && inputs.get(index).size() == 1);
+        // A producer without columns has one of NULLs.
+        yield new Rows(columns.isEmpty() ? projectRows(scan, List.of()) : scan, columns);
+      }
       case Relation.Values values ->
           new Rows(sink -> produceValues(values, sink), values.columns());
       case Relation.Filter filter -> compileFilter(filter, required, isOrdered);

@@ -22,11 +22,17 @@ public final class TestConfigs {
   /** Returns nodes n0, n1 and so on, in regions r0, r1 and so on, followed by {@code sections}. */
   public static ClusterConfig createConfig(Path directory, int nodeCount, String sections)
       throws IOException {
+    return createConfig(directory, nodeCount, "", sections);
+  }
+
+  /** {@code nodeKeys} follow each node's ports, with a leading comma. */
+  public static ClusterConfig createConfig(
+      Path directory, int nodeCount, String nodeKeys, String sections) throws IOException {
     StringBuilder text = new StringBuilder("nodes:\n");
     for (int index = 0; index < nodeCount; index++) {
       text.append(
-          "  - {id: n%d, region: r%d, host: 127.0.0.1, sql_port: %d, http_port: %d, cluster_port: %d}\n"
-              .formatted(index, index, findFreePort(), findFreePort(), findFreePort()));
+          "  - {id: n%d, region: r%d, host: 127.0.0.1, sql_port: %d, http_port: %d, cluster_port: %d%s}\n"
+              .formatted(index, index, findFreePort(), findFreePort(), findFreePort(), nodeKeys));
     }
     return ConfigLoader.loadConfig(
         Files.writeString(directory.resolve("crosswind.yaml"), text + sections));

@@ -168,6 +168,32 @@ class OperatorEquivalenceTest {
         kind.name());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"INNER", "LEFT", "SEMI", "ANTI"})
+  void joinsPointsWithRanges(Relation.JoinKind kind) {
+    loadInputs(1 << 30, 3_000, 9_000, 150, 0);
+    for (int pointInput : List.of(0, 1)) {
+      Variable point = createInput(pointInput).columns().getFirst();
+      Variable lower = createInput(1 - pointInput).columns().getFirst();
+      Scalar upper =
+          new Scalar.Call(
+              Routine.ofOperator("+", "int42pl", "integer", "smallint"),
+              List.of(lower, createInput(1 - pointInput).columns().get(1)),
+              lower.type());
+      Scalar condition =
+          new Scalar.And(
+              List.of(
+                  new Scalar.Comparison(Scalar.Comparator.LESS_OR_EQUAL, lower, point),
+                  new Scalar.Comparison(Scalar.Comparator.LESS, point, upper)));
+      for (int leftInput : List.of(0, 1)) {
+        checkRelation(
+            new Relation.Join(kind, createInput(leftInput), createInput(1 - leftInput), condition),
+            false,
+            kind.name());
+      }
+    }
+  }
+
   @Test
   void matchesKeysByValueAndAveragesExactly() {
     loadInputs(1 << 30, 4, 50, 0, 0);

@@ -60,7 +60,8 @@ public final class TestCluster implements AutoCloseable {
   private final Map<Integer, Node> runningNodes = new ConcurrentHashMap<>();
   private final Thread shutdownHook = new Thread(this::stopCluster);
 
-  private TestCluster(int nodeCount, boolean isSecured, UnaryOperator<String> configChange)
+  private TestCluster(
+      int nodeCount, boolean isSecured, String nodeKeys, UnaryOperator<String> configChange)
       throws IOException {
     directory = Files.createTempDirectory("crosswind-clients");
     directory.toFile().setExecutable(true, false);
@@ -74,7 +75,10 @@ public final class TestCluster implements AutoCloseable {
         isSecured ? "security: {certificate_dir: certificates, users_file: users.yaml}\n" : "";
     config =
         TestConfigs.createConfig(
-            directory, nodeCount, configChange.apply(formatSections(source.getPort())) + security);
+            directory,
+            nodeCount,
+            nodeKeys,
+            configChange.apply(formatSections(source.getPort())) + security);
     if (isSecured) {
       runCommand("", "create-certificates");
       runCommand(PASSWORD, "add-user", "root", "--admin");
@@ -108,7 +112,12 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts one node for one test, with the sections of its configuration changed. */
   public static TestCluster startWithConfig(UnaryOperator<String> configChange) throws IOException {
-    return new TestCluster(1, false, configChange);
+    return new TestCluster(1, false, "", configChange);
+  }
+
+  /** Starts one node for one test, with the given {@code memory_mb}. */
+  static TestCluster startWithMemory(int memoryMb) throws IOException {
+    return new TestCluster(1, false, ", memory_mb: " + memoryMb, UnaryOperator.identity());
   }
 
   void startNode(int nodeIndex) throws IOException {
@@ -231,7 +240,7 @@ public final class TestCluster implements AutoCloseable {
 
   private static TestCluster startCluster(int nodeCount, boolean isSecured) {
     try {
-      return new TestCluster(nodeCount, isSecured, UnaryOperator.identity());
+      return new TestCluster(nodeCount, isSecured, "", UnaryOperator.identity());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -1,6 +1,8 @@
 package io.crosswind.server.engine.expression;
 
 import com.google.common.primitives.Longs;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.LongVector;
@@ -11,6 +13,7 @@ import io.crosswind.server.value.Decimals;
 import io.crosswind.server.value.Floats;
 import io.crosswind.server.value.Interval;
 import io.crosswind.server.value.Numerics;
+import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.DoubleUnaryOperator;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies strict functions to vectors, in their word form or value by value. */
 public final class Words {
+  /** A decimal may have 131,072 digits, which a batch must not hold for each of its rows. */
+  private static final long MAX_LARGE_DIGIT_COUNT = 16 << 20;
+
   private Words() {}
 
   /** {@code type} must always fit into a word. */
@@ -67,6 +73,7 @@ public final class Words {
     LongVector words = createWords(VectorType.DECIMAL, rowCount, nulls, packed);
     long[] values = words.getValues();
     @Nullable Number[] large = new Number[0];
+    long digitCount = 0;
     for (int row = 0; row < rowCount; row++) {
       if (values[row] == Decimals.NOT_PACKED) {
         Number value = exact.apply(row);
@@ -74,6 +81,16 @@ public final class Words {
         if (values[row] == Decimals.NOT_PACKED) {
           large = large.length == 0 ? new Number[rowCount] : large;
           large[row] = value;
+          digitCount +=
+              value instanceof BigDecimal decimal
+                  ? Math.max(decimal.precision(), decimal.scale())
+                  : 0;
+          if (digitCount > MAX_LARGE_DIGIT_COUNT) {
+            throw new QueryException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the numeric values of one batch exceed %d digits"
+                    .formatted(MAX_LARGE_DIGIT_COUNT));
+          }
         }
       }
     }

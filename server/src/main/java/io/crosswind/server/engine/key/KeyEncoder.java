@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.ColumnVector;
+import io.crosswind.server.batch.LargeArrays;
 import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.batch.Vectors;
@@ -15,7 +16,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * Encodes one column as words that sort, as signed numbers, in the order of its values. NULL starts
@@ -217,7 +217,7 @@ final class KeyEncoder {
 
   private void addWord(long word) {
     if (wordCount == words.length) {
-      words = Arrays.copyOf(words, 2 * wordCount);
+      words = LargeArrays.copyLongs(words, 2 * wordCount);
     }
     words[wordCount++] = word;
   }

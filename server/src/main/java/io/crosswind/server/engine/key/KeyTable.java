@@ -1,5 +1,6 @@
 package io.crosswind.server.engine.key;
 
+import io.crosswind.server.batch.LargeArrays;
 import java.util.Arrays;
 
 /** Numbers distinct keys from 0, in the order of their insertion. Only lookups are thread-safe. */
@@ -68,7 +69,7 @@ public final class KeyTable {
     int start = keys.getStart(row);
     int length = keys.getStart(row + 1) - start;
     if (wordCount + length > words.length) {
-      words = Arrays.copyOf(words, Math.max(wordCount + length, 2 * words.length));
+      words = LargeArrays.copyLongs(words, Math.max(wordCount + length, 2 * words.length));
     }
     for (int index = 0; index < length; index++) {
       words[wordCount + index] = keys.words[start + index];

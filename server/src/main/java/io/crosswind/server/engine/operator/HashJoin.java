@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Builds a table of the right input, or of the left one if that is known to be much smaller, and
@@ -91,7 +92,12 @@ public record HashJoin(
       Set<Output> selectedOutputs,
       Consumer<Batch> sink) {
     var table = new JoinTable(context, definition, isTableLeft, tableRows);
-    var probe = new JoinProbe(context, definition, selectedOutputs, table, isTableLeft, sink);
+    Supplier<JoinProbe> factory =
+        () -> new JoinProbe(context, definition, selectedOutputs, table, isTableLeft, sink);
+    JoinProbe probe =
+        definition.range() == null
+            ? factory.get()
+            : context.callTask(table.rows.rowCount(), factory);
     probeInput.produceRows(probe::probeBatch);
     probe.emitTableRows();
   }

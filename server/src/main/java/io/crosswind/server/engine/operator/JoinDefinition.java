@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A join of two inputs. A column index counts the left input's columns first.
  *
  * @param isNullSafe for each key, whether NULL matches NULL
+ * @param range null if the join has keys or no bounds
  * @param residual the rest of the condition, over the columns of both inputs; null if there is none
  * @param usedColumns the columns that the residual or the output reads
  * @param types the storage type of each column
@@ -24,6 +25,7 @@ public record JoinDefinition(
     List<KeyColumn> leftKeys,
     List<KeyColumn> rightKeys,
     List<Boolean> isNullSafe,
+    @Nullable RangeCondition range,
     @Nullable RowFilter residual,
     List<Integer> outputColumns,
     Set<Integer> usedColumns,

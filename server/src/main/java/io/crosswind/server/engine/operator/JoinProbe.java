@@ -26,6 +26,9 @@ final class JoinProbe {
   /** Empty unless rows of the table are returned alone. Tasks only ever store true. */
   private final boolean[] matchedTableRows;
 
+  private final boolean needsFirstMatchOnly;
+  private final Consumer<Pairs> pairFinder;
+
   JoinProbe(
       StageContext context,
       JoinDefinition definition,
@@ -41,6 +44,12 @@ final class JoinProbe {
     this.sink = sink;
     matchedTableRows =
         new boolean[returnsRowsAlone(outputs, isTableLeft) ? table.rows.rowCount() : 0];
+    needsFirstMatchOnly = !outputs.contains(Output.PAIRS) && matchedTableRows.length == 0;
+    RangeCondition range = definition.range();
+    pairFinder =
+        range == null || table.rows.rowCount() == 0
+            ? this::findEqualPairs
+            : createRangeFinder(range);
   }
 
   /** Returns whether the join returns rows of one input without a row of the other. */
@@ -50,19 +59,57 @@ final class JoinProbe {
         : outputs.contains(Output.UNMATCHED_RIGHT);
   }
 
-  /** Walks all rows' chains one link at a time, so that their cache misses overlap. */
   void probeBatch(Batch batch) {
+    var pairs = new Pairs(batch);
+    pairFinder.accept(pairs);
+    pairs.flush();
+    if (returnsRowsAlone(outputs, !isTableLeft)) {
+      emitRowsAlone(batch, !isTableLeft, pairs.matchedRows, 0, batch.rowCount());
+    }
+  }
+
+  /** Sorts the points once if they are in the table, and otherwise those of each batch. */
+  private Consumer<Pairs> createRangeFinder(RangeCondition range) {
+    if (range.isPointLeft() == isTableLeft) {
+      RangeCondition.SortedPoints points = range.sortPoints(table.rows);
+      return pairs ->
+          RangeCondition.findRanges(
+              points,
+              range.encodeBounds(pairs.batch),
+              (row, tableRows, start, end) -> {
+                for (int index = start;
+                    index < end && (!needsFirstMatchOnly || !pairs.matchedRows[row]);
+                    index++) {
+                  pairs.addPair(row, tableRows[index]);
+                }
+              });
+    }
+    RangeCondition.Bounds bounds = range.encodeBounds(table.rows);
+    return pairs ->
+        RangeCondition.findRanges(
+            range.sortPoints(pairs.batch),
+            bounds,
+            (tableRow, rows, start, end) -> {
+              for (int index = start; index < end; index++) {
+                pairs.addPair(rows[index], tableRow);
+              }
+            });
+  }
+
+  /** Walks all rows' chains one link at a time, so that their cache misses overlap. */
+  private void findEqualPairs(Pairs pairs) {
+    Batch batch = pairs.batch;
     Keys keys = Keys.encodeRows(batch, definition.getKeys(!isTableLeft));
     long[] hashes = keys.computeHashes();
     int[] rows = new int[hashes.length];
     int[] links = new int[hashes.length];
     int count = findChains(hashes, definition.findNullKeys(batch, !isTableLeft), rows, links);
-    var pairs = new Pairs(batch);
-    boolean returnsPairs = outputs.contains(Output.PAIRS);
-    boolean needsFirstMatchOnly = !returnsPairs && matchedTableRows.length == 0;
+
     // Without a residual, whoever matched a row of the table goes on to match its duplicates.
     boolean stopsAtMatchedRow =
-        !returnsPairs && matchedTableRows.length > 0 && definition.residual() == null;
+        !outputs.contains(Output.PAIRS)
+            && matchedTableRows.length > 0
+            && definition.residual() == null;
     int[] matchRows = new int[count];
     int[] matchTableRows = new int[count];
     while (count > 0) {
@@ -99,10 +146,6 @@ final class JoinProbe {
       if (needsFirstMatchOnly && definition.residual() == null) {
         pairs.flush();
       }
-    }
-    pairs.flush();
-    if (returnsRowsAlone(outputs, !isTableLeft)) {
-      emitRowsAlone(batch, !isTableLeft, pairs.matchedRows, 0, batch.rowCount());
     }
   }
 
@@ -208,10 +251,22 @@ final class JoinProbe {
         System.arraycopy(newTableRows, start, tableRows, count, length);
         start += length;
         count += length;
-        if (count == rows.length) {
-          flush();
-          rows = rows.length < maxCount ? new int[Math.min(maxCount, 2 * rows.length)] : rows;
-          tableRows = tableRows.length < rows.length ? new int[rows.length] : tableRows;
+        flushIfFull();
+      }
+    }
+
+    void addPair(int row, int tableRow) {
+      rows[count] = row;
+      tableRows[count++] = tableRow;
+      flushIfFull();
+    }
+
+    private void flushIfFull() {
+      if (count == rows.length) {
+        flush();
+        if (rows.length < maxCount) {
+          rows = new int[Math.min(maxCount, 2 * rows.length)];
+          tableRows = new int[rows.length];
         }
       }
     }

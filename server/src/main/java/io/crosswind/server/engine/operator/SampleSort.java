@@ -14,9 +14,7 @@ import io.crosswind.server.engine.runtime.SpoolScan;
 import io.crosswind.server.engine.runtime.StageContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -61,9 +59,7 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
   }
 
   private void sortByRanges(Spool rows, Consumer<Batch> sink) {
-    var boundaries = new AtomicReference<Keys>();
-    context.runTask(rows.getRowCount(), () -> boundaries.set(chooseBoundaries(rows)));
-    Keys bounds = Objects.requireNonNull(boundaries.get());
+    Keys bounds = context.callTask(rows.getRowCount(), () -> chooseBoundaries(rows));
     try (var ranges =
         new PartitionedRows(
             context,

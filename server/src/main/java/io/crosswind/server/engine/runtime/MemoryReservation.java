@@ -12,6 +12,9 @@ public final class MemoryReservation implements AutoCloseable {
   /** Keeps an operator's arrays within Java's limit on their length. */
   private static final long MAX_BYTE_COUNT = Integer.MAX_VALUE;
 
+  /** State that cannot spill may exceed the budget, which state that can spill may have filled. */
+  private static final double UNSPILLABLE_LIMIT_FACTOR = 1.25;
+
   private final ByteBudget budget;
   private long grantedByteCount;
 
@@ -19,11 +22,22 @@ public final class MemoryReservation implements AutoCloseable {
     this.budget = budget;
   }
 
-  /** Adds {@code byteCount} to the reservation; false means that the operator must spill. */
+  /**
+   * Adds {@code byteCount} to the reservation; false means that the operator must spill. It leaves
+   * at least half its size to other operators.
+   */
   public synchronized boolean tryGrow(long byteCount) {
     long total = grantedByteCount + byteCount;
+    return (total <= FREE_BYTE_COUNT
+            || total / 2 + byteCount <= budget.getMaxByteCount() - budget.getUsedByteCount())
+        && tryReserve(byteCount, 1);
+  }
+
+  private boolean tryReserve(long byteCount, double limitFactor) {
+    long total = grantedByteCount + byteCount;
     long missingByteCount = computeChargedBytes(total) - computeChargedBytes(grantedByteCount);
-    if (total > MAX_BYTE_COUNT || (missingByteCount > 0 && !budget.tryReserve(missingByteCount))) {
+    if (total > MAX_BYTE_COUNT
+        || (missingByteCount > 0 && !budget.tryReserve(missingByteCount, limitFactor))) {
       return false;
     }
     grantedByteCount = total;
@@ -32,7 +46,7 @@ public final class MemoryReservation implements AutoCloseable {
 
   /** Like {@link #tryGrow}, for state that cannot spill. {@code purpose} names it in the error. */
   public synchronized void grow(long byteCount, String purpose) {
-    if (!tryGrow(byteCount)) {
+    if (!tryReserve(byteCount, UNSPILLABLE_LIMIT_FACTOR)) {
       throw new QueryException(
           SqlState.OUT_OF_MEMORY,
           "%s needs %d MB of memory; the user's share of the node's memory_mb is %d MB, of which %d MB are in use"

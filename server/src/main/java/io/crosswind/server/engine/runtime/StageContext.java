@@ -3,8 +3,11 @@ package io.crosswind.server.engine.runtime;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** The resources of one run of a stage. Thread-safe. */
 public final class StageContext {
@@ -76,6 +79,12 @@ public final class StageContext {
 
   public void runTask(long rowCount, Runnable action) {
     runTasks(1, rowCount, _ -> action.run());
+  }
+
+  public <T> T callTask(long rowCount, Supplier<T> computation) {
+    var result = new AtomicReference<T>();
+    runTask(rowCount, () -> result.set(computation.get()));
+    return Objects.requireNonNull(result.get());
   }
 
   /** Throws if the stage is cancelled, and gives way to other work after a time slice. */

@@ -121,8 +121,9 @@ final class QueryAttempt {
   /** Returns the rows of the current execution, from the first. */
   BatchSource openResult() {
     rowCount = 0;
-    ResultReader reader = new ResultReader(execution, services.worker(), context.storedAttempt() == 0);
-long maxResultMb = services.config().get().limits().maxResultMb();
+    ResultReader reader =
+        new ResultReader(execution, services.worker(), context.storedAttempt() == 0);
+    long maxResultMb = services.config().get().limits().maxResultMb();
     return new BatchSource() {
       private long readRowCount;
       private long readByteCount;

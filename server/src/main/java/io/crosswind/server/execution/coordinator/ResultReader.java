@@ -27,15 +27,15 @@ final class ResultReader implements BatchSource {
 
   private final Execution execution;
   private final Worker worker;
-private final boolean isPrinted;
+  private final boolean isPrinted;
   private @Nullable BatchSource source;
 
   /** The first batches of some streams, and whether they are all. */
   private record Prefix(Deque<Batch> batches, boolean isWhole) {}
 
   /** If {@code isPrinted}, a large result is converted to text by one thread for each stream. */
-ResultReader(Execution execution, Worker worker, boolean isPrinted) {
-this.isPrinted = isPrinted;
+  ResultReader(Execution execution, Worker worker, boolean isPrinted) {
+    this.isPrinted = isPrinted;
     this.execution = execution;
     this.worker = worker;
   }
@@ -66,9 +66,9 @@ this.isPrinted = isPrinted;
     Supplier<BatchSource> stream =
         Suppliers.memoize(() -> openCurrent(view -> tryPinStream(view, index)));
     return () -> {
-Batch batch = stream.get().readBatch();
-return batch != null && isPrinted ? batch.toText() : batch;
-};
+      Batch batch = stream.get().readBatch();
+      return batch != null && isPrinted ? batch.toText() : batch;
+    };
   }
 
   private @Nullable BatchSource tryPinStream(ResultView view, int index) {

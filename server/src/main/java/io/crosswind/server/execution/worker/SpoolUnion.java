@@ -30,11 +30,16 @@ public final class SpoolUnion implements BatchSource {
   }
 
   static BatchSource openUnion(List<Spool> spools, CancellationToken cancellation) {
-    return spools.size() == 1 ? spools.getFirst().openReader(cancellation) : combineReaders(
-        spools.stream().map(spool -> spool.openReader(cancellation)).toList(), cancellation);
+    return spools.size() == 1
+        ? spools.getFirst().openReader(cancellation)
+        : combineReaders(
+            spools.stream().map(spool -> spool.openReader(cancellation)).toList(), cancellation);
   }
 
-  /** Reads one batch ahead in each of {@code readers}, which must return once {@code cancellation} fires. */
+  /**
+   * Reads one batch ahead in each of {@code readers}, which must return once {@code cancellation}
+   * fires.
+   */
   public static BatchSource combineReaders(
       List<BatchSource> readers, CancellationToken cancellation) {
     return new SpoolUnion(readers, cancellation);

@@ -1,0 +1,37 @@
+package io.crosswind.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.postgres.PostgresConnection;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Queries whose state exceeds a node's {@code memory_mb} return PostgreSQL's rows. */
+class SmallMemoryTest {
+  private static final String PAIRS = "orders o JOIN customers c ON c.id <> o.customer_id";
+
+  @Test
+  void spillsOperatorsAndMovesOneHugeWindowToPostgres() throws Exception {
+    try (TestCluster cluster = TestCluster.startWithMemory(16);
+        Connection connection = cluster.connect(0, "root");
+        PostgresConnection reference = cluster.getSource().openConnection("postgres")) {
+      for (String sql :
+          List.of(
+              "SELECT count(DISTINCT o.id * 100 + c.id) FROM " + PAIRS,
+              "SELECT o.id * 100 + c.id FROM "
+                  + PAIRS
+                  + " ORDER BY o.amount * c.id, 1 OFFSET 700000 LIMIT 1",
+              "SELECT sum(n * id) FROM (SELECT c.id, rank() OVER (PARTITION BY o.id / 7 ORDER BY o.amount * c.id) n FROM "
+                  + PAIRS
+                  + ") t",
+              "SELECT sum(n * id) FROM (SELECT c.id, rank() OVER (ORDER BY o.amount * c.id) n FROM "
+                  + PAIRS
+                  + ") t")) {
+        assertThat(TestCluster.queryRows(connection, sql))
+            .as(sql)
+            .containsExactly(reference.execute(sql).getFirstRow().getString(0));
+      }
+    }
+  }
+}
