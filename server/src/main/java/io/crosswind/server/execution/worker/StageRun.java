@@ -246,11 +246,10 @@ final class StageRun {
     try {
       executeStreamingOperator(inputs);
     } catch (QueryException failure) {
-      String sqlState = failure.getError().sqlState();
-      boolean isTooLarge =
-          sqlState.equals(SqlState.OUT_OF_MEMORY)
-              || sqlState.equals(SqlState.PROGRAM_LIMIT_EXCEEDED);
-      if (!isTooLarge || output.getRowCount() > 0) {
+      QueryError cause = failure.getError();
+      if (!cause.sqlState().equals(SqlState.OUT_OF_MEMORY)
+          || cause.retryAfterMillis() > 0
+          || output.getRowCount() > 0) {
         throw failure;
       }
       if (awaitInputs(inputs)) {

@@ -1,0 +1,76 @@
+# A vectorized engine for node stages
+
+## Problem
+Each Java operator was one thread and one spooled stage, over text. Sorts, windows, full joins and most expressions went to one backend
+of the private PostgreSQL. A join of 20 GB sources ran on 1.5 of 40 cores for up to 124 s after its scans had ended.
+
+## Design
+A stage is a subtree of the algebra. Operators push batches through fused pipelines, one task for each morsel, on one pool of platform
+threads (Leis et al., *Morsel-Driven Parallelism*, 2014). The stage's own virtual thread does all the waiting.
+
+| Operator | In memory | Beyond the budget |
+|---|---|---|
+| Join | One shared chained table, built without locks; the smaller input if its size is known | 64 hash partitions as rows arrive, up to three levels; one frequent key block by block |
+| Join without equalities | Binary search of sorted points for each range, or else all pairs | Block by block |
+| Grouping | A table for each task of up to 65,536 groups; other rows go to 64 partitions | The partitions spill; states never do |
+| Sort | Ranges from a sample, sorted in parallel | The ranges spill and split again |
+| Window | Hash partitions, each sorted and evaluated by one task | The partitions spill and split again |
+
+Spilling only rows, never states, keeps accumulators small: they add values and merge groups, nothing else. The same two operations
+give sliding window frames in linear time. What cannot be split (one window partition, one group's percentile) restarts the stage in
+the private PostgreSQL, which is slower but needs no second algorithm for each function.
+
+## Measurements
+3 million orders, 3.6 million shipments and 200,000 customers, already in memory, on 8 cores of a busy machine with the launcher's JVM
+options. Medians of five runs in milliseconds; DuckDB 1.5.1 computed the same queries on the same generated values.
+
+| Query | First run | Warm | CPU | DuckDB | DuckDB's CPU | One core |
+|---|---|---|---|---|---|---|
+| Join, then group | 637 | 97 | 630 | 140 | 857 | 649 |
+| Join of three, two text keys | 723 | 263 | 1,950 | 173 | 1,079 | 1,507 |
+| Full join on text | 766 | 235 | 1,580 | 226 | 1,472 | 1,321 |
+| Join, `count(DISTINCT)` | 522 | 214 | 1,460 | 196 | 1,270 | |
+| Join, percentile | 884 | 241 | 1,380 | 173 | 1,049 | |
+| Running sum | 814 | 133 | 850 | 235 | 1,558 | |
+| 200,000 groups, top 10 | 239 | 56 | 380 | 29 | 186 | |
+| Sort | 308 | 100 | 590 | 194 | 665 | |
+
+CPU is 0.5 to 2.0 times DuckDB's, and 8 cores are 5.6 to 6.7 times as fast as one. The profile is cache misses in probes and gathers.
+First runs wait for the compiler; they ran in this order in one JVM, without the node's warm-up.
+
+## Text in a linguistic collation
+The first version sorted text only in the C locale. The testbed's sources use ICU, so every `ORDER BY` or `min` of text sent all its
+rows to the private PostgreSQL.
+
+| Option | Verdict |
+|---|---|
+| ICU4J or `java.text.Collator` | Not built. Their versions and rules differ from the server's. |
+| Call the server's ICU or libc through the foreign function interface | Not built. It needs the right library for each installation, and PostgreSQL itself does not trust `strxfrm`. |
+| **Let PostgreSQL rank the distinct values** | Chosen. It is exact for every deterministic collation, and costs one statement for each column. A top-N first drops rows by its leading keys. |
+
+## Lookups beside large joins
+A node on 4 cores ran two joins of 250 million pairs without pause, while `pgbench` sent 60 lookups a second, with no WAN. Two runs of
+7 s each, p50 / p99 in milliseconds:
+
+| The pool's threads | Run 1 | Run 2 |
+|---|---|---|
+| No join running | 12.8 / 23 | 11.7 / 21 |
+| Normal priority | 25.1 / 115 | 16.9 / 42 |
+| Nice 10 | 17.4 / 51 | 13.7 / 36 |
+| `SCHED_IDLE` | 12.9 / 42 | 12.9 / 37 |
+
+Lower priority restores the median but leaves p99 at 1.7 times idle; collections, of 4 to 8 ms several times a second, stop every
+thread. It was not adopted: on a machine with other busy processes, a starved thread delays every safepoint of the JVM, and the
+difference is small beside one WAN round trip.
+
+## What gained nothing measurable
+| Change | Before | After |
+|---|---|---|
+| A probe loop without branches on loaded values, with keys verified in a second pass (CPU of the first three queries) | 610, 1,760, 1,640 | 630, 1,950, 1,580 |
+| Transparent huge pages (the same) | 630, 1,950, 1,580 | 640, 1,800, 1,110 |
+
+The machine's load varied more between these runs than the figures do. Huge pages may help large text joins, and are not set.
+
+## Not built
+Partitions between nodes are by hash only. A frequent key goes to one node, where its probe rows still spread over all cores, and a
+sort runs on one node.
