@@ -34,11 +34,29 @@ public record DiskState(
    * How much of a table comes from the device.
    *
    * @param cachedShare of all its pages
-   * @param indexMissFactor the misses of index reads over those of uniformly drawn pages: below 1
-   *     if queries prefer some rows
+   * @param indexMissFactors by {@link #classifyReads}, the misses of index reads over those of
+   *     uniformly drawn pages: below 1 if queries prefer some rows, or their keys lie closer than
+   *     assumed
    */
-  public record TableCache(float cachedShare, float indexMissFactor) {
-    public static final TableCache CACHED = new TableCache(1, 1);
+  public record TableCache(float cachedShare, Map<Integer, Float> indexMissFactors) {
+    public static final TableCache CACHED = new TableCache(1);
+
+    public TableCache(float cachedShare) {
+      this(cachedShare, Map.of());
+    }
+
+    /**
+     * Reads of one class are within a factor of 8 in size, and mostly random or mostly sequential.
+     */
+    public static int classifyReads(PageReads reads) {
+      int sizeClass =
+          Math.getExponent(1 + reads.sequentialPageCount() + reads.randomPageCount()) / 3;
+      return 2 * sizeClass + (reads.randomPageCount() > reads.sequentialPageCount() ? 1 : 0);
+    }
+
+    public float getIndexMissFactor(int readClass) {
+      return indexMissFactors.getOrDefault(readClass, 1f);
+    }
   }
 
   /**
@@ -68,7 +86,7 @@ public record DiskState(
     // The less of a table is cached, the more of that its scan evicts before it gets there.
     double missRatio =
         reads.access() == PageReads.Access.INDEX
-            ? (1 - cachedShare) * cache.indexMissFactor()
+            ? (1 - cachedShare) * cache.getIndexMissFactor(TableCache.classifyReads(reads))
             : 1 - cachedShare * cachedShare;
     return missRatio * predictUncachedSeconds(reads);
   }

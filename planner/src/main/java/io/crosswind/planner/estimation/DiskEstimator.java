@@ -154,7 +154,7 @@ public final class DiskEstimator {
     double cachedPageCount = 0;
     for (Map.Entry<TableName, Table> entry : tables.entrySet()) {
       Table table = entry.getValue();
-      caches.put(entry.getKey(), new DiskState.TableCache((float) table.cachedShare(), 1));
+      caches.put(entry.getKey(), new DiskState.TableCache((float) table.cachedShare()));
       totalPageCount += (double) table.pageCount();
       cachedPageCount += (double) table.pageCount() * table.cachedShare();
     }
@@ -164,7 +164,7 @@ public final class DiskEstimator {
             randomPageSeconds.computeQuantile(0.5, DiskState.UNMEASURED.randomPageSeconds()),
             Map.copyOf(caches),
             new DiskState.TableCache(
-                totalPageCount == 0 ? 1 : (float) (cachedPageCount / totalPageCount), 1),
+                totalPageCount == 0 ? 1 : (float) (cachedPageCount / totalPageCount)),
             DiskState.Scans.NONE);
   }
 }

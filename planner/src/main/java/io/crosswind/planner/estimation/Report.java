@@ -1,5 +1,6 @@
 package io.crosswind.planner.estimation;
 
+import com.google.common.collect.Sets;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
@@ -103,7 +104,14 @@ public sealed interface Report {
 
   private static boolean isCacheChanged(DiskState.TableCache first, DiskState.TableCache second) {
     return Math.abs(first.cachedShare() - second.cachedShare()) > 0.05
-        || isTimeChanged(first.indexMissFactor(), second.indexMissFactor(), 0.02, 0.15);
+        || Sets.union(first.indexMissFactors().keySet(), second.indexMissFactors().keySet())
+            .stream()
+            .anyMatch(readClass ->
+                isTimeChanged(
+                    first.getIndexMissFactor(readClass),
+                    second.getIndexMissFactor(readClass),
+                    0.02,
+                    0.2));
   }
 
   private static double sumScanSeconds(DiskState disk) {

@@ -39,13 +39,16 @@ final class StorageEstimator {
   /** The statements over which a table's misses are averaged. */
   private static final double MAX_MISS_SAMPLE_COUNT = 12;
 
+  /** The weight of the assumption of uniform reads, in statements. */
+  private static final double PRIOR_MISS_WEIGHT = 0.2;
+
   private static final double MIN_MISS_FACTOR = 0.01;
   private static final double MAX_MISS_FACTOR = 4;
 
   /** The error of the measured page rates that a statement may show. */
   private static final double MAX_RATE_ERROR_FACTOR = 1.3;
 
-  private static final int MAX_TABLE_COUNT = 64;
+  private static final int MAX_MISS_KEY_COUNT = 64;
 
   /** Sessions that stay busy for this long, such as open transactions, stop counting as load. */
   private static final double BASELINE_SECONDS = 1200;
@@ -53,7 +56,9 @@ final class StorageEstimator {
   /** Sums over recent statements on one table of their I/O time and of that for uniform reads. */
   private record MissSample(double actualSeconds, double uniformSeconds, double count) {}
 
-  private final SequencedMap<TableName, MissSample> missesByTable = new LinkedHashMap<>();
+  private record MissKey(TableName table, int readClass) {}
+
+  private final SequencedMap<MissKey, MissSample> missesByKey = new LinkedHashMap<>();
   private DiskState measuredDisk = DiskState.UNMEASURED;
   private DiskState disk = measuredDisk;
   private double typicalFraction;
@@ -81,19 +86,26 @@ final class StorageEstimator {
   }
 
   void setDisk(DiskState newDisk) {
+    boolean hasSameCache = newDisk.tables().equals(measuredDisk.tables());
     measuredDisk = newDisk;
+    disk = hasSameCache ? newDisk.withTables(disk.tables()) : applyMisses(newDisk);
+  }
+
+  private DiskState applyMisses(DiskState newDisk) {
     Map<TableName, DiskState.TableCache> tables = new HashMap<>(newDisk.tables());
-    missesByTable.forEach((table, misses) ->
-        tables.put(
-            table,
-            new DiskState.TableCache(
-                newDisk.getCache(table, Long.MAX_VALUE).cachedShare(),
-                (float)
-                    Math.clamp(
-                        misses.actualSeconds() / misses.uniformSeconds(),
-                        MIN_MISS_FACTOR,
-                        MAX_MISS_FACTOR))));
-    disk = newDisk.withTables(tables);
+    missesByKey.forEach((key, misses) -> {
+      DiskState.TableCache cache = tables.getOrDefault(key.table(), newDisk.typicalTable());
+      Map<Integer, Float> factors = new HashMap<>(cache.indexMissFactors());
+      factors.put(
+          key.readClass(),
+          (float)
+              Math.clamp(
+                  misses.actualSeconds() / misses.uniformSeconds(),
+                  MIN_MISS_FACTOR,
+                  MAX_MISS_FACTOR));
+      tables.put(key.table(), new DiskState.TableCache(cache.cachedShare(), factors));
+    });
+    return newDisk.withTables(tables);
   }
 
   DiskState getDisk() {
@@ -122,13 +134,17 @@ final class StorageEstimator {
     for (PageReads reads : work.pageReads()) {
       double uniformSeconds = measuredDisk.predictReadSeconds(reads);
       if (reads.access() == PageReads.Access.INDEX && uniformSeconds > 0) {
+        var key = new MissKey(reads.table(), DiskState.TableCache.classifyReads(reads));
         MissSample old =
             Objects.requireNonNullElse(
-                missesByTable.remove(reads.table()),
-                new MissSample(uniformSeconds / 2, uniformSeconds / 2, 0.5));
+                missesByKey.remove(key),
+                new MissSample(
+                    PRIOR_MISS_WEIGHT * uniformSeconds,
+                    PRIOR_MISS_WEIGHT * uniformSeconds,
+                    PRIOR_MISS_WEIGHT));
         double decay = Math.min(1, MAX_MISS_SAMPLE_COUNT / (old.count() + weight));
-        missesByTable.put(
-            reads.table(),
+        missesByKey.put(
+            key,
             new MissSample(
                 decay
                     * (old.actualSeconds()
@@ -137,10 +153,10 @@ final class StorageEstimator {
                 decay * (old.count() + weight)));
       }
     }
-    while (missesByTable.size() > MAX_TABLE_COUNT) {
-      missesByTable.pollFirstEntry();
+    while (missesByKey.size() > MAX_MISS_KEY_COUNT) {
+      missesByKey.pollFirstEntry();
     }
-    setDisk(measuredDisk);
+    disk = applyMisses(measuredDisk);
   }
 
   /**

@@ -56,7 +56,8 @@ public sealed interface Operation {
    *
    * @param table a heap, by its name at the source
    * @param maxChunkCount bounds the work that each chunk repeats, such as hashing keys or returning
-   *     groups. A chunk never exceeds {@link #MAX_CHUNK_PAGE_COUNT}, though.
+   *     groups. The gateway issues up to twice as many if that lets the scan share its pages; see
+   *     {@link #MAX_CHUNK_PAGE_COUNT}.
    * @param fixedBoundaries row addresses at which a random plan splits even the smallest table;
    *     otherwise empty
    */

@@ -75,7 +75,7 @@ class PlanSimulatorTest {
             1e-4,
             1e-3,
             Map.of(),
-            new DiskState.TableCache(cachedShare, 1),
+            new DiskState.TableCache(cachedShare),
             new DiskState.Scans(List.of(running, running), 1, 3, 0));
     cluster.addServer(
         EU_SERVER,

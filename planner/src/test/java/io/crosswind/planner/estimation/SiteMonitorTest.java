@@ -40,8 +40,7 @@ class SiteMonitorTest {
   @BeforeEach
   void probeIdleServer() {
     site.setDisk(
-        0,
-        new DiskState(1e-5, 1e-3, Map.of(), new DiskState.TableCache(0, 1), DiskState.Scans.NONE));
+        0, new DiskState(1e-5, 1e-3, Map.of(), new DiskState.TableCache(0), DiskState.Scans.NONE));
     recordProbes(1, 0, 3);
   }
 
@@ -137,12 +136,12 @@ class SiteMonitorTest {
   }
 
   @Test
-  void appliesTheCacheMissesOfOneShapeToEveryOtherOnTheTable() {
+  void appliesTheCacheMissesOfOneShapeToOthersThatReadAsMuch() {
     runIoBoundStages(1, 0.6, 20);
     var untried =
         new WorkEstimate.Work(
-            1, 1, 0, List.of(new PageReads(TABLE, 1_000_000, PageReads.Access.INDEX, 0, 18_000)));
-    assertThat(getLoad().predictSeconds(untried)).isCloseTo(5, withinPercentage(25));
+            1, 1, 0, List.of(new PageReads(TABLE, 1_000_000, PageReads.Access.INDEX, 0, 3_600)));
+    assertThat(getLoad().predictSeconds(untried)).isCloseTo(1, withinPercentage(25));
   }
 
   @Test

@@ -22,7 +22,7 @@ final class CoordinatorQueue {
   private static final int CORE_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 24);
 
-  /** What a node that has just started still completes. See journal/scale-bursts.md. */
+  /** The rate that is assumed unless a lower one is measured. See journal/scale-bursts.md. */
   static final double QUERIES_PER_SECOND = 16.0 * CORE_COUNT;
 
   /** The limit never falls below this many queries, whose stages may keep the cores busy. */
@@ -36,15 +36,22 @@ final class CoordinatorQueue {
   /** One pause of the process must not look like a lasting run queue. */
   private static final double MAX_SAMPLE_SECONDS = 0.1;
 
+  private static final double RATE_GAIN = 1.0 / 32;
+
   private final UserLedger ledger;
   private final BooleanSupplier isCpuSaturated;
   private final DelayController controller;
   private final Multiset<String> preparingUsers = ConcurrentHashMultiset.create();
   private final AtomicInteger preparingCount = new AtomicInteger();
   private final AtomicBoolean isSampling = new AtomicBoolean();
+  private final LongSupplier nanoClock;
+
+  /** The recent wait for each query that was ahead; 0 while there is no queue. */
+  private double measuredQuerySeconds;
 
   CoordinatorQueue(UserLedger ledger, LongSupplier nanoClock, BooleanSupplier isCpuSaturated) {
     this.ledger = ledger;
+    this.nanoClock = nanoClock;
     this.isCpuSaturated = isCpuSaturated;
     controller = new DelayController(nanoClock);
   }
@@ -52,12 +59,14 @@ final class CoordinatorQueue {
   /** Counts a query while it is analyzed or planned. */
   <T> T runPreparation(String user, Supplier<T> preparation) {
     preparingUsers.add(user);
-    preparingCount.incrementAndGet();
+    int queueLength = preparingCount.incrementAndGet();
+    long startNanos = nanoClock.getAsLong();
     try {
       return preparation.get();
     } finally {
       preparingCount.decrementAndGet();
       preparingUsers.remove(user);
+      recordPreparation(queueLength, (double) (nanoClock.getAsLong() - startNanos) / 1e9);
     }
   }
 
@@ -82,13 +91,25 @@ final class CoordinatorQueue {
     int precedingCount = Math.min(queuedCount, (countQueries(user) + 1) * userCount);
     if (countQueries() < MAX_QUERY_COUNT
         && (precedingCount < MIN_QUERY_COUNT
-            || controller.tryAdmit(precedingCount / QUERIES_PER_SECOND, maxQueueSeconds))) {
+            || controller.tryAdmit(precedingCount * getQuerySeconds(), maxQueueSeconds))) {
       return true;
     }
     if (!isSampling.getAndSet(true)) {
       Thread.ofVirtual().name("scheduling-delay").start(this::sampleDuringOverload);
     }
     return false;
+  }
+
+  private synchronized void recordPreparation(int queueLength, double seconds) {
+    if (queueLength >= MIN_QUERY_COUNT) {
+      measuredQuerySeconds += RATE_GAIN * (seconds / queueLength - measuredQuerySeconds);
+    } else if (preparingCount.get() == 0 && !controller.isOverloaded()) {
+      measuredQuerySeconds = 0;
+    }
+  }
+
+  private synchronized double getQuerySeconds() {
+    return Math.max(measuredQuerySeconds, 1 / QUERIES_PER_SECOND);
   }
 
   private void sampleDuringOverload() {
@@ -100,7 +121,7 @@ final class CoordinatorQueue {
           Math.min(MAX_SAMPLE_SECONDS, elapsedNanos / 1e9),
           (double) Math.max(1, elapsedNanos - SAMPLE_INTERVAL.toNanos())
               / (double) TARGET_SCHEDULING_DELAY.toNanos(),
-          Math.max(MIN_QUERY_COUNT, countQueries()) / QUERIES_PER_SECOND);
+          Math.max(MIN_QUERY_COUNT, countQueries()) * getQuerySeconds());
     }
     isSampling.set(false);
   }

@@ -192,7 +192,17 @@ public final class ScanSchedule {
   public synchronized Scan addScan(
       Operation.Chunking chunking, String user, double expectedSeconds) {
     TableName table = chunking.table();
+    double cpuSeconds = Math.max(1e-6, expectedSeconds);
     long pageCount = Math.max(1, disk.findPageCount(table).orElse(chunking.pageCount()));
+    long minChunkPageCount = Math.ceilDiv(pageCount, Math.max(1, chunking.maxChunkCount()));
+    if (minChunkPageCount > 2 * Operation.Chunking.MAX_CHUNK_PAGE_COUNT) {
+      // Such chunks would leave the cache before they are used, so they read their own pages.
+      var scan =
+          new Scan(
+              table, user, new ScanCursor(pageCount, 0, minChunkPageCount, 0, cpuSeconds), null);
+      scans.add(scan);
+      return scan;
+    }
     ScanGroup group =
         groups.stream()
             .filter(candidate -> candidate.table.equals(table))
@@ -207,11 +217,9 @@ public final class ScanSchedule {
         new ScanCursor(
             group.tablePageCount,
             group.getJoinPosition(),
-            Math.min(
-                Math.ceilDiv(group.tablePageCount, Math.max(1, chunking.maxChunkCount())),
-                Operation.Chunking.MAX_CHUNK_PAGE_COUNT),
+            Math.min(minChunkPageCount, Operation.Chunking.MAX_CHUNK_PAGE_COUNT),
             isCached(group) ? Operation.Chunking.MAX_CHUNK_PAGE_COUNT : getMaxSharedPageCount(),
-            Math.max(1e-6, expectedSeconds));
+            cpuSeconds);
     group.cursors.add(cursor);
     var scan = new Scan(table, user, cursor, group);
     scans.add(scan);
@@ -409,16 +417,23 @@ public final class ScanSchedule {
 
   private boolean isReady(Scan scan) {
     ScanGroup group = scan.group;
-    return scan.request != null
-        && group != null
-        && (isCached(group) || chooseChunkEnd(scan.cursor) <= group.getCachedPosition());
+    if (scan.request == null) {
+      return false;
+    }
+    if (group == null) {
+      // One reader saturates the device.
+      return scan.runningCount == 0 || predictReadSeconds(scan.table, 1) == 0;
+    }
+    return isCached(group) || chooseChunkEnd(scan.cursor) <= group.getCachedPosition();
   }
 
   private void grantChunk(Scan scan) {
     ScanCursor cursor = scan.cursor;
-    ScanGroup group = requireNonNull(scan.group);
+
     PageRange range = cursor.takeChunk(chooseChunkEnd(cursor));
-    group.skipTo(cursor.getPosition());
+    if (scan.group != null) {
+      scan.group.skipTo(cursor.getPosition());
+    }
     if (cursor.isExhausted()) {
       leaveGroup(scan);
     }

@@ -137,7 +137,10 @@ class AdmissionControllerTest {
     Plan plan = createPlan(ORDERS, 0, 100);
     telemetry.isCpuSaturated = true;
     assertThat(admitUntilRefusal("ann", plan).message()).contains("this node");
-    assertThat(reservations).hasSize((int) (10 * CoordinatorQueue.QUERIES_PER_SECOND) + 1);
+    assertThat(reservations)
+        .hasSizeBetween(
+            (int) (10 * CoordinatorQueue.QUERIES_PER_SECOND),
+            (int) (10 * CoordinatorQueue.QUERIES_PER_SECOND) + 1);
     assertThat(findRefusal("bob", plan)).isNull();
     telemetry.isCpuSaturated = false;
     nowNanos.addAndGet(Duration.ofSeconds(4).toNanos());

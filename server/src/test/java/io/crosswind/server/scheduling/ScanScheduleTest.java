@@ -104,6 +104,14 @@ class ScanScheduleTest {
   }
 
   @Test
+  void keepsToFewChunksIfEachRepeatsMuchWork() {
+    addScanAt(0, TABLE, PAGE_COUNT, 1, 3);
+    runUntilIdle();
+    assertThat(clients.getFirst().ranges).hasSize(3);
+    assertThat(readPageCount).isZero();
+  }
+
+  @Test
   void pausesForIndexReadsButDoesNotStarve() {
     addScanAt(0, TABLE, PAGE_COUNT, 1, 1_000);
     try (var _ = schedule.registerStatement(1e6)) {

@@ -4,12 +4,12 @@ import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.source.SourceStatement;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Steers a source's planner toward the access path that a stage was priced with. PostgreSQL prices
- * each of many keys as a random read. For millions of adjacent keys it therefore scans the whole
- * table, where the index would read a thirtieth of it.
+ * Steers a source toward the reads that a stage was priced with. The settings never change a
+ * statement's rows. See journal/source-scan-schedule.md.
  */
 final class PlanHints {
   /** From about one key for this many pages on, PostgreSQL prefers a scan. */
@@ -20,24 +20,30 @@ final class PlanHints {
 
   private PlanHints() {}
 
-  /** Returns settings for the statement's transaction. They never change its rows. */
+  /** Returns settings for the statement's transaction. */
   static Map<String, String> chooseSettings(SourceStatement statement) {
     long keyCount =
         statement.inputs().stream()
             .flatMap(input -> input.batches().stream())
             .mapToLong(Batch::rowCount)
             .sum();
-    boolean hasDenseLookup =
-        statement.pageReads().stream()
-            .anyMatch(reads ->
-                reads.access() == PageReads.Access.INDEX
-                    && reads.tablePageCount() >= DiskState.MIN_UNCACHED_PAGE_COUNT
-                    && keyCount * PAGES_PER_KEY > reads.tablePageCount()
-                    && SEQUENTIAL_PAGE_COST
-                            * (reads.sequentialPageCount() + reads.randomPageCount())
-                        < (double) reads.tablePageCount());
-    return hasDenseLookup
-        ? Map.of("seq_page_cost", Integer.toString(SEQUENTIAL_PAGE_COST))
-        : Map.of();
+    Map<String, String> settings = new HashMap<>();
+    for (PageReads reads : statement.pageReads()) {
+      if (reads.access() != PageReads.Access.INDEX
+          || reads.tablePageCount() < DiskState.MIN_UNCACHED_PAGE_COUNT) {
+        continue;
+      }
+      // A bitmap scan prefetches page by page, which keeps the kernel from merging adjacent reads.
+      if (reads.sequentialPageCount() > reads.randomPageCount()) {
+        settings.put("effective_io_concurrency", "0");
+      }
+      // PostgreSQL prices each key as a random read, so it scans a table for many adjacent keys.
+      if (keyCount * PAGES_PER_KEY > reads.tablePageCount()
+          && SEQUENTIAL_PAGE_COST * (reads.sequentialPageCount() + reads.randomPageCount())
+              < (double) reads.tablePageCount()) {
+        settings.put("seq_page_cost", Integer.toString(SEQUENTIAL_PAGE_COST));
+      }
+    }
+    return settings;
   }
 }
