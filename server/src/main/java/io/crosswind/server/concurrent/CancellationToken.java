@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells running work to stop. Threads are never interrupted, because an interrupt closes the socket
- * that a virtual thread is reading.
+ * Tells running work to stop. Only {@link FairExecutor} interrupts threads, because an interrupt
+ * closes the socket that a virtual thread is reading.
  */
 public final class CancellationToken {
   private final Set<Runnable> callbacks = new LinkedHashSet<>();

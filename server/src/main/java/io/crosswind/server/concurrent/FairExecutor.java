@@ -4,10 +4,14 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,6 +21,7 @@ import java.util.function.Supplier;
  */
 public final class FairExecutor {
   private static final Duration MIN_QUEUE_TIMEOUT = Duration.ofSeconds(1);
+  private static final long CHECK_INTERVAL_MILLIS = 50;
   private static final Duration MAX_TASK_TIME = Duration.ofSeconds(30);
   private static final QueryError STATEMENT_TIMEOUT =
       QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
@@ -27,9 +32,15 @@ public final class FairExecutor {
   private final String activity;
   private final FairSemaphore permits;
   private final ExecutorService threads;
+  private final HeapGuard heapGuard;
 
   /** {@code activity}, such as "planning", names the threads and appears in refusals. */
   public FairExecutor(String activity, FairSemaphore permits) {
+    this(activity, permits, HeapGuard.DEFAULT);
+  }
+
+  FairExecutor(String activity, FairSemaphore permits, HeapGuard heapGuard) {
+    this.heapGuard = heapGuard;
     this.activity = activity;
     this.permits = permits;
     threads =
@@ -65,26 +76,45 @@ public final class FairExecutor {
     FairSemaphore.Permit permit =
         permits.acquirePermit(user, timeoutMillis, activity, cancellation);
     var result = new CompletableFuture<T>();
+    var exhaustsHeap = new AtomicReference<BooleanSupplier>(() -> false);
     // Unlike Thread.interrupt, cancelling a FutureTask cannot reach the thread's next task.
     var interruptible = new FutureTask<>(() -> completeResult(result, task), true);
     threads.execute(() -> {
       try (permit) {
+        exhaustsHeap.set(heapGuard.watchCurrentThread());
         interruptible.run();
       }
     });
     try {
-      return cancellation.runWithTimeout(
-          MAX_TASK_TIME.toMillis(),
-          () ->
-              QueryError.of(
-                  SqlState.STATEMENT_TOO_COMPLEX,
-                  "the query is too complex: %s took more than %d s"
-                      .formatted(activity, MAX_TASK_TIME.toSeconds())),
-          token -> token.await(result));
+      long startNanos = System.nanoTime();
+      while (!cancellation.await(
+          result
+              .handle((_, _) -> true)
+              .completeOnTimeout(false, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS))) {
+        checkLimits(
+            Duration.ofNanos(System.nanoTime() - startNanos),
+            Objects.requireNonNull(exhaustsHeap.get()));
+      }
+      return cancellation.await(result);
     } finally {
       if (!result.isDone()) {
         interruptible.cancel(true);
       }
+    }
+  }
+
+  private void checkLimits(Duration elapsed, BooleanSupplier exhaustsHeap) {
+    if (elapsed.compareTo(MAX_TASK_TIME) > 0) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the query is too complex: %s took more than %d s"
+              .formatted(activity, MAX_TASK_TIME.toSeconds()));
+    }
+    if (exhaustsHeap.getAsBoolean()) {
+      throw new QueryException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the %s of this query needs more heap than the node has free"
+              .formatted(activity));
     }
   }
 

@@ -1,2 +1,5 @@
-/** Cancellation shared by every blocking operation of a query. All classes are thread-safe. */
+/**
+ * Cancellation, periodic tasks, and the fair sharing of threads and permits among users. All
+ * classes are thread-safe.
+ */
 package io.crosswind.server.concurrent;

@@ -1,5 +1,6 @@
 package io.crosswind.server.results;
 
+import io.crosswind.server.batch.LargeArrays;
 import io.crosswind.server.exchange.RecordCodec;
 import io.crosswind.server.query.ResultColumn;
 import java.io.IOException;
@@ -31,7 +32,8 @@ final class ResultFile {
   static long appendBlock(FileChannel file, Record content) throws IOException {
     long offset = file.size();
     byte[] bytes = RecordCodec.encodeStored(content.getClass(), content);
-    ByteBuffer block = ByteBuffer.allocate(BLOCK_HEADER_BYTE_COUNT + bytes.length);
+    ByteBuffer block =
+        ByteBuffer.wrap(LargeArrays.allocateBytes(BLOCK_HEADER_BYTE_COUNT + bytes.length));
     writeBytes(
         file, offset, block.putInt(bytes.length).putInt(computeChecksum(bytes)).put(bytes).array());
     return offset;
@@ -72,7 +74,7 @@ final class ResultFile {
       throw new IOException(
           "%d bytes at offset %d are outside the file".formatted(byteCount, offset));
     }
-    ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+    ByteBuffer buffer = ByteBuffer.wrap(LargeArrays.allocateBytes(byteCount));
     while (buffer.hasRemaining()) {
       if (file.read(buffer, offset + buffer.position()) < 0) {
         throw new IOException("the file was truncated while it was being read");

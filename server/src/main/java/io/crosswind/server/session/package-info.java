@@ -1,15 +1,17 @@
 /**
  * What a client's statements mean, independent of the protocol: parameters, transactions, prepared
- * statements, portals, and the checks that every query passes before it runs.
+ * statements, portals, temporary tables, views, and the checks that every query passes before it
+ * runs.
  *
  * <p>Invariants: every query of every interface goes through {@link
  * io.crosswind.server.session.QueryDispatcher}, which checks grants and writes the audit log. A
- * transaction scopes parameters and cursors only; each query takes its own snapshots.
+ * transaction scopes parameters, cursors, temporary tables and changes of views; each query takes
+ * its own snapshots.
  *
  * <p>Thread safety: a session is confined to its connection's thread, except for cancellation. The
- * dispatcher is thread-safe.
+ * dispatcher and the view catalog are thread-safe.
  *
- * <p>Dependencies: {@code lexer}, {@code query}, {@code local}, {@code security} and {@code
- * telemetry}.
+ * <p>Dependencies: {@code lexer}, {@code query}, {@code local}, {@code cluster}, {@code security}
+ * and {@code telemetry}.
  */
 package io.crosswind.server.session;

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.postgres.TestPostgres;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class FairExecutorTest {
@@ -85,5 +88,25 @@ class FairExecutorTest {
       thread.join();
     }
     assertThat(order).containsExactly("a", "b", "c", "a", "a");
+  }
+
+  @Test
+  void stopsOnlyAllocatingTaskWhileHeapIsFull() {
+    var guarded = new FairExecutor("planning", permits, new HeapGuard(0, 1 << 20));
+    Function<Integer, Integer> allocateAndWait =
+        byteCount ->
+            guarded.runTask(
+                "ana",
+                0,
+                0,
+                new CancellationToken(),
+                () -> {
+                  byte[] bytes = new byte[byteCount];
+                  LockSupport.parkNanos(
+                      Duration.ofMillis(byteCount > 1000 ? 60_000 : 200).toNanos());
+                  return bytes.length;
+                });
+    assertThat(allocateAndWait.apply(1000)).isEqualTo(1000);
+    assertThatThrownBy(() -> allocateAndWait.apply(2 << 20)).hasMessageContaining("out of memory");
   }
 }
