@@ -145,6 +145,14 @@ public final class Relations {
     return rule.apply(mapChildren(relation, child -> rewrite(child, rule)));
   }
 
+  /** Replaces the subtree that is the same object as {@code target}. */
+  @SuppressWarnings("ReferenceEquality")
+  public static Relation replace(Relation root, Relation target, Relation replacement) {
+    return root == target
+        ? replacement
+        : mapChildren(root, child -> replace(child, target, replacement));
+  }
+
   /** Applies {@link Scalars#rewrite} to every expression of the subtree. */
   public static Relation rewriteScalars(Relation relation, UnaryOperator<Scalar> rule) {
     return mapScalars(

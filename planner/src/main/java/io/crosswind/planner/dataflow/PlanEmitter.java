@@ -29,6 +29,7 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -145,6 +146,12 @@ public final class PlanEmitter {
     }
     Set<Variable> used = FeedAnalysis.listUsedVariables(projected);
     used.addAll(layout);
+    for (Feed feed : feeds) {
+      // A source counts the rows of an input by one of its arrays.
+      if (task.engine() == Engine.SOURCE && Collections.disjoint(used, feed.columns())) {
+        used.add(feed.columns().getFirst());
+      }
+    }
     feeds.replaceAll(feed ->
         feed.isKeySet()
             ? feed

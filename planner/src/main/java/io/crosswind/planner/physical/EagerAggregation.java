@@ -97,7 +97,6 @@ record EagerAggregation(Project result, Aggregate partial) {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private static Optional<EagerAggregation> rewrite(
       LogicalQuery query,
       Aggregate aggregate,
@@ -168,7 +167,7 @@ record EagerAggregation(Project result, Aggregate partial) {
       return Optional.empty();
     }
     partial.calls().forEach(call -> above.add(new Assignment(call.variable(), call.variable())));
-    Relation joined = Relations.rewrite(project.input(), each -> each == member ? partial : each);
+    Relation joined = Relations.replace(project.input(), member, partial);
     Aggregate merge = calls.createMerge(aggregate, new Project(joined, above, false));
     return Optional.of(new EagerAggregation(calls.createProjection(aggregate, merge), partial));
   }

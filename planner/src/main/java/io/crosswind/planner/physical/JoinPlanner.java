@@ -105,7 +105,9 @@ final class JoinPlanner {
     Dataset result = components.getFirst();
     for (int index = 1; index < components.size(); index++) {
       long key = query.getKey(join, "product") + index;
-      result = placer.placeJoin(key, JoinKind.INNER, result, components.get(index), List.of(), 1);
+      // A condition over three or more members joins no two of them alone.
+      Dataset next = components.get(index);
+      result = placer.placeJoin(key, JoinKind.INNER, result, next, listConditions(result, next), 1);
     }
     List<Scalar> local = graph.listLocalConjuncts();
     return local.isEmpty()

@@ -4,6 +4,7 @@ import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Recursion;
 import io.crosswind.planner.algebra.Relation.Values;
@@ -11,6 +12,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.SubqueryKind;
 import io.crosswind.planner.algebra.Scalars;
@@ -112,7 +114,13 @@ final class PostgresPlanner {
     if (query.locator.isLocal(relation)) {
       return true;
     }
+    // The condition of a product is above it, where PostgreSQL can make it a join's.
+    boolean isProduct =
+        relation instanceof Join join
+            && join.kind() == JoinKind.INNER
+            && join.condition().equals(Constant.TRUE);
     return query.allowsNodeStages()
+        && !isProduct
         && query.locator.listFreeTables(relation).stream().allMatch(builder::hasCommonTable)
         && !(isBelowLimit && Relations.contains(relation, Recursion.class::isInstance))
         && !(relation instanceof Values values && values.columns().isEmpty());

@@ -182,7 +182,6 @@ final class RowGoalPlanner {
     return alternatives;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private With createBatchedInput(Driver driver, long batchRowCount) {
     List<Assignment> computed = new ArrayList<>();
     List<SortKey> order = new ArrayList<>();
@@ -205,8 +204,7 @@ final class RowGoalPlanner {
             driver.needsTies() && !order.isEmpty());
     int tableId = query.allocator.createVariable(Types.BOOLEAN).id();
     var scan = new CommonTableScan(tableId, List.copyOf(batch.columns()));
-    return new With(
-        tableId, batch, Relations.rewrite(limit.input(), each -> each == rows ? scan : each));
+    return new With(tableId, batch, Relations.replace(limit.input(), rows, scan));
   }
 
   /**

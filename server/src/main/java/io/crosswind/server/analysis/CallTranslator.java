@@ -153,7 +153,7 @@ record CallTranslator(TreeTranslator translator, Scope scope) {
   Scalar applyOrdering(Scalar value, TreeNode clause) {
     String symbol = getSortOperator(clause);
     return switch (symbol) {
-      case "<", ">" -> value;
+      case "<", ">", "#<#", "#>#" -> value; // The last two are the default order of hstore.
       case "~<~", "~>~" -> Coercions.applyCollation(value, "pg_catalog.\"C\"");
       default -> throw TreeTranslator.refuseFeature("ORDER BY ... USING " + symbol);
     };

@@ -270,7 +270,8 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
     List<ValueType> types = translator.readTypes(entry, "coltypes", "coltypmods", "colcollations");
     List<List<Scalar>> rows = new ArrayList<>();
     for (List<TreeNode> nodes : entry.<List<TreeNode>>getList("values_lists")) {
-      List<Scalar> row = translator.expressions.translateAll(nodes, scope);
+      List<Scalar> row =
+          translator.expressions.translateAll(Objects.requireNonNullElse(nodes, List.of()), scope);
       for (int index = 0; index < row.size(); index++) {
         row.set(index, Coercions.applyCollation(row.get(index), types.get(index).collation()));
       }

@@ -137,8 +137,8 @@ final class QueryTranslator {
     boolean expandsLate =
         !setIndexes.isEmpty()
             && !hasTies
-            && distinctClauses.isEmpty()
-            && Collections.disjoint(setIndexes, sortIndexes);
+            && (distinctClauses.isEmpty() || !sortIndexes.isEmpty())
+            && Collections.disjoint(setIndexes, earlyIndexes);
     if (!expandsLate) {
       earlyIndexes.addAll(setIndexes);
     }

@@ -159,6 +159,7 @@ enum ValueKind {
     return switch (this) {
       case INT, NUMERIC, FLOAT -> List.of(INT, NUMERIC, FLOAT);
       case TEXT, CHAR -> List.of(TEXT, CHAR);
+      case CASELESS -> List.of(CASELESS, CASELESS, TEXT);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
       default -> List.of(this);
     };

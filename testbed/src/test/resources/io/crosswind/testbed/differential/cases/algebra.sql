@@ -31,3 +31,12 @@ SELECT count(*) FROM other JOIN people USING (id) WHERE timestamp 'now' = localt
 
 -- A field of an anonymous record is selected outside its subquery.
 SELECT (s.r).n FROM (SELECT x AS r FROM (SELECT id AS n FROM people JOIN other USING (id)) x) s;
+
+-- A condition may need three inputs of a join.
+SELECT p.id, o.id, c.id FROM people p, other o, (SELECT id FROM codes) c WHERE c.id = p.id * 2 - o.id;
+
+-- DISTINCT ON precedes a set-returning call that is no sort key.
+SELECT DISTINCT ON (k) k, generate_series(1, 3) FROM people JOIN other USING (id) ORDER BY k;
+
+-- A join condition may have a subquery.
+SELECT count(*) FROM orders o JOIN items i ON o.id = CASE WHEN i.id < ALL (SELECT id * 99 FROM other) THEN i.id END;
