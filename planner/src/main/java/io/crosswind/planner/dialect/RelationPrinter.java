@@ -88,10 +88,6 @@ final class RelationPrinter {
         needsColumns || block.returnsSets ? listTexts(relation.columns()) : List.of());
   }
 
-  private String printSelect(Relation relation) {
-    return printRelation(relation).formatSelect(listTexts(relation.columns()));
-  }
-
   private SelectBlock printRelation(Relation relation) {
     return switch (relation) {
       case Scan scan -> printScan(scan);
@@ -110,11 +106,11 @@ final class RelationPrinter {
       case Limit limit -> printLimit(limit);
       case SetOperation(var operator, var inputs, var columns) -> {
         var select = new StringJoiner(") " + operator.name().replace('_', ' ') + " (", "((", "))");
-        inputs.forEach(input -> select.add(printSelect(input)));
+        inputs.forEach(input -> select.add(printStatement(input)));
         yield createBlock(select.toString(), columns);
       }
       case With(int id, var definition, var body) ->
-          printWith(id, "MATERIALIZED (" + printSelect(definition) + ")", body);
+          printWith(id, "MATERIALIZED (" + printStatement(definition) + ")", body);
       case Recursion recursion -> printRecursion(recursion);
     };
   }

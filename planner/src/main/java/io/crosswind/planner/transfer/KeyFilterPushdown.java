@@ -39,7 +39,11 @@ public final class KeyFilterPushdown {
     return switch (operator) {
       case Filter _, Sort _ -> filters;
       case With _ -> inputIndex == 1 ? filters : List.of();
-      case Project project -> substituteTargets(filters, listPassableValues(project));
+      // A value may read an outer query's variables, which the input does not have.
+      case Project project ->
+          substituteTargets(filters, listPassableValues(project)).stream()
+              .filter(filter -> project.input().columns().containsAll(filter.listTargetVariables()))
+              .toList();
       case Aggregate _, Window _, DistinctOn _ ->
           keepGroupFilters(filters, listGroupKeys(operator));
       case Limit limit when limit.isBarrier() ->

@@ -40,3 +40,7 @@ SELECT DISTINCT ON (k) k, generate_series(1, 3) FROM people JOIN other USING (id
 
 -- A join condition may have a subquery.
 SELECT count(*) FROM orders o JOIN items i ON o.id = CASE WHEN i.id < ALL (SELECT id * 99 FROM other) THEN i.id END;
+
+-- A subquery may output an outer column, or no column that is used.
+SELECT id FROM people p WHERE coalesce(id, -1) NOT IN (SELECT p.k FROM other o WHERE o.id > 1);
+SELECT id FROM people p WHERE EXISTS (SELECT 0 FROM other UNION (SELECT DISTINCT ON (1) 0 FROM items WHERE id = p.k));
