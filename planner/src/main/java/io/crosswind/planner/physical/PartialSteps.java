@@ -136,6 +136,10 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
               return Optional.empty();
             }
           }
+          // Without keys, an empty part yields a row, which a kept call would aggregate.
+          if (keys.isEmpty() && !calls.keptCalls().isEmpty()) {
+            return Optional.empty();
+          }
           var partial =
               new Aggregate(aggregate.input(), List.copyOf(keys), List.of(), calls.partialCalls());
           query.locator.markPartial(partial);

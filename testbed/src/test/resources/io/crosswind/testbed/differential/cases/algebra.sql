@@ -44,3 +44,6 @@ SELECT count(*) FROM orders o JOIN items i ON o.id = CASE WHEN i.id < ALL (SELEC
 -- A subquery may output an outer column, or no column that is used.
 SELECT id FROM people p WHERE coalesce(id, -1) NOT IN (SELECT p.k FROM other o WHERE o.id > 1);
 SELECT id FROM people p WHERE EXISTS (SELECT 0 FROM other UNION (SELECT DISTINCT ON (1) 0 FROM items WHERE id = p.k));
+
+-- DISTINCT over a constant sees no row of an empty input.
+SELECT count(DISTINCT 1), sum(DISTINCT 2.5), count(*) FROM orders WHERE id + 0 < 0;
