@@ -62,6 +62,7 @@ final class PostgresPlanner {
 
   static boolean isRequired(Relation operator) {
     return Relations.hasSubquery(operator)
+        || (operator instanceof Filter filter && isProduct(filter.input()))
         || (operator instanceof Join join && Relations.isDependent(join))
         || (operator instanceof Limit limit && mayStopRecursion(limit))
         || (operator instanceof Recursion && !isTransportable(operator))
@@ -108,19 +109,16 @@ final class PostgresPlanner {
   }
 
   private boolean isInput(Relation relation) {
-    if (!query.listFreeVariables(relation).isEmpty() || !isTransportable(relation)) {
+    if (!query.listFreeVariables(relation).isEmpty()
+        || !isTransportable(relation)
+        || isProduct(relation)) {
       return false;
     }
     if (query.locator.isLocal(relation)) {
       return true;
     }
-    // The condition of a product is above it, where PostgreSQL can make it a join's.
-    boolean isProduct =
-        relation instanceof Join join
-            && join.kind() == JoinKind.INNER
-            && join.condition().equals(Constant.TRUE);
+
     return query.allowsNodeStages()
-        && !isProduct
         && query.locator.listFreeTables(relation).stream().allMatch(builder::hasCommonTable)
         && !(isBelowLimit && Relations.contains(relation, Recursion.class::isInstance))
         && !(relation instanceof Values values && values.columns().isEmpty());
@@ -232,6 +230,13 @@ final class PostgresPlanner {
       return steps == null ? rows : steps.complete(rows);
     }
     return null;
+  }
+
+  /** Its condition is above it, where only PostgreSQL's planner can make it a join's. */
+  private static boolean isProduct(Relation relation) {
+    return relation instanceof Join join
+        && join.kind() == JoinKind.INNER
+        && join.condition().equals(Constant.TRUE);
   }
 
   private static boolean mayStopRecursion(Limit limit) {

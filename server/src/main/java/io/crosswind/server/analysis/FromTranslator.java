@@ -20,6 +20,7 @@ import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
@@ -174,14 +175,38 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
         translator.catalog.listAttributes(entry.getOid("relid")).stream()
             .filter(attribute -> attribute.number() > 0)
             .toList();
-    return new Scan(
-        name,
-        attributes.stream().map(Attribute::name).toList(),
-        translator.createVariables(Lists.transform(attributes, Attribute::type)),
-        List.of(),
-        !entry.isTrue("inh"),
-        translateSample(entry),
-        false);
+    Template sample = translateSample(entry);
+    boolean isComputed =
+        sample != null && (Scalars.hasSubquery(sample) || !Scalars.listVariables(sample).isEmpty());
+    var scan =
+        new Scan(
+            name,
+            attributes.stream().map(Attribute::name).toList(),
+            translator.createVariables(Lists.transform(attributes, Attribute::type)),
+            List.of(),
+            !entry.isTrue("inh"),
+            isComputed ? null : sample,
+            false);
+    return sample != null && isComputed ? Relations.filter(scan, List.of(drawRow(sample))) : scan;
+  }
+
+  /**
+   * Returns a condition that samples rows at a node, for a percentage that a source cannot compute.
+   */
+  private static Scalar drawRow(Template sample) {
+    if (sample.operands().size() > 1) {
+      throw TreeTranslator.refuseFeature(
+          "TABLESAMPLE REPEATABLE with a subquery or an outer column");
+    }
+    // The sample of a system table raises PostgreSQL's error for an invalid percentage.
+    return new TemplateBuilder("(pg_catalog.random() * 100 < (SELECT s.p FROM (SELECT ")
+        .addOperand(sample.operands().getFirst())
+        .addText(
+            " OFFSET 0) s(p) WHERE (SELECT pg_catalog.count(*) FROM pg_catalog.pg_am TABLESAMPLE BERNOULLI (s.p)) >= 0))")
+        .addRoutine(
+            new Routine(
+                Routine.Syntax.FUNCTION, "random", "drandom", List.of(), Volatility.VOLATILE, true))
+        .build(Types.BOOLEAN);
   }
 
   private @Nullable Template translateSample(TreeNode entry) {

@@ -161,7 +161,7 @@ final class DifferentialRun {
             "slow execution: {0} with {1} for {2}",
             stopwatch,
             planSettings,
-            sql);
+            sql.replaceAll("\\s+", " "));
       }
       if (difference.isPresent()) {
         differenceCount.incrementAndGet();

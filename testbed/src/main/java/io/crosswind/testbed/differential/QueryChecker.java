@@ -33,7 +33,7 @@ final class QueryChecker implements AutoCloseable {
     String formatScript() {
       var script = new StringBuilder("-- " + description.replace('\n', ' ') + "\n");
       settings.forEach((name, value) -> script.append("SET %s = '%s'; ".formatted(name, value)));
-      return script + "\n" + sql + ";\n";
+      return script + "\n" + sql.strip() + ";\n";
     }
   }
 

@@ -3,6 +3,7 @@ package io.crosswind.server.execution.coordinator;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.optimizer.context.PlannerOptions;
 import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.rules.Normalizer;
 import io.crosswind.server.query.QueryRequest;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,8 @@ final class DataErrorRetry {
   private static final List<String> ERROR_CLASSES = List.of("21", "22");
 
   private static final String ALL_REWRITES = "all";
+  private static final Set<String> EARLY_EVALUATIONS =
+      Set.of(Normalizer.FALLIBLE_PUSHDOWN, Rewrite.PARTIAL_AGGREGATION.getOptionName());
 
   /**
    * The fallback plan reads whole tables, which a query that is probably wrong must not do for
@@ -34,24 +37,23 @@ final class DataErrorRetry {
         && !request.options().disabledRewrites().contains(ALL_REWRITES);
   }
 
-  /** Returns the fallback plan if it is quick, or else, once, a plan without early aggregation. */
+  /**
+   * Returns a plan that evaluates nothing fallible early, and after that one the fallback plan if
+   * it is quick.
+   */
   static Optional<PlannedQuery> planConservatively(
       QueryRequest request, Function<QueryRequest, PlannedQuery> planner) {
-    PlannedQuery fallback = planner.apply(disableRewrite(request, ALL_REWRITES));
-    if (fallback.prediction().seconds() <= MAX_FALLBACK_SECONDS) {
-      return Optional.of(fallback);
+    if (!request.options().disabledRewrites().containsAll(EARLY_EVALUATIONS)) {
+      return Optional.of(planner.apply(disableRewrites(request, EARLY_EVALUATIONS)));
     }
-    String earlyAggregation = Rewrite.PARTIAL_AGGREGATION.getOptionName();
-    if (request.options().disabledRewrites().contains(earlyAggregation)) {
-      return Optional.empty();
-    }
-    return Optional.of(planner.apply(disableRewrite(request, earlyAggregation)));
+    return Optional.of(planner.apply(disableRewrites(request, Set.of(ALL_REWRITES))))
+        .filter(fallback -> fallback.prediction().seconds() <= MAX_FALLBACK_SECONDS);
   }
 
-  private static QueryRequest disableRewrite(QueryRequest request, String rewrite) {
+  private static QueryRequest disableRewrites(QueryRequest request, Set<String> rewrites) {
     PlannerOptions options = request.options();
     Set<String> disabledRewrites = new HashSet<>(options.disabledRewrites());
-    disabledRewrites.add(rewrite);
+    disabledRewrites.addAll(rewrites);
     return request.withOptions(
         new PlannerOptions(disabledRewrites, options.randomPlanSeed(), options.forceSwitches()));
   }

@@ -24,6 +24,8 @@ SELECT code FROM lookups JOIN latin_attributes USING (code) WHERE 10 / divisor >
 
 -- TABLESAMPLE accepts a subquery.
 SELECT count(*) FROM orders TABLESAMPLE BERNOULLI ((SELECT 100 FROM other LIMIT 1));
+SELECT o.id, count(*) FROM other o, LATERAL (SELECT FROM people TABLESAMPLE SYSTEM (o.id / 3 * 100)) p GROUP BY 1;
+SELECT count(*) FROM orders TABLESAMPLE BERNOULLI ((SELECT 101 FROM other LIMIT 1));
 
 -- The literal 'now' is the query's now().
 SELECT count(*) FROM other WHERE 'now'::timestamptz = now();
