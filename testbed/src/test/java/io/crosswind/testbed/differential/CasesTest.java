@@ -81,6 +81,9 @@ class CasesTest {
     assertThat(expected).as(script).noneMatch(line -> line.contains("ERROR:  42"));
     var choices = new Choices(script.hashCode());
     for (PlanVariant variant : VARIANTS) {
+      if (script.contains("-- except " + variant)) {
+        continue;
+      }
       var settings = new StringBuilder("SET crosswind.notices = off;");
       variant
           .createSettings(choices)

@@ -20,6 +20,7 @@ SELECT count(*) FROM (SELECT gen_random_uuid() x, gen_random_uuid() y FROM peopl
 SELECT id FROM people WHERE id > 0 OR id = (SELECT sum(x.val::int) FROM attributes x JOIN attributes y ON x.id < y.id);
 
 -- A row that the join removes raises no error.
+-- except FALLBACK, in which PostgreSQL filters a fetched copy without an index
 SELECT code FROM lookups JOIN latin_attributes USING (code) WHERE 10 / divisor > 0;
 
 -- TABLESAMPLE accepts a subquery.
