@@ -248,7 +248,16 @@ final class ExpressionGenerator {
     }
     ValueKind otherKind = pickComparableKind(kind);
     Fragment literal = generateLiteral(otherKind);
-    return switch (choices.drawInt(0, 9)) {
+    return switch (choices.drawInt(0, 11)) {
+      case 10 -> fill("({} = {} OR {} = {})", value, literal, value, generateLiteral(otherKind));
+      case 11 ->
+          choices.drawChance(50)
+              ? fill("({} IN ({}))", value, literal)
+              : fill(
+                  "({} {} {})",
+                  generateValue(new Scope(List.of(), List.of(), 0), kind),
+                  pickOperator(),
+                  literal);
       case 0, 1 -> fill("({} IS {}NULL)", value, choices.pickText("", "NOT ", "NOT "));
       case 2, 3 ->
           fill(

@@ -83,8 +83,8 @@ final class FromGenerator {
       if (remaining == itemCount - 1
           && hasOneColumn(left, "k")
           && hasOneColumn(right, "k")
-          && choices.drawChance(12)) {
-        left = joinUsing(left, type, right);
+          && choices.drawChance(18)) {
+        left = joinUsing(left, choices.drawChance(25) ? "FULL " : type, right);
         continue;
       }
       left = joinItems(left, type, right, generateCondition(scope, left, right, type));
@@ -110,7 +110,7 @@ final class FromGenerator {
             alias);
     List<Scope.Variable> columns = new ArrayList<>(listColumns(left, right));
     columns.addAll(
-        Collections.nCopies(4, new Scope.Variable(alias + "." + name, ValueKind.INT, true)));
+        Collections.nCopies(10, new Scope.Variable(alias + "." + name, ValueKind.INT, true)));
     return new FromItem(sql.withReductions(left.sql(), right.sql()), columns, List.of());
   }
 
@@ -227,12 +227,14 @@ final class FromGenerator {
     if (choices.drawChance(4)) {
       return generateFunctionScan(new Scope(List.of(), List.of(), 0));
     }
-    if (choices.drawChance(2)) {
+    if (choices.drawChance(4)) {
       String rows =
           choices.pickText(
               "SELECT * FROM generate_series(0, 3) series(c0)",
               "SELECT * FROM (VALUES (1), (1), (NULL), (2)) list(c0)",
-              "SELECT unnest(ARRAY[2, 3]) AS c0");
+              "SELECT unnest(ARRAY[2, 3]) AS c0",
+              "SELECT 1 AS c0",
+              "SELECT 2 AS c0 WHERE false");
       return nameRelation("({})", new Relation(Fragment.of(rows), List.of(ValueKind.INT)));
     }
     TestTable table = choices.pickItem(tables);

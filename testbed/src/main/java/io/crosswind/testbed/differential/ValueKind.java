@@ -100,7 +100,7 @@ enum ValueKind {
       "({TEXT} LIKE '%1_')",
       "({BOOL} IS UNKNOWN)",
       "({BOOL} IS NOT TRUE)"),
-  DATE("{}", "({DATE} + 1)", "({TIMESTAMP})::date", "({TIMESTAMPTZ})::date"),
+  DATE("{}", "({DATE} + 1)", "({DATE} - 30)", "({TIMESTAMP})::date", "({TIMESTAMPTZ})::date"),
   TIMESTAMP(
       "{}",
       "date_trunc('day', {TIMESTAMP})",
