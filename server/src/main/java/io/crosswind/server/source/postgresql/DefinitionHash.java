@@ -19,12 +19,14 @@ final class DefinitionHash {
         UNION
         SELECT next.* FROM member, LATERAL (
           SELECT inhrelid, xmin::text FROM pg_inherits WHERE inhparent = member.id
+            AND (SELECT relhassubclass FROM pg_class WHERE oid = member.id)
           UNION ALL
           SELECT d.refobjid, r.xmin::text FROM pg_rewrite r
           JOIN pg_depend d ON d.classid = 'pg_rewrite'::regclass AND d.objid = r.oid
             AND d.refclassid = 'pg_class'::regclass
           WHERE r.ev_class = member.id AND r.rulename = '_RETURN'
-            AND (SELECT relkind FROM pg_class WHERE oid = member.id) = 'v') AS next)
+            AND (SELECT relkind FROM pg_class WHERE oid = member.id) = 'v') AS next
+        WHERE c.relkind = 'v' OR c.relhassubclass)
       """;
 
   /** The user-defined types of the columns, and the types that those consist of. */
