@@ -485,7 +485,7 @@ class SourceGatewayTest {
         CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'postgres');
         CREATE USER MAPPING FOR reader SERVER remote OPTIONS (password_required 'false');
         CREATE FOREIGN TABLE f (a int) SERVER remote OPTIONS (table_name 't');
-        CREATE FUNCTION read_f() RETURNS SETOF f LANGUAGE plpgsql STABLE AS 'BEGIN RETURN QUERY TABLE public.f; END';
+        CREATE FUNCTION read_f() RETURNS TABLE (n int) LANGUAGE plpgsql STABLE AS 'BEGIN RETURN QUERY TABLE public.f; END';
         CREATE VIEW hidden AS SELECT * FROM read_f()\
         """
             .formatted(server.getPort()));
