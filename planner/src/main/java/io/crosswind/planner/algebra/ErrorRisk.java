@@ -24,13 +24,18 @@ enum ErrorRisk {
                   + " concat_ws isfinite floor ceil ceiling sign jsonb_object_field"
                   + " jsonb_object_field_text jsonb_array_element jsonb_array_element_text"
                   + " jsonb_extract_path jsonb_extract_path_text jsonb_contains jsonb_contained"
-                  + " jsonb_exists jsonb_typeof cardinality array_length")
+                  + " jsonb_exists jsonb_typeof cardinality array_length array_to_string"
+                  + " translate ascii to_json to_jsonb num_nulls num_nonnulls arrayoverlap arraycontains"
+                  + " arraycontained jsonb_exists_any jsonb_exists_all network_sub network_subeq network_sup"
+                  + " network_supeq range_contains_elem elem_contained_by_range range_overlaps overlaps")
               .split(" "));
   private static final Set<String> OVERFLOWING_NAMES =
       Set.of(
-          "+ - * || abs round trunc date date_trunc date_part extract to_char age timezone replace lpad rpad"
+          ("+ - * || abs round trunc date date_trunc date_part extract to_char age timezone replace lpad rpad date_bin"
+                  + " json_build_object jsonb_build_object jsonb_build_array json_build_array")
               .split(" "));
   private static final Set<String> PATTERN_OPERATORS = Set.of("~~", "!~~", "~~*", "!~~*");
+  private static final Set<String> COMPARISON_OPERATORS = Set.of("=", "<>", "<", "<=", ">", ">=");
   private static final Set<String> REGEX_OPERATORS = Set.of("~", "!~", "~*", "!~*");
   private static final Set<String> SUBSTRING_FUNCTIONS =
       Set.of("substr", "substring", "split_part");
@@ -40,10 +45,27 @@ enum ErrorRisk {
     return switch (node) {
       case Call call -> call.routine().isLeakproof() ? NONE : assessCall(call);
       case Template template ->
-          template.routines().stream().allMatch(Routine::isLeakproof) ? NONE : INVALID_INPUT;
+          template.routines().stream().allMatch(ErrorRisk::isTotal) ? NONE : INVALID_INPUT;
       case Subquery _ -> INVALID_INPUT;
       default -> NONE;
     };
+  }
+
+  private static boolean isTotal(Routine routine) {
+    return routine.isLeakproof()
+        || (routine.schema() == null && COMPARISON_OPERATORS.contains(routine.name()));
+  }
+
+  /** Returns whether {@code divisor} is {@code NULLIF(x, 0)}. */
+  private static boolean excludesZero(Scalar divisor) {
+    if (divisor instanceof Call cast && cast.routine().syntax() == Routine.Syntax.CAST) {
+      return Types.isInteger(cast.arguments().getFirst().type())
+          && excludesZero(cast.arguments().getFirst());
+    }
+    return divisor instanceof Template template
+        && template.texts().getFirst().equals("NULLIF(")
+        && template.operands().getLast() instanceof Constant zero
+        && "0".equals(zero.text());
   }
 
   private static ErrorRisk assessCall(Call call) {
@@ -74,7 +96,10 @@ enum ErrorRisk {
     if ((name.equals("/") || name.equals("%")) && isPositiveConstant(arguments.getLast())) {
       return Types.isExactNumber(call.type()) ? NONE : OVERFLOW;
     }
-    if (REGEX_OPERATORS.contains(name) && arguments.getLast() instanceof Constant) {
+    if ((REGEX_OPERATORS.contains(name) && arguments.getLast() instanceof Constant)
+        || (name.startsWith("regexp_")
+            && arguments.stream().skip(1).allMatch(Constant.class::isInstance))
+        || (name.equals("/") && excludesZero(arguments.getLast()))) {
       return OVERFLOW;
     }
     return OVERFLOWING_NAMES.contains(name) ? OVERFLOW : INVALID_INPUT;
@@ -90,7 +115,9 @@ enum ErrorRisk {
     }
     boolean isFromTime = source.equals(Types.DATE) || source.name().startsWith("timestamp");
     boolean isToTime = target.equals(Types.DATE) || target.name().startsWith("timestamp");
-    return (isFromTime && isToTime) || (Types.isExactNumber(source) && target.equals(Types.DOUBLE))
+    return (isFromTime && isToTime)
+            || (Types.isExactNumber(source)
+                && (target.equals(Types.DOUBLE) || Types.isExactNumber(target)))
         ? OVERFLOW
         : INVALID_INPUT;
   }

@@ -92,7 +92,7 @@ public final class CommonTables {
     return OperatorSimplifier.assignColumns(definition, columns, definition.columns());
   }
 
-  private static boolean isCheap(Relation definition) {
+  static boolean isCheap(Relation definition) {
     int[] size = {0};
     return !Relations.contains(
         definition,

@@ -52,6 +52,20 @@ final class ExpressionSimplifier {
       case ArrayComparison(var comparator, var _, var left, ArrayConstructor(var elements, var _))
           when elements.size() == 1 ->
           simplifyComparison(new Comparison(comparator, left, elements.getFirst()));
+      case ArrayComparison(
+              var comparator,
+              boolean isAny,
+              var left,
+              Subquery(var kind, var relation, var _, var _))
+          when kind == SubqueryKind.ARRAY
+              && !Types.isArray(relation.columns().getFirst().type())
+              && !Scalars.returnsSet(left) ->
+          simplifyNode(
+              new Subquery(
+                  isAny ? SubqueryKind.ANY : SubqueryKind.ALL,
+                  relation,
+                  new Comparison(comparator, left, relation.columns().getFirst()),
+                  Types.BOOLEAN));
       case And(var operands) -> simplifyJunction(operands, true);
       case Or(var operands) -> simplifyJunction(operands, false);
       case Not(var operand) -> negate(operand);

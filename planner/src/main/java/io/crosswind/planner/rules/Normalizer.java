@@ -31,7 +31,15 @@ public final class Normalizer {
 
   /** Binds the query of {@code request} and applies the rules. */
   public static Relation normalize(PlanningRequest request, VariableAllocator allocator) {
-    return applyRules(QueryBinder.bindQuery(request, allocator), request, allocator);
+    var normalizer = new Normalizer(QueryBinder.bindQuery(request, allocator), request, allocator);
+    normalizer.applyRules();
+    // A second application would add a second reduction.
+    if (normalizer.isEnabled("subquery_flattening")
+        && normalizer.hasOperator(ArrayJoins::isCandidate)) {
+      normalizer.applyRule(new ArrayJoins(allocator)::expandArrays);
+      normalizer.applyRules();
+    }
+    return normalizer.relation;
   }
 
   /** Keeps the columns of {@code subtree}, which may have free variables and common tables. */

@@ -122,3 +122,11 @@ SELECT a.id, s.* FROM a LEFT JOIN LATERAL (SELECT count(*), coalesce(max(r), -1)
 SELECT a.id, s.* FROM a LEFT JOIN LATERAL (SELECT count(*) FROM b WHERE b.id = a.id HAVING count(*) = 0) s ON true;
 SELECT a.id, s.* FROM a, LATERAL (SELECT DISTINCT ON (p) p, r, rank() OVER (ORDER BY r) FROM b WHERE b.k = a.k ORDER BY p, r) s;
 SELECT a.id, s.* FROM a LEFT JOIN LATERAL (SELECT id FROM parts WHERE k = a.k EXCEPT SELECT id + 3 FROM a x WHERE x.k = a.k) s ON true;
+
+-- Joins on the elements of arrays.
+SELECT a.id, b.id FROM a JOIN b ON b.k = ANY (a.arr) AND b.id > a.id;
+SELECT a.id, b.id FROM b LEFT JOIN a ON b.k = ANY (a.arr);
+SELECT a.id, b.id FROM a LEFT JOIN b ON b.id = ANY (a.arr) WHERE a.k > 0;
+SELECT id FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.id = ANY (a.arr));
+SELECT id FROM b WHERE EXISTS (SELECT FROM a WHERE b.id = ANY (a.arr)) AND k = ANY ((SELECT array_agg(k) FROM a)::int[]);
+SELECT id, k = ANY (ARRAY(SELECT k FROM b WHERE k > 1 OR k IS NULL)), k <> ALL (ARRAY(SELECT k FROM empty)) FROM a;
