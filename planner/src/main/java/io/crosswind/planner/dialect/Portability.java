@@ -8,6 +8,7 @@ import io.crosswind.planner.algebra.Relation.DistinctOn;
 import io.crosswind.planner.algebra.Relation.Input;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Recursion;
+import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.SetOperator;
 import io.crosswind.planner.algebra.Relation.Sort;
@@ -109,7 +110,10 @@ final class Portability {
   }
 
   Set<Requirement> addOperator(Relation operator) {
-    Relations.listScalars(operator).forEach(this::addScalar);
+    // Only a source can sample its table, and any sample is a right answer.
+    if (!(operator instanceof Scan)) {
+      Relations.listScalars(operator).forEach(this::addScalar);
+    }
     switch (operator) {
       case Input input -> input.columns().forEach(column -> addParameter(column.type()));
       case Values values -> values.columns().forEach(column -> addTypeName(column.type()));

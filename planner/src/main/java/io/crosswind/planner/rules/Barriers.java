@@ -7,6 +7,7 @@ import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.Sort;
 import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
@@ -51,8 +52,9 @@ record Barriers(
 
   /** Stops at a condition that can fail. */
   private Relation removeBelow(Relation relation) {
-    if (isBarrier(relation)) {
-      return removeBelow(((Limit) relation).input());
+    if (relation instanceof Limit limit && limit.isBarrier()) {
+      Relation input = removeBelow(limit.input());
+      return limit.order().isEmpty() ? input : new Sort(input, limit.order());
     }
     // The planner may still inline a definition.
     if (relation instanceof With(int id, var definition, var body)

@@ -117,7 +117,9 @@ public final class CommonTables {
             relation,
             operator ->
                 switch (operator) {
-                  case Limit limit -> !limit.isBarrier() && !limit.hasTies();
+                  case Limit limit ->
+                      !limit.isBarrier()
+                          && !(limit.hasTies() && limit.offset().equals(Limit.NO_OFFSET));
                   case DistinctOn _, Window _ -> true;
                   case Aggregate aggregate ->
                       aggregate.calls().stream().anyMatch(ColumnPruner::dependsOnOrder);

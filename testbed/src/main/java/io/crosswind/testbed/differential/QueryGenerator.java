@@ -365,7 +365,7 @@ final class QueryGenerator {
             hiddenKey.makeOptional(),
             formatSortKeys(kinds.size()),
             Fragment.of(choices.drawChance(80) ? " LIMIT " + count : "").makeOptional(),
-            Fragment.of(choices.drawChance(25) ? " OFFSET " + choices.drawInt(1, 3) : "")
+            Fragment.of(choices.drawChance(25) ? " OFFSET " + choices.drawInt(0, 3) : "")
                 .makeOptional())
         .withReductions(select);
   }

@@ -1,0 +1,47 @@
+# One answer from servers that differ
+
+## Problem
+
+Comparing a cluster with one PostgreSQL on hand-written cases showed about twenty kinds of wrong rows that 4,500 generated
+executions had missed. The generator's tables had at most 50 rows and its sources were alike. Three kinds came from the servers
+themselves: other time zone data, other versions, and the clock of a source's view.
+
+## Time zone data
+
+Debian's PostgreSQL 15 and conda-forge's 18 disagree about `America/Vancouver` from late 2026, so a join on `timestamptz` that
+compared text returned 0 of 20,000 rows. PostgreSQL does not report the release of its time zone database.
+
+| Option | Outcome |
+|---|---|
+| Never evaluate a zone-dependent expression at a source | Exact, but JDBC sets each session's zone, so every `date_trunc('day', ...)` report would fetch its whole table. Rejected without a measurement. |
+| One digest of all zones at import | About a million conversions for each source, and any two releases differ somewhere, so the pushdown would be lost for all zones. Rejected. |
+| A digest of one zone, when a query first uses it | Chosen: the offset every six days from 1840 to 2100, with each change bisected to the second. It misses two changes within six days that cancel. |
+
+A zone that comes from a column, or from text that is cast, is never evaluated at a source.
+
+## Versions
+
+A list of the functions that changed can never be complete: `numeric ^ numeric` was found by accident. At a source of another
+major version, only a list of common functions and operators runs.
+
+## A view's clock
+
+Each statement at a source is its own transaction, so `now()` in a view had a value for each statement.
+
+| Option | Outcome |
+|---|---|
+| Refuse a query that reads such a view and calls `now()` | Exact, but it breaks ordinary reports over a view of recent rows. Rejected. |
+| Take the query's `now()` from the view's statement | Works for one view at one source only. Rejected. |
+| Send the view's definition with the query's value | Chosen. It needs the privilege on the view's tables, and does not reach into functions or nested views. |
+
+## What found the faults of the planner on the algebra
+
+| Method | Executions | Wrong rows | Errors |
+|---|---|---|---|
+| The generator with tables of up to 12,000 rows, extension types and inflated statistics | 20,000 | `sum(DISTINCT constant)` of no rows | 5 kinds |
+| The queries of PostgreSQL's regression suite, over tables split between two sources | 2,683 queries, 3 plans each | A join condition over three inputs was dropped; `DISTINCT ON` with a set-returning call | 6 kinds |
+| The fixed cases | 300 | `ORDER BY ... OFFSET 0` lost its order | 2 kinds |
+
+The regression suite also differed in 25 queries because the reference, PostgreSQL 15, has faults that later versions fix or leaves the
+order open. Line coverage of the planner under random plans showed which rules the generator never reached: constant conditions and
+filters on the merged column of a full join. Without inflated statistics, the rewrites that need a minimum cost never run on small tables.
