@@ -20,7 +20,11 @@ final class CommandBatcher {
   static final int MAX_BATCH_BYTE_COUNT = 40 << 10;
 
   private static final long PAUSE_NANOS_PER_BATCH_IN_FLIGHT = 500_000;
-  private static final int MAX_UNPAUSED_BATCH_COUNT = 4;
+
+  /** Applies while any batch is in flight. A query's execution usually outlasts it. */
+  private static final long MIN_PAUSE_NANOS = 2_000_000;
+
+  private static final long MAX_DEFERRAL_NANOS = 25_000_000;
 
   private record PendingCommand(
       Command command, int byteCount, CompletableFuture<Command.Result> result) {}
@@ -30,6 +34,7 @@ final class CommandBatcher {
   private int inFlightBatchCount;
   private long lastSendNanos = System.nanoTime();
   private boolean isPaused;
+  private boolean isFlushScheduled;
 
   /** {@code committer} blocks until a batch is applied, or throws. */
   CommandBatcher(Function<Command.Batch, Command.Result> committer) {
@@ -38,6 +43,11 @@ final class CommandBatcher {
 
   /** Blocks until {@code command} is applied, or throws what the commit of its batch threw. */
   Command.Result commitCommand(Command command) {
+    return commitCommand(command, false);
+  }
+
+  /** A command that {@code isDeferrable} waits briefly to share another command's entry. */
+  Command.Result commitCommand(Command command, boolean isDeferrable) {
     var pending =
         new PendingCommand(
             command,
@@ -45,21 +55,37 @@ final class CommandBatcher {
             new CompletableFuture<>());
     synchronized (this) {
       pendingCommands.add(pending);
-      if (!isPaused) {
+      if (!isPaused && !isDeferrable) {
         sendBatches();
+      } else if (!isPaused && !isFlushScheduled) {
+        isFlushScheduled = true;
+        scheduleTask(this::flushDeferred, MAX_DEFERRAL_NANOS);
       }
     }
     return new CancellationToken().await(pending.result());
   }
 
+  private synchronized void flushDeferred() {
+    isFlushScheduled = false;
+    if (!isPaused && !pendingCommands.isEmpty()) {
+      sendBatches();
+    }
+  }
+
+  private static void scheduleTask(Runnable task, long delayNanos) {
+    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(task);
+  }
+
   private synchronized void sendBatches() {
-    long pauseNanos =
-        (inFlightBatchCount - MAX_UNPAUSED_BATCH_COUNT) * PAUSE_NANOS_PER_BATCH_IN_FLIGHT
-            - (System.nanoTime() - lastSendNanos);
+    long spacingNanos =
+        inFlightBatchCount == 0
+            ? 0
+            : Math.max(MIN_PAUSE_NANOS, inFlightBatchCount * PAUSE_NANOS_PER_BATCH_IN_FLIGHT);
+    long pauseNanos = spacingNanos - (System.nanoTime() - lastSendNanos);
     isPaused = pauseNanos > 0;
     if (isPaused) {
-      CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, Runnable::run)
-          .execute(this::sendBatches);
+      scheduleTask(this::sendBatches, pauseNanos);
       return;
     }
     lastSendNanos = System.nanoTime();

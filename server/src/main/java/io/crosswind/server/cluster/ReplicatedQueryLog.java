@@ -175,7 +175,8 @@ final class ReplicatedQueryLog implements QueryLog {
             .toList();
     boolean isAccepted =
         !otherNodes.isEmpty()
-            && commitUntilClosed(TakeoverScheduler.createClaim(report, otherNodes, membership))
+            && commitUntilClosed(
+                    TakeoverScheduler.createClaim(report, otherNodes, membership), false)
                 .isAccepted();
     if (isAccepted) {
       unfinishedSaves.remove(report.id());
@@ -312,7 +313,7 @@ final class ReplicatedQueryLog implements QueryLog {
         Command abandon = new Command.Abandon(query.withReport(failed, List.of()));
         var _ =
             CompletableFuture.runAsync(
-                () -> commitUntilClosed(abandon), Thread::startVirtualThread);
+                () -> commitUntilClosed(abandon, false), Thread::startVirtualThread);
       }
       throw failure;
     }
@@ -327,7 +328,11 @@ final class ReplicatedQueryLog implements QueryLog {
         return false;
       }
       Command.Finish finish = Command.Finish.create(report, resultNodes, inlineResult);
-      boolean isAccepted = commitUntilClosed(finish).isAccepted();
+      boolean isAccepted =
+          commitUntilClosed(
+                  finish,
+                  saved != null && !saved.isStored() && report.state() == QueryState.SUCCEEDED)
+              .isAccepted();
       if (isAccepted && saved != null && saved.isStored()) {
         QueryReport logged =
             Reports.replaceContent(
@@ -355,9 +360,9 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   /** While many such commands are overdue, new saves are refused, so that the backlog shrinks. */
-  private Command.Result commitUntilClosed(Command command) {
+  private Command.Result commitUntilClosed(Command command, boolean isDeferrable) {
     try {
-      return batcher.commitCommand(command);
+      return batcher.commitCommand(command, isDeferrable);
     } catch (QueryException failure) {
       overdueCommandCount.incrementAndGet();
       try {

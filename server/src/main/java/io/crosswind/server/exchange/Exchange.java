@@ -61,7 +61,10 @@ public interface Exchange {
     @Nullable String chooseRelay(String targetNode, long byteCount);
   }
 
-  /** {@code handler} gets the sender and the message on an event loop, and must not block. */
+  /**
+   * {@code handler} gets the sender and the message on an event loop, or on a local sender's
+   * thread, and must not block.
+   */
   <M> void registerHandler(Class<M> type, BiConsumer<String, M> handler);
 
   /**

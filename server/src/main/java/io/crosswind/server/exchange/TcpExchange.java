@@ -238,9 +238,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     transport.recordActivity();
     Handler handler = handlers.get(Envelope.getTypeId(message.getClass()));
     if (handler != null) {
-      transport.runOnEventLoop(() -> {
-        var _ = handler.function().apply(transport.getLocalNode(), message);
-      });
+      var _ = handler.function().apply(transport.getLocalNode(), message);
     }
   }
 
