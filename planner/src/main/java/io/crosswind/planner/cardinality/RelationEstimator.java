@@ -1,5 +1,7 @@
 package io.crosswind.planner.cardinality;
 
+import io.crosswind.planner.schema.LogicalTable;
+
 import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
@@ -80,7 +82,8 @@ public final class RelationEstimator {
   /** Returns the seconds to fetch each table of a subtree, with only its constant filters. */
   public double estimateTableScans(Relation relation) {
     if (relation instanceof Scan scan) {
-      return estimateRows(scan).estimateFetchSeconds();
+      // Without its filter, the scan must not redefine the statistics of its variables.
+      return new ScanModel(scan, List.of(), getTable(scan), new VariableStatistics()).estimateRows(List.of(), prices).estimateFetchSeconds();
     }
     return relation instanceof Filter(Scan _, var _)
             && Relations.listFreeVariables(relation).isEmpty()
@@ -150,19 +153,12 @@ public final class RelationEstimator {
       inputs.add(
           estimateRows(input, KeyFilterPushdown.pushFilters(operator, inputs.size(), filters)));
     }
-    Estimate estimate = OperatorEstimator.estimateOperator(operator, inputs);
-    if (operator instanceof Aggregate aggregate
-        && findExtremumColumn(aggregate) instanceof Variable column) {
-      Estimate input = inputs.getFirst();
-      return findOrderedScan(aggregate.input(), column, 1 / input.rowCount())
-          .filter(cost -> cost.getSeconds() < estimate.cost().getSeconds())
-          .map(estimate::withCost)
-          .orElse(estimate);
-    }
-    return estimate;
+    return operator instanceof Aggregate
+        ? estimateEarlyStop(operator, inputs.getFirst(), 1)
+        : OperatorEstimator.estimateOperator(operator, inputs);
   }
 
-  /** Returns the argument of an aggregate that only has {@code min} and {@code max} of it. */
+/** Returns the argument of an aggregate that only has {@code min} and {@code max} of it. */
   private static @Nullable Scalar findExtremumColumn(Aggregate aggregate) {
     return aggregate.keys().isEmpty()
             && !aggregate.calls().isEmpty()
@@ -185,15 +181,24 @@ public final class RelationEstimator {
     return estimate.withCost(cost);
   }
 
-  /** Estimates {@code limit} over each of {@code partCount} partitions, which may stop early. */
-  public Estimate estimateEarlyStop(Limit limit, Estimate input, int partCount) {
-    Estimate estimate = OperatorEstimator.estimatePartial(limit, input, partCount);
+  /**
+   * Estimates a unary operator over each of {@code partCount} partitions at the sources. A limit, and
+   * {@code min} and {@code max}, may read only the first rows.
+   */
+  public Estimate estimateEarlyStop(Relation operator, Estimate input, int partCount) {
+    Estimate estimate = OperatorEstimator.estimatePartial(operator, input, partCount);
     double fraction = estimate.rowCount() / input.rowCount();
     Optional<Cost> cost =
-        limit.order().isEmpty()
-            ? Optional.of(input.cost().multiply(fraction)).filter(_ -> isPipelined(limit.input()))
-            : findOrderedScan(limit.input(), limit.order().getFirst().variable(), fraction);
-    return cost.filter(each -> each.getSeconds() < estimate.cost().getSeconds())
+        switch (operator) {
+          case Limit limit when limit.order().isEmpty() ->
+              Optional.of(input.cost().multiply(fraction)).filter(_ -> isPipelined(limit.input()));
+          case Limit limit -> findOrderedScan(limit.input(), limit.order().getFirst().variable(), fraction);
+          case Aggregate aggregate when findExtremumColumn(aggregate) instanceof Variable column ->
+              findOrderedScan(aggregate.input(), column, fraction);
+          default -> Optional.empty();
+        };
+
+return cost.filter(each -> each.getSeconds() < estimate.cost().getSeconds())
         .map(estimate::withCost)
         .orElse(estimate);
   }
@@ -356,8 +361,25 @@ public final class RelationEstimator {
               relation instanceof Filter filter
                   ? Scalars.listConjuncts(filter.condition())
                   : List.of(),
-              requireNonNull(catalog.tables().get(scan.table())),
+              getTable(scan),
               statistics);
         });
+  }
+
+  private LogicalTable getTable(Scan scan) {
+    return requireNonNull(catalog.tables().get(scan.table()));
+  }
+
+  /** Returns the rows of the largest table that a subtree reads; infinite if it reads none. */
+  public double countLargestTable(Relation relation) {
+    List<Double> rowCounts = new ArrayList<>();
+    Relations.visit(
+        relation,
+        operator -> {
+          if (operator instanceof Scan scan) {
+            rowCounts.add(getTable(scan).partitions().stream().mapToDouble(each -> each.table().rowCount()).sum());
+          }
+        });
+    return rowCounts.isEmpty() ? Double.POSITIVE_INFINITY : Collections.max(rowCounts);
   }
 }

@@ -58,7 +58,7 @@ final class ScanModel {
    */
   private record IndexCondition(double selectivity, double keyCount, double spanFraction) {
     IndexCondition(double selectivity, double keyCount) {
-      this(selectivity, keyCount, keyCount == 0 ? selectivity : 1);
+      this(selectivity, keyCount, keyCount <= 1 ? selectivity : 1);
     }
 
     IndexCondition intersect(IndexCondition other) {

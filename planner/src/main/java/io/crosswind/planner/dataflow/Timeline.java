@@ -17,7 +17,7 @@ import java.util.Set;
  */
 public final class Timeline {
   /** The delay of other queries that one second of a server's or a link's time stands for. */
-  private static final double WORK_WEIGHT = 0.5;
+  public static final double WORK_WEIGHT = 0.5;
 
   private final CostModel costModel;
   private final StageWork stageWork;
@@ -34,6 +34,9 @@ public final class Timeline {
     }
   }
 
+  /** {@code workSeconds} is the time of all servers and links together. */
+  public record Delivery(double seconds, double workSeconds) {}
+
   private record Arrival(double seconds, double linkSeconds) {}
 
   Timeline(CostModel costModel, StageWork stageWork, Observations observations) {
@@ -43,10 +46,21 @@ public final class Timeline {
   }
 
   /**
-   * Returns the time until the coordinator has {@code outputFraction} of the rows, plus the
-   * weighted work of {@code dataset} and of its inputs from {@code firstSequenceNumber} on.
+   * Returns the time until the coordinator has {@code outputFraction} of the rows, plus the weighted
+   * work of {@code dataset} and of its inputs from {@code firstSequenceNumber} on.
    */
   public double scoreDataset(Dataset dataset, double outputFraction, int firstSequenceNumber) {
+    Delivery delivery = predictDelivery(dataset, outputFraction, firstSequenceNumber);
+    return delivery.seconds() + WORK_WEIGHT * delivery.workSeconds();
+  }
+
+  /** Returns when the coordinator could have the rows of {@code dataset}. */
+  public double predictDeliverySeconds(Dataset dataset) {
+    return predictDelivery(dataset, 1, Integer.MAX_VALUE).seconds();
+  }
+
+  /** See {@link #scoreDataset}. */
+  public Delivery predictDelivery(Dataset dataset, double outputFraction, int firstSequenceNumber) {
     double seconds = 0;
     double workSeconds = 0;
     Set<Dataset> visited = new HashSet<>();
@@ -62,10 +76,10 @@ public final class Timeline {
               + arrival.linkSeconds()
               + sumInputWork(fragment, firstSequenceNumber, visited);
     }
-    return seconds + WORK_WEIGHT * workSeconds;
+    return new Delivery(seconds, workSeconds);
   }
 
-  private double sumInputWork(Fragment consumer, int firstSequenceNumber, Set<Dataset> visited) {
+private double sumInputWork(Fragment consumer, int firstSequenceNumber, Set<Dataset> visited) {
     double seconds = 0;
     for (Feed feed : consumer.feeds()) {
       if (feed.producer().getSequenceNumber() >= firstSequenceNumber

@@ -72,7 +72,8 @@ final class JoinPlacer {
             Dataflow.createPlaceholder(left),
             Dataflow.createPlaceholder(right),
             Scalars.conjoin(conditions));
-    String coordinator = builder.costModel.getCoordinatorNode();
+    builder.lineage.recordJoin(kind, left, right, conditions);
+String coordinator = builder.costModel.getCoordinatorNode();
     String leftNode = left.findMainNode();
     String rightNode = right.findMainNode();
     List<Supplier<@Nullable Dataset>> options =

@@ -1,5 +1,9 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cardinality.Estimate;
+
 import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
@@ -36,6 +40,12 @@ final class JoinPlanner {
   /** Older inputs of a long chain are rarely the best source of keys. */
   private static final int MAX_ORIGIN_COUNT = 6;
 
+  /** A member is selective if it keeps less than this fraction of its largest table. */
+  private static final double MAX_SELECTIVE_FRACTION = 0.2;
+
+  /** Favors selective members: one that is fetched whole reduces no other, and may yet be reduced. */
+  private static final double SELECTIVE_COST_FACTOR = 0.02;
+
   private final PlanBuilder builder;
   private final LogicalQuery query;
   private final Join join;
@@ -50,7 +60,7 @@ final class JoinPlanner {
   private final List<Scalar> domainConditions = new ArrayList<>();
 
   /** How to fetch a member: by key filters, or else by a join with the values of {@code outer}. */
-  private record Access(double filteredSeconds, double domainSeconds, @Nullable Dataset outer) {
+  private record Access(double filteredSeconds, double domainSeconds, @Nullable Dataset outer, boolean isSelective) {
     double getSeconds() {
       return Math.min(filteredSeconds, domainSeconds);
     }
@@ -83,13 +93,16 @@ final class JoinPlanner {
         costs[index] = Chooser.INVALID;
         if (!planned.containsKey(index) && (index == step || graph.isReducible(0))) {
           accesses.put(index, findAccess(index));
-          costs[index] = accesses.get(index).getSeconds();
+          costs[index] = accesses.get(index).getSeconds() * (accesses.get(index).isSelective() ? SELECTIVE_COST_FACTOR : 1);
         }
       }
       int index = builder.choose(query.getKey(join, "order") + step, costs);
-      Dataset member = planMember(index, requireNonNull(accesses.get(index)));
+      Access access = requireNonNull(accesses.get(index));
+Dataset member = planMember(index, access);
       planned.put(index, member);
-      components.add(isReorderable ? joinNeighbors(member, step) : member);
+      accesses.remove(index);
+      boolean isLargest = accesses.values().stream().allMatch(each -> each.getSeconds() < access.getSeconds());
+      components.add(isReorderable ? joinNeighbors(member, step, isLargest) : member);
     }
     if (!isReorderable) {
       domainConditions.addAll(graph.conjuncts());
@@ -117,17 +130,21 @@ final class JoinPlanner {
 
   private Access findAccess(int index) {
     Relation member = getMember(index);
+    Estimate filtered = builder.estimator.estimateRows(member, listFilters(index, 0));
     double filteredSeconds =
-        builder.estimator.estimateRows(member, listFilters(index, 0)).estimateFetchSeconds()
+        filtered.estimateFetchSeconds()
             * builder.observations.getRemainingFraction(query.getKey(member, "statement"));
-    Access best = new Access(filteredSeconds, Chooser.INVALID, null);
-    for (Dataset outer : graph.isReducible(index) ? components : List.<Dataset>of()) {
+    double maxSelectiveRowCount =
+        MAX_SELECTIVE_FRACTION * query.derive(member, "size", () -> builder.estimator.countLargestTable(member));
+    Access best = new Access(filteredSeconds, Chooser.INVALID, null, filtered.rowCount() <= maxSelectiveRowCount && (filtered.cost().reads().stream().noneMatch(Cost.TableRead::isFullScan) || !Relations.contains(member, Aggregate.class::isInstance)) );
+
+for (Dataset outer : graph.isReducible(index) ? components : List.<Dataset>of()) {
       double seconds =
           findCorrelatedMember(index, outer)
               .map(correlated -> new DomainJoin(builder, correlated, outer).estimateSeconds())
               .orElse(Chooser.INVALID);
       if (seconds < best.domainSeconds()) {
-        best = new Access(filteredSeconds, seconds, outer);
+        best = new Access(filteredSeconds, seconds, outer, best.isSelective() || seconds < MAX_SELECTIVE_FRACTION * filteredSeconds);
       }
     }
     return best;
@@ -201,21 +218,18 @@ final class JoinPlanner {
     for (Dataset component : graph.isReducible(index) ? components : List.<Dataset>of()) {
       List<KeyFilter> direct = graph.deriveFilters(index, component, true);
       filters.addAll(direct);
-      if (!direct.isEmpty()) {
-        component.getProperties().origins().stream()
-            .map(origin -> graph.deriveFilters(index, origin, false))
-            .filter(Predicate.not(List::isEmpty))
-            .limit(originCount)
-            .forEach(filters::addAll);
+      for (KeyFilter filter : originCount > 0 ? direct : List.<KeyFilter>of()) {
+        builder.lineage.listEarlierFilters(filter, component).limit(originCount).forEach(filters::add);
       }
     }
-    return filters;
+
+return filters;
   }
 
   /** Joins the smallest result first. */
-  private Dataset joinNeighbors(Dataset member, int step) {
+  private Dataset joinNeighbors(Dataset member, int step, boolean isLargest) {
     Dataset joined = member;
-    boolean isLast = step == graph.members().size() - 1;
+    
     for (int round = 0; !components.isEmpty(); round++) {
       List<List<Scalar>> conditions = new ArrayList<>();
       double[] costs = new double[components.size()];
@@ -246,7 +260,7 @@ final class JoinPlanner {
               components.remove(index),
               joined,
               conditions.get(index),
-              isLast ? demand.outputFraction() : 1);
+              isLargest ? demand.outputFraction() : 1);
     }
     return joined;
   }

@@ -1,5 +1,8 @@
 package io.crosswind.planner.physical;
 
+import static java.util.Comparator.comparingDouble;
+import io.crosswind.planner.dataflow.Timeline;
+
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Filter;
@@ -204,7 +207,12 @@ final class PostgresPlanner {
       return null;
     }
     Relation inner = steps == null ? relation : steps.partial();
-    for (Dataset outer : inputs) {
+    Timeline timeline = builder.dataflow.getTimeline();
+    List<Dataset> outers = new ArrayList<>(inputs);
+    outers.removeIf(outer -> !outer.columns().containsAll(query.listFreeVariables(inner)));
+    outers.sort(
+        comparingDouble(outer -> timeline.predictDeliverySeconds(outer) + new DomainJoin(builder, inner, outer).estimateSeconds()));
+    for (Dataset outer : outers) {
       var domainJoin = new DomainJoin(builder, inner, outer);
       double seconds = domainJoin.estimateSeconds();
       if (seconds == Chooser.INVALID

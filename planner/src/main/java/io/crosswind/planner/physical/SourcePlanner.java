@@ -1,5 +1,7 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.dataflow.Timeline;
+
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.Relation;
@@ -40,6 +42,12 @@ import org.jspecify.annotations.Nullable;
 final class SourcePlanner {
   private static final int MAX_REDUCTION_COUNT = 3;
 
+  /**
+   * The wait that is accepted to spare sources and links one second of work. Their own traffic comes
+   * first, and a table that is read whole is exposed to every slowdown; see journal/optimizer.md.
+   */
+  private static final double READ_WEIGHT = 8;
+
   /** A reduction that leaves more than this fraction of the rows and of the work is not costed. */
   private static final double MAX_REMAINING_FRACTION = 0.8;
 
@@ -65,10 +73,21 @@ final class SourcePlanner {
   Dataset planStatement(Relation relation, List<KeyFilter> filters) {
     Location location = query.locator.findLocation(relation).orElseThrow();
     int firstSequenceNumber = dataflow.getNextSequenceNumber();
-    ToDoubleFunction<Dataset> scorer =
-        dataset -> dataflow.getTimeline().scoreDataset(dataset, 1, firstSequenceNumber);
     List<List<KeyFilter>> reductions = listReductions(filters, location.sources());
-    List<KeyFilter> applied = new ArrayList<>();
+    Timeline timeline = dataflow.getTimeline();
+    // The rows are of no use before the keys' own rows arrive, whether or not they wait for them.
+    double horizonSeconds =
+        reductions.stream()
+            .mapToDouble(each -> timeline.predictDeliverySeconds((Dataset) each.getFirst().source()))
+            .min()
+            .orElse(0);
+    ToDoubleFunction<Dataset> scorer =
+        dataset -> {
+          Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
+          return Math.max(0, delivery.seconds() - horizonSeconds) + READ_WEIGHT * delivery.workSeconds();
+        };
+
+List<KeyFilter> applied = new ArrayList<>();
     Dataset best = createStatement(relation, location, List.of());
     if (builder
         .observations

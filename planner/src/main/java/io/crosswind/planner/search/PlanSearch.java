@@ -1,5 +1,7 @@
 package io.crosswind.planner.search;
 
+import io.crosswind.planner.dataflow.Timeline;
+
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.cost.CostModel;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlanSearch implements PlanSpace {
   /** One more plan is tried for each such amount of predicted work. */
-  private static final double SECONDS_PER_TRIAL = 0.1;
+  private static final double SECONDS_PER_TRIAL = 0.3;
 
   private static final int MAX_TRIAL_COUNT = 16;
 
@@ -48,6 +50,11 @@ public final class PlanSearch implements PlanSpace {
 
   private Map<Long, Integer> runningOptions = Map.of();
 
+  /** The running plan as {@link #reestimatePlan} built it for the search that follows. */
+  private @Nullable Candidate reviewed;
+
+  private @Nullable ExecutionProgress reviewedProgress;
+
   private record Candidate(Plan plan, Decisions decisions, Map<String, Site.Server> servers) {}
 
   public PlanSearch(LogicalQuery query) {
@@ -61,9 +68,12 @@ public final class PlanSearch implements PlanSpace {
     var search = new Search(costModel, progress);
     Map<String, Site.Server> servers = selector.chooseInitialServers();
     // The running plan comes first, because its stages correct the estimates of the others.
-    if (!runningOptions.isEmpty()) {
+    if (reviewed != null && progress.equals(reviewedProgress)) {
+      search.offer(reviewed);
+    } else if (!runningOptions.isEmpty()) {
       search.offer(search.build(runningOptions, servers));
     }
+    reviewed = null;
     Candidate greedy = search.build(Map.of(), servers);
     search.offer(greedy);
     Map<String, Site.Server> betterServers = selector.chooseServersForPlan(greedy.plan());
@@ -92,7 +102,9 @@ public final class PlanSearch implements PlanSpace {
     }
     runningOptions = options;
     Map<List<Object>, WorkEstimate> estimates = new HashMap<>();
-    for (Stage stage : new Search(costModel, progress).build(options, servers).plan().stages()) {
+    reviewed = new Search(costModel, progress).build(options, servers);
+reviewedProgress = progress;
+for (Stage stage : reviewed.plan().stages()) {
       estimates.put(List.of(stage.work().logicalKey(), stage.site().getName()), stage.work());
     }
     return new Plan(
@@ -108,6 +120,7 @@ public final class PlanSearch implements PlanSpace {
   @Override
   public synchronized void recordGuardFailure(long guardId) {
     query.recordGuardFailure(guardId);
+reviewed = null;
     runningOptions = Map.of();
   }
 
@@ -159,12 +172,9 @@ public final class PlanSearch implements PlanSpace {
     }
 
     void tryAlternatives(Candidate start) {
-      double workSeconds = 0;
-      for (Stage stage : start.plan().stages()) {
-        Work work = stage.work().expected();
-        workSeconds += work.idleSeconds() + WorkFormulas.estimateTransferSeconds(work.byteCount());
-      }
-      int trialCount =
+      double workSeconds = sumRemainingWork(start.plan());
+
+int trialCount =
           (int)
               Math.min(
                   workSeconds / SECONDS_PER_TRIAL - 1,
@@ -187,8 +197,19 @@ public final class PlanSearch implements PlanSpace {
       }
     }
 
+    private double sumRemainingWork(Plan plan) {
+      double seconds = 0;
+      for (Stage stage : plan.stages()) {
+        Work work = stage.work().expected();
+        seconds +=
+            (work.idleSeconds() + WorkFormulas.estimateTransferSeconds(work.byteCount()))
+                * observations.getRemainingFraction(stage.work().logicalKey());
+      }
+      return seconds;
+    }
+
     private double computeObjective(Plan plan) {
-      double seconds = costModel.predictPlan(plan, progress).objectiveSeconds();
+      double seconds = costModel.predictPlan(plan, progress).objectiveSeconds() + Timeline.WORK_WEIGHT * sumRemainingWork(plan);
       return progress.repeatsFinishedWork(plan) ? seconds + Chooser.UNCOSTED : seconds;
     }
   }

@@ -237,7 +237,7 @@ public final class JoinGraph {
   }
 
   /** Comparisons of dates with timestamps are not transitive around a time zone transition. */
-  private static boolean isTransitiveEquality(Scalar conjunct) {
+  public static boolean isTransitiveEquality(Scalar conjunct) {
     return conjunct instanceof Comparison(var comparator, var left, var right)
         && comparator == Comparator.EQUAL
         && (Types.hasSameBase(left.type(), right.type())

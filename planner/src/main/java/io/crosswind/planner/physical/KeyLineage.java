@@ -1,0 +1,60 @@
+package io.crosswind.planner.physical;
+
+import java.util.ArrayList;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.dataflow.Dataset;
+import java.util.HashMap;
+import io.crosswind.planner.transfer.JoinGraph;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.transfer.KeyFilter;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import io.crosswind.planner.algebra.Scalar;
+import java.util.Set;
+import java.util.stream.Stream;
+import io.crosswind.planner.algebra.Scalar.Variable;
+
+/**
+ * Finds the earlier datasets that also have a key's values. They have more of them, but a filter by
+ * them need not wait for the joins in between.
+ */
+final class KeyLineage {
+  /** For a column of a join's result, the columns of its other input that have all its values. */
+  private final Map<Variable, Set<Variable>> supersets = new HashMap<>();
+
+  void recordJoin(JoinKind kind, Dataset left, Dataset right, List<Scalar> conditions) {
+    for (KeyFilter equality : KeyFilter.deriveFilters(conditions, left.columns(), right, false)) {
+      if (equality.isEquality()
+          && equality.target() instanceof Variable leftKey
+          && equality.key() instanceof Variable rightKey
+          && JoinGraph.isTransitiveEquality(new Comparison(Comparator.EQUAL, leftKey, rightKey))) {
+        if (kind == JoinKind.INNER || kind == JoinKind.SEMI) {
+          supersets.computeIfAbsent(leftKey, _ -> new LinkedHashSet<>()).add(rightKey);
+        }
+        if (kind == JoinKind.INNER || kind == JoinKind.LEFT) {
+          supersets.computeIfAbsent(rightKey, _ -> new LinkedHashSet<>()).add(leftKey);
+        }
+      }
+    }
+  }
+
+  /** Returns the filters by the origins of {@code source} that pass every row that {@code filter} does. */
+  Stream<KeyFilter> listEarlierFilters(KeyFilter filter, Dataset source) {
+    if (filter.keepsNulls()) {
+      return Stream.empty();
+    }
+    List<Scalar> keys = new ArrayList<>(List.of(filter.key()));
+    for (int index = 0; index < keys.size(); index++) {
+      if (keys.get(index) instanceof Variable variable) {
+        supersets.getOrDefault(variable, Set.of()).stream().filter(each -> !keys.contains(each)).forEach(keys::add);
+      }
+    }
+    List<Scalar> conditions =
+        keys.stream().<Scalar>map(key -> new Comparison(filter.comparator(), filter.target(), key)).toList();
+    List<Variable> targetColumns = List.copyOf(filter.listTargetVariables());
+    return source.getProperties().origins().stream()
+        .flatMap(origin -> KeyFilter.deriveFilters(conditions, targetColumns, origin, false).stream().limit(1));
+  }
+}
