@@ -109,7 +109,9 @@ final class ScanModel {
       double keyCount = countKeys(requireNonNull(conjunctsByColumn.get(Optional.of(variable))));
       conditions.put(getName(variable), new IndexCondition(selectivity, keyCount));
       double domainSize = statistics.countValues(variable, Map.of()).domainSize();
-      keptFractions.put(variable, keyCount > 0 ? Math.min(1, keyCount / domainSize) : selectivity);
+      if (!isCorrelated(requireNonNull(conjunctsByColumn.get(Optional.of(variable))))) {
+        keptFractions.put(variable, keyCount > 0 ? Math.min(1, keyCount / domainSize) : selectivity);
+      }
     });
     conjuncts.stream().filter(Or.class::isInstance).forEach(this::addDisjunction);
     defineVariables(table, keptFractions);
@@ -171,6 +173,11 @@ final class ScanModel {
     Map<String, IndexCondition> ordered = new HashMap<>(conditions);
     ordered.merge(getName(column), new IndexCondition(fraction, 0), IndexCondition::intersect);
     return findIndexScan(ordered, prices);
+  }
+
+  /** Such conditions hold in one evaluation, and say nothing of a variable's values in all. */
+  private boolean isCorrelated(List<Scalar> conjuncts) {
+    return !scan.columns().containsAll(Scalars.listVariables(Scalars.conjoin(conjuncts)));
   }
 
   private static Cost chooseCheaper(Cost cost, Optional<Cost> other) {
@@ -318,12 +325,14 @@ final class ScanModel {
     double readFraction = (double) partitionCount / table.partitions().size();
     // A range of one column in storage order is also a range of each other such column.
     double clusteredFraction =
-        conditions.entrySet().stream()
-            .filter(entry -> new StoredColumn(largest, entry.getKey()).isClustered())
-            .mapToDouble(entry -> entry.getValue().spanFraction())
+        keptFractions.keySet().stream()
+            .map(this::getName)
+            .filter(name -> new StoredColumn(largest, name).isClustered())
+            .mapToDouble(name -> requireNonNull(conditions.get(name)).spanFraction())
             .min()
             .orElse(1);
-    for (Variable variable : scan.columns()) {
+
+for (Variable variable : scan.columns()) {
       var column = new StoredColumn(largest, getName(variable));
       ColumnDomains.Domain domain = ColumnDomains.getDomain(table, column.name(), variable.type());
       ValueCounts all = domain.values();

@@ -1,5 +1,7 @@
 package io.crosswind.planner.physical;
 
+import java.util.Arrays;
+
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
@@ -40,6 +42,11 @@ final class JoinPlanner {
   /** Older inputs of a long chain are rarely the best source of keys. */
   private static final int MAX_ORIGIN_COUNT = 6;
 
+  private static final double MAX_EXPANSION_FACTOR = 2;
+
+  /** A join with fewer rows is made at once, however much it multiplies them. */
+  private static final double MAX_EAGER_ROW_COUNT = 2_000;
+
   /** A member is selective if it keeps less than this fraction of its largest table. */
   private static final double MAX_SELECTIVE_FRACTION = 0.2;
 
@@ -53,7 +60,7 @@ final class JoinPlanner {
   private final JoinGraph graph;
   private final JoinPlacer placer;
 
-  /** The joins of the members so far, no two of which have a condition. */
+  /** The joins of the members so far. */
   private final List<Dataset> components = new ArrayList<>();
 
   /** The equalities that join the results of domain joins to their outer rows. */
@@ -102,7 +109,10 @@ Dataset member = planMember(index, access);
       planned.put(index, member);
       accesses.remove(index);
       boolean isLargest = accesses.values().stream().allMatch(each -> each.getSeconds() < access.getSeconds());
-      components.add(isReorderable ? joinNeighbors(member, step, isLargest) : member);
+      components.add(member);
+      if (isReorderable) {
+        joinComponents(step, isLargest ? demand.outputFraction() : 1);
+      }
     }
     if (!isReorderable) {
       domainConditions.addAll(graph.conjuncts());
@@ -114,15 +124,9 @@ Dataset member = planMember(index, access);
           domainConditions,
           demand.outputFraction());
     }
-    components.sort(comparingDouble(Dataset::rowCount));
     Dataset result = components.getFirst();
-    for (int index = 1; index < components.size(); index++) {
-      long key = query.getKey(join, "product") + index;
-      // A condition over three or more members joins no two of them alone.
-      Dataset next = components.get(index);
-      result = placer.placeJoin(key, JoinKind.INNER, result, next, listConditions(result, next), 1);
-    }
-    List<Scalar> local = graph.listLocalConjuncts();
+
+List<Scalar> local = graph.listLocalConjuncts();
     return local.isEmpty()
         ? result
         : builder.applyRowwise(result, new Filter(join, Scalars.conjoin(local)));
@@ -226,46 +230,48 @@ for (Dataset outer : graph.isReducible(index) ? components : List.<Dataset>of())
 return filters;
   }
 
-  /** Joins the smallest result first. */
-  private Dataset joinNeighbors(Dataset member, int step, boolean isLargest) {
-    Dataset joined = member;
-    
-    for (int round = 0; !components.isEmpty(); round++) {
-      List<List<Scalar>> conditions = new ArrayList<>();
-      double[] costs = new double[components.size()];
-      for (Dataset component : components) {
-        List<Scalar> own = listConditions(component, joined);
-        costs[conditions.size()] =
-            own.isEmpty()
-                ? Chooser.INVALID
-                : WorkFormulas.estimateOutputSeconds(
-                    OperatorEstimator.estimateJoin(
-                            JoinKind.INNER,
-                            component.getEstimate(),
-                            joined.getEstimate(),
-                            Scalars.conjoin(own))
-                        .rowCount(),
-                    1);
-        conditions.add(own);
+  /**
+   * Joins the pair with the smallest result, repeatedly. A product, or a join that multiplies its
+   * rows, waits until all members are there, since a later one may offer a better way.
+   */
+  private void joinComponents(int step, double outputFraction) {
+    boolean isLast = step == graph.members().size() - 1;
+    while (components.size() > 1) {
+      int count = components.size();
+      // Option 0 is to wait, and any other is a pair's first index times count plus its second.
+      double[] costs = new double[count * count];
+      Arrays.fill(costs, Chooser.INVALID);
+      costs[0] = isLast ? Chooser.INVALID : Chooser.UNCOSTED;
+      for (int first = 0; first < count; first++) {
+        for (int second = first + 1; second < count; second++) {
+          costs[first * count + second] = estimateJoinSeconds(components.get(first), components.get(second), isLast);
+        }
       }
-      if (conditions.stream().allMatch(List::isEmpty)) {
-        break;
+      long key = Fingerprints.mix(query.getKey(join, "pair") + step, count);
+      int pair = builder.choose(key, costs);
+      if (pair == 0) {
+        return;
       }
-      long key = Fingerprints.mix(query.getKey(join, "neighbor") + step, round);
-      int index = builder.choose(key, costs);
-      joined =
-          placer.placeJoin(
-              key + 1,
-              JoinKind.INNER,
-              components.remove(index),
-              joined,
-              conditions.get(index),
-              isLargest ? demand.outputFraction() : 1);
+      Dataset second = components.remove(pair % count);
+      Dataset first = components.remove(pair / count);
+      components.add(placer.placeJoin(key + 1, JoinKind.INNER, first, second, listConditions(first, second), outputFraction));
     }
-    return joined;
   }
 
-  private List<Scalar> listConditions(Dataset left, Dataset right) {
+  private double estimateJoinSeconds(Dataset left, Dataset right, boolean isLast) {
+    List<Scalar> conditions = listConditions(left, right);
+    if (conditions.isEmpty()) {
+      // Any join comes before a product, and a smaller product before a larger one.
+      return isLast ? Chooser.UNCOSTED * (1 + left.rowCount() * right.rowCount()) : Chooser.INVALID;
+    }
+    double rowCount =
+        OperatorEstimator.estimateJoin(JoinKind.INNER, left.getEstimate(), right.getEstimate(), Scalars.conjoin(conditions)).rowCount();
+    return isLast || rowCount <= Math.max(MAX_EAGER_ROW_COUNT, MAX_EXPANSION_FACTOR * Math.max(left.rowCount(), right.rowCount()))
+        ? WorkFormulas.estimateOutputSeconds(rowCount, 1)
+        : Chooser.INVALID;
+  }
+
+private List<Scalar> listConditions(Dataset left, Dataset right) {
     List<Scalar> conditions = graph.listConditions(left.columns(), right.columns());
     for (Scalar condition : domainConditions) {
       Set<Variable> variables = Scalars.listVariables(condition);
