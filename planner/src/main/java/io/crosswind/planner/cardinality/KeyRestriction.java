@@ -63,7 +63,7 @@ record KeyRestriction(
     double rowCount = Math.max(1, filter.source().rowCount());
     double fraction =
         oppositeKeys.isEmpty()
-            ? SelectivityEstimator.DEFAULT_INEQUALITY
+            ? SelectivityEstimator.estimateUnknownBound(filter.target())
             : SelectivityEstimator.DEFAULT_RANGE;
     double selectivity = 1 - Math.pow(1 - fraction, rowCount);
 

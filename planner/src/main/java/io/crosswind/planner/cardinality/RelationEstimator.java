@@ -1,7 +1,5 @@
 package io.crosswind.planner.cardinality;
 
-import io.crosswind.planner.schema.LogicalTable;
-
 import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +27,7 @@ import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -83,7 +82,9 @@ public final class RelationEstimator {
   public double estimateTableScans(Relation relation) {
     if (relation instanceof Scan scan) {
       // Without its filter, the scan must not redefine the statistics of its variables.
-      return new ScanModel(scan, List.of(), getTable(scan), new VariableStatistics()).estimateRows(List.of(), prices).estimateFetchSeconds();
+      return new ScanModel(scan, List.of(), getTable(scan), new VariableStatistics())
+          .estimateRows(List.of(), prices)
+          .estimateFetchSeconds();
     }
     return relation instanceof Filter(Scan _, var _)
             && Relations.listFreeVariables(relation).isEmpty()
@@ -158,7 +159,7 @@ public final class RelationEstimator {
         : OperatorEstimator.estimateOperator(operator, inputs);
   }
 
-/** Returns the argument of an aggregate that only has {@code min} and {@code max} of it. */
+  /** Returns the argument of an aggregate that only has {@code min} and {@code max} of it. */
   private static @Nullable Scalar findExtremumColumn(Aggregate aggregate) {
     return aggregate.keys().isEmpty()
             && !aggregate.calls().isEmpty()
@@ -182,8 +183,8 @@ public final class RelationEstimator {
   }
 
   /**
-   * Estimates a unary operator over each of {@code partCount} partitions at the sources. A limit, and
-   * {@code min} and {@code max}, may read only the first rows.
+   * Estimates a unary operator over each of {@code partCount} partitions at the sources. A limit,
+   * and {@code min} and {@code max}, may read only the first rows.
    */
   public Estimate estimateEarlyStop(Relation operator, Estimate input, int partCount) {
     Estimate estimate = OperatorEstimator.estimatePartial(operator, input, partCount);
@@ -192,13 +193,14 @@ public final class RelationEstimator {
         switch (operator) {
           case Limit limit when limit.order().isEmpty() ->
               Optional.of(input.cost().multiply(fraction)).filter(_ -> isPipelined(limit.input()));
-          case Limit limit -> findOrderedScan(limit.input(), limit.order().getFirst().variable(), fraction);
+          case Limit limit ->
+              findOrderedScan(limit.input(), limit.order().getFirst().variable(), fraction);
           case Aggregate aggregate when findExtremumColumn(aggregate) instanceof Variable column ->
               findOrderedScan(aggregate.input(), column, fraction);
           default -> Optional.empty();
         };
 
-return cost.filter(each -> each.getSeconds() < estimate.cost().getSeconds())
+    return cost.filter(each -> each.getSeconds() < estimate.cost().getSeconds())
         .map(estimate::withCost)
         .orElse(estimate);
   }
@@ -377,7 +379,10 @@ return cost.filter(each -> each.getSeconds() < estimate.cost().getSeconds())
         relation,
         operator -> {
           if (operator instanceof Scan scan) {
-            rowCounts.add(getTable(scan).partitions().stream().mapToDouble(each -> each.table().rowCount()).sum());
+            rowCounts.add(
+                getTable(scan).partitions().stream()
+                    .mapToDouble(each -> each.table().rowCount())
+                    .sum());
           }
         });
     return rowCounts.isEmpty() ? Double.POSITIVE_INFINITY : Collections.max(rowCounts);

@@ -110,7 +110,8 @@ final class ScanModel {
       conditions.put(getName(variable), new IndexCondition(selectivity, keyCount));
       double domainSize = statistics.countValues(variable, Map.of()).domainSize();
       if (!isCorrelated(requireNonNull(conjunctsByColumn.get(Optional.of(variable))))) {
-        keptFractions.put(variable, keyCount > 0 ? Math.min(1, keyCount / domainSize) : selectivity);
+        keptFractions.put(
+            variable, keyCount > 0 ? Math.min(1, keyCount / domainSize) : selectivity);
       }
     });
     conjuncts.stream().filter(Or.class::isInstance).forEach(this::addDisjunction);
@@ -332,7 +333,7 @@ final class ScanModel {
             .min()
             .orElse(1);
 
-for (Variable variable : scan.columns()) {
+    for (Variable variable : scan.columns()) {
       var column = new StoredColumn(largest, getName(variable));
       ColumnDomains.Domain domain = ColumnDomains.getDomain(table, column.name(), variable.type());
       ValueCounts all = domain.values();

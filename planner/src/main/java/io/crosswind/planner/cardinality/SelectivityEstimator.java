@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Columns are assumed to be independent.
  */
 final class SelectivityEstimator {
-  static final double DEFAULT_INEQUALITY = 1 / 3.0;
+  private static final double DEFAULT_INEQUALITY = 1 / 3.0;
 
   /** PostgreSQL's guess for a range whose bounds are unknown. */
   static final double DEFAULT_RANGE = 0.005;
@@ -76,7 +76,9 @@ final class SelectivityEstimator {
       double unknownFraction =
           range.hasUnknownLower && range.hasUnknownUpper
               ? DEFAULT_RANGE
-              : (range.hasUnknownLower || range.hasUnknownUpper ? DEFAULT_INEQUALITY : 1);
+              : (range.hasUnknownLower || range.hasUnknownUpper
+                  ? estimateUnknownBound(entry.getKey())
+                  : 1);
       // Rows added since the last ANALYZE lie beyond the histogram, so no range counts as empty.
       selectivity *=
           Math.max(
@@ -84,6 +86,16 @@ final class SelectivityEstimator {
               Math.min(1e-3, estimateEquality(entry.getKey(), null)));
     }
     return selectivity;
+  }
+
+  /**
+   * A computed bound on a time usually selects the latest rows. If it does not, their count shows
+   * that early, whereas a plan that expects many rows has started its scans by then.
+   */
+  static double estimateUnknownBound(Scalar operand) {
+    return ValueScale.ofType(operand.type().name()) == ValueScale.TIME
+        ? DEFAULT_RANGE
+        : DEFAULT_INEQUALITY;
   }
 
   static boolean isInequality(Comparator comparator) {

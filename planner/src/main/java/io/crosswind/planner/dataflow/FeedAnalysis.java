@@ -92,13 +92,16 @@ final class FeedAnalysis {
     Relations.visit(
         relation,
         operator -> {
-          if (operator instanceof Filter filter) {
+          if ((operator instanceof Filter || operator instanceof Join)
+              && !Collections.disjoint(operator.columns(), columns)
+              && !Relations.listFreeVariables(operator).isEmpty()) {
             List<Integer> indexes = new ArrayList<>();
-            for (Scalar conjunct : Scalars.listConjuncts(filter.condition())) {
+            for (Scalar conjunct :
+                Scalars.listConjuncts(Relations.listScalars(operator).getFirst())) {
               if (conjunct instanceof Comparison(var comparator, var left, var right)
                   && comparator == Comparator.EQUAL) {
-                addLookupColumn(filter, left, right, columns, indexes);
-                addLookupColumn(filter, right, left, columns, indexes);
+                addLookupColumn(left, right, columns, indexes);
+                addLookupColumn(right, left, columns, indexes);
               }
             }
             if (!indexes.isEmpty()) {
@@ -106,17 +109,17 @@ final class FeedAnalysis {
             }
           }
         });
+
     return List.copyOf(lookups);
   }
 
   private static void addLookupColumn(
-      Filter filter, Scalar operand, Scalar value, List<Variable> columns, List<Integer> indexes) {
+      Scalar operand, Scalar value, List<Variable> columns, List<Integer> indexes) {
     Set<Variable> variables = Scalars.listVariables(value);
     if (VariableStatistics.removeCasts(operand) instanceof Variable column
         && columns.contains(column)
-        && filter.columns().contains(column)
         && !variables.isEmpty()
-        && Collections.disjoint(variables, filter.columns())) {
+        && Collections.disjoint(variables, columns)) {
       indexes.add(columns.indexOf(column));
     }
   }

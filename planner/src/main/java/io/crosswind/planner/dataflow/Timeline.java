@@ -46,8 +46,8 @@ public final class Timeline {
   }
 
   /**
-   * Returns the time until the coordinator has {@code outputFraction} of the rows, plus the weighted
-   * work of {@code dataset} and of its inputs from {@code firstSequenceNumber} on.
+   * Returns the time until the coordinator has {@code outputFraction} of the rows, plus the
+   * weighted work of {@code dataset} and of its inputs from {@code firstSequenceNumber} on.
    */
   public double scoreDataset(Dataset dataset, double outputFraction, int firstSequenceNumber) {
     Delivery delivery = predictDelivery(dataset, outputFraction, firstSequenceNumber);
@@ -79,7 +79,7 @@ public final class Timeline {
     return new Delivery(seconds, workSeconds);
   }
 
-private double sumInputWork(Fragment consumer, int firstSequenceNumber, Set<Dataset> visited) {
+  private double sumInputWork(Fragment consumer, int firstSequenceNumber, Set<Dataset> visited) {
     double seconds = 0;
     for (Feed feed : consumer.feeds()) {
       if (feed.producer().getSequenceNumber() >= firstSequenceNumber

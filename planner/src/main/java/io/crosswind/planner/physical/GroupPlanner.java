@@ -216,13 +216,15 @@ final class GroupPlanner {
 
   private Dataset applyStep(Dataset input, Relation operator, boolean isPartial) {
     Dataset result = dataflow.applyInPlace(input, operator, isPartial);
-    if (!(operator instanceof Limit || operator instanceof Aggregate) || result.getFragments().size() > 1 || !result.isOpenAtSources()) {
+    if (!(operator instanceof Limit || operator instanceof Aggregate)
+        || result.getFragments().size() > 1
+        || !result.isOpenAtSources()) {
       return result;
     }
     Estimate rows = input.getFragments().getFirst().estimate();
     Cost cost = builder.estimator.estimateEarlyStop(operator, rows, input.countParts()).cost();
 
-return dataflow.reviseEstimate(result, each -> each.withCost(cost));
+    return dataflow.reviseEstimate(result, each -> each.withCost(cost));
   }
 
   private @Nullable Dataset moveAndApply(

@@ -73,7 +73,7 @@ final class JoinPlacer {
             Dataflow.createPlaceholder(right),
             Scalars.conjoin(conditions));
     builder.lineage.recordJoin(kind, left, right, conditions);
-String coordinator = builder.costModel.getCoordinatorNode();
+    String coordinator = builder.costModel.getCoordinatorNode();
     String leftNode = left.findMainNode();
     String rightNode = right.findMainNode();
     List<Supplier<@Nullable Dataset>> options =

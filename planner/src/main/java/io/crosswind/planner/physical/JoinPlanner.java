@@ -1,15 +1,9 @@
 package io.crosswind.planner.physical;
 
-import java.util.Arrays;
-
-import io.crosswind.planner.algebra.Relation.Aggregate;
-import io.crosswind.planner.cardinality.Cost;
-import io.crosswind.planner.cardinality.Estimate;
-
-import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.JoinKind;
@@ -17,6 +11,8 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataset;
@@ -25,13 +21,13 @@ import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +46,9 @@ final class JoinPlanner {
   /** A member is selective if it keeps less than this fraction of its largest table. */
   private static final double MAX_SELECTIVE_FRACTION = 0.2;
 
-  /** Favors selective members: one that is fetched whole reduces no other, and may yet be reduced. */
+  /**
+   * Favors selective members: one that is fetched whole reduces no other, and may yet be reduced.
+   */
   private static final double SELECTIVE_COST_FACTOR = 0.02;
 
   private final PlanBuilder builder;
@@ -67,7 +65,8 @@ final class JoinPlanner {
   private final List<Scalar> domainConditions = new ArrayList<>();
 
   /** How to fetch a member: by key filters, or else by a join with the values of {@code outer}. */
-  private record Access(double filteredSeconds, double domainSeconds, @Nullable Dataset outer, boolean isSelective) {
+  private record Access(
+      double filteredSeconds, double domainSeconds, @Nullable Dataset outer, boolean isSelective) {
     double getSeconds() {
       return Math.min(filteredSeconds, domainSeconds);
     }
@@ -100,15 +99,18 @@ final class JoinPlanner {
         costs[index] = Chooser.INVALID;
         if (!planned.containsKey(index) && (index == step || graph.isReducible(0))) {
           accesses.put(index, findAccess(index));
-          costs[index] = accesses.get(index).getSeconds() * (accesses.get(index).isSelective() ? SELECTIVE_COST_FACTOR : 1);
+          costs[index] =
+              accesses.get(index).getSeconds()
+                  * (accesses.get(index).isSelective() ? SELECTIVE_COST_FACTOR : 1);
         }
       }
       int index = builder.choose(query.getKey(join, "order") + step, costs);
       Access access = requireNonNull(accesses.get(index));
-Dataset member = planMember(index, access);
+      Dataset member = planMember(index, access);
       planned.put(index, member);
       accesses.remove(index);
-      boolean isLargest = accesses.values().stream().allMatch(each -> each.getSeconds() < access.getSeconds());
+      boolean isLargest =
+          accesses.values().stream().allMatch(each -> each.getSeconds() < access.getSeconds());
       components.add(member);
       if (isReorderable) {
         joinComponents(step, isLargest ? demand.outputFraction() : 1);
@@ -126,7 +128,7 @@ Dataset member = planMember(index, access);
     }
     Dataset result = components.getFirst();
 
-List<Scalar> local = graph.listLocalConjuncts();
+    List<Scalar> local = graph.listLocalConjuncts();
     return local.isEmpty()
         ? result
         : builder.applyRowwise(result, new Filter(join, Scalars.conjoin(local)));
@@ -139,16 +141,29 @@ List<Scalar> local = graph.listLocalConjuncts();
         filtered.estimateFetchSeconds()
             * builder.observations.getRemainingFraction(query.getKey(member, "statement"));
     double maxSelectiveRowCount =
-        MAX_SELECTIVE_FRACTION * query.derive(member, "size", () -> builder.estimator.countLargestTable(member));
-    Access best = new Access(filteredSeconds, Chooser.INVALID, null, filtered.rowCount() <= maxSelectiveRowCount && (filtered.cost().reads().stream().noneMatch(Cost.TableRead::isFullScan) || !Relations.contains(member, Aggregate.class::isInstance)) );
+        MAX_SELECTIVE_FRACTION
+            * query.derive(member, "size", () -> builder.estimator.countLargestTable(member));
+    Access best =
+        new Access(
+            filteredSeconds,
+            Chooser.INVALID,
+            null,
+            filtered.rowCount() <= maxSelectiveRowCount
+                && (filtered.cost().reads().stream().noneMatch(Cost.TableRead::isFullScan)
+                    || !Relations.contains(member, Aggregate.class::isInstance)));
 
-for (Dataset outer : graph.isReducible(index) ? components : List.<Dataset>of()) {
+    for (Dataset outer : graph.isReducible(index) ? components : List.<Dataset>of()) {
       double seconds =
           findCorrelatedMember(index, outer)
               .map(correlated -> new DomainJoin(builder, correlated, outer).estimateSeconds())
               .orElse(Chooser.INVALID);
       if (seconds < best.domainSeconds()) {
-        best = new Access(filteredSeconds, seconds, outer, best.isSelective() || seconds < MAX_SELECTIVE_FRACTION * filteredSeconds);
+        best =
+            new Access(
+                filteredSeconds,
+                seconds,
+                outer,
+                best.isSelective() || seconds < MAX_SELECTIVE_FRACTION * filteredSeconds);
       }
     }
     return best;
@@ -223,11 +238,15 @@ for (Dataset outer : graph.isReducible(index) ? components : List.<Dataset>of())
       List<KeyFilter> direct = graph.deriveFilters(index, component, true);
       filters.addAll(direct);
       for (KeyFilter filter : originCount > 0 ? direct : List.<KeyFilter>of()) {
-        builder.lineage.listEarlierFilters(filter, component).limit(originCount).forEach(filters::add);
+        builder
+            .lineage
+            .listEarlierFilters(filter, component)
+            .limit(originCount)
+            .forEach(filters::add);
       }
     }
 
-return filters;
+    return filters;
   }
 
   /**
@@ -244,7 +263,8 @@ return filters;
       costs[0] = isLast ? Chooser.INVALID : Chooser.UNCOSTED;
       for (int first = 0; first < count; first++) {
         for (int second = first + 1; second < count; second++) {
-          costs[first * count + second] = estimateJoinSeconds(components.get(first), components.get(second), isLast);
+          costs[first * count + second] =
+              estimateJoinSeconds(components.get(first), components.get(second), isLast);
         }
       }
       long key = Fingerprints.mix(query.getKey(join, "pair") + step, count);
@@ -254,7 +274,14 @@ return filters;
       }
       Dataset second = components.remove(pair % count);
       Dataset first = components.remove(pair / count);
-      components.add(placer.placeJoin(key + 1, JoinKind.INNER, first, second, listConditions(first, second), outputFraction));
+      components.add(
+          placer.placeJoin(
+              key + 1,
+              JoinKind.INNER,
+              first,
+              second,
+              listConditions(first, second),
+              outputFraction));
     }
   }
 
@@ -265,13 +292,22 @@ return filters;
       return isLast ? Chooser.UNCOSTED * (1 + left.rowCount() * right.rowCount()) : Chooser.INVALID;
     }
     double rowCount =
-        OperatorEstimator.estimateJoin(JoinKind.INNER, left.getEstimate(), right.getEstimate(), Scalars.conjoin(conditions)).rowCount();
-    return isLast || rowCount <= Math.max(MAX_EAGER_ROW_COUNT, MAX_EXPANSION_FACTOR * Math.max(left.rowCount(), right.rowCount()))
+        OperatorEstimator.estimateJoin(
+                JoinKind.INNER,
+                left.getEstimate(),
+                right.getEstimate(),
+                Scalars.conjoin(conditions))
+            .rowCount();
+    return isLast
+            || rowCount
+                <= Math.max(
+                    MAX_EAGER_ROW_COUNT,
+                    MAX_EXPANSION_FACTOR * Math.max(left.rowCount(), right.rowCount()))
         ? WorkFormulas.estimateOutputSeconds(rowCount, 1)
         : Chooser.INVALID;
   }
 
-private List<Scalar> listConditions(Dataset left, Dataset right) {
+  private List<Scalar> listConditions(Dataset left, Dataset right) {
     List<Scalar> conditions = graph.listConditions(left.columns(), right.columns());
     for (Scalar condition : domainConditions) {
       Set<Variable> variables = Scalars.listVariables(condition);

@@ -1,20 +1,20 @@
 package io.crosswind.planner.physical;
 
-import java.util.ArrayList;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.dataflow.Dataset;
-import java.util.HashMap;
 import io.crosswind.planner.transfer.JoinGraph;
-import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.transfer.KeyFilter;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.crosswind.planner.algebra.Scalar;
 import java.util.Set;
 import java.util.stream.Stream;
-import io.crosswind.planner.algebra.Scalar.Variable;
 
 /**
  * Finds the earlier datasets that also have a key's values. They have more of them, but a filter by
@@ -40,7 +40,10 @@ final class KeyLineage {
     }
   }
 
-  /** Returns the filters by the origins of {@code source} that pass every row that {@code filter} does. */
+  /**
+   * Returns the filters by the origins of {@code source} that pass every row that {@code filter}
+   * does.
+   */
   Stream<KeyFilter> listEarlierFilters(KeyFilter filter, Dataset source) {
     if (filter.keepsNulls()) {
       return Stream.empty();
@@ -48,13 +51,18 @@ final class KeyLineage {
     List<Scalar> keys = new ArrayList<>(List.of(filter.key()));
     for (int index = 0; index < keys.size(); index++) {
       if (keys.get(index) instanceof Variable variable) {
-        supersets.getOrDefault(variable, Set.of()).stream().filter(each -> !keys.contains(each)).forEach(keys::add);
+        supersets.getOrDefault(variable, Set.of()).stream()
+            .filter(each -> !keys.contains(each))
+            .forEach(keys::add);
       }
     }
     List<Scalar> conditions =
-        keys.stream().<Scalar>map(key -> new Comparison(filter.comparator(), filter.target(), key)).toList();
+        keys.stream()
+            .<Scalar>map(key -> new Comparison(filter.comparator(), filter.target(), key))
+            .toList();
     List<Variable> targetColumns = List.copyOf(filter.listTargetVariables());
     return source.getProperties().origins().stream()
-        .flatMap(origin -> KeyFilter.deriveFilters(conditions, targetColumns, origin, false).stream().limit(1));
+        .flatMap(origin ->
+            KeyFilter.deriveFilters(conditions, targetColumns, origin, false).stream().limit(1));
   }
 }

@@ -50,7 +50,7 @@ public final class PlanBuilder {
   final SourcePlanner sourcePlanner;
   final GroupPlanner groupPlanner;
   final Guards guards;
-final KeyLineage lineage = new KeyLineage();
+  final KeyLineage lineage = new KeyLineage();
   private final CommonTablePlanner commonTables;
 
   /** {@code servers} has the server to read for each source. */

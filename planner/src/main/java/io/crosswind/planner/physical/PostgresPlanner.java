@@ -1,7 +1,6 @@
 package io.crosswind.planner.physical;
 
 import static java.util.Comparator.comparingDouble;
-import io.crosswind.planner.dataflow.Timeline;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
@@ -27,6 +26,7 @@ import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Feed;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.dataflow.Timeline;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -211,7 +211,9 @@ final class PostgresPlanner {
     List<Dataset> outers = new ArrayList<>(inputs);
     outers.removeIf(outer -> !outer.columns().containsAll(query.listFreeVariables(inner)));
     outers.sort(
-        comparingDouble(outer -> timeline.predictDeliverySeconds(outer) + new DomainJoin(builder, inner, outer).estimateSeconds()));
+        comparingDouble(outer ->
+            timeline.predictDeliverySeconds(outer)
+                + new DomainJoin(builder, inner, outer).estimateSeconds()));
     for (Dataset outer : outers) {
       var domainJoin = new DomainJoin(builder, inner, outer);
       double seconds = domainJoin.estimateSeconds();

@@ -1,7 +1,5 @@
 package io.crosswind.planner.physical;
 
-import io.crosswind.planner.dataflow.Timeline;
-
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.Relation;
@@ -21,6 +19,7 @@ import io.crosswind.planner.dataflow.Fingerprints;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Task;
+import io.crosswind.planner.dataflow.Timeline;
 import io.crosswind.planner.locality.Location;
 import io.crosswind.planner.optimizer.context.Rewrite;
 import io.crosswind.planner.plan.Site;
@@ -43,8 +42,9 @@ final class SourcePlanner {
   private static final int MAX_REDUCTION_COUNT = 3;
 
   /**
-   * The wait that is accepted to spare sources and links one second of work. Their own traffic comes
-   * first, and a table that is read whole is exposed to every slowdown; see journal/optimizer.md.
+   * The wait that is accepted to spare sources and links one second of work. Their own traffic
+   * comes first, and a table that is read whole is exposed to every slowdown; see
+   * journal/optimizer.md.
    */
   private static final double READ_WEIGHT = 8;
 
@@ -78,16 +78,18 @@ final class SourcePlanner {
     // The rows are of no use before the keys' own rows arrive, whether or not they wait for them.
     double horizonSeconds =
         reductions.stream()
-            .mapToDouble(each -> timeline.predictDeliverySeconds((Dataset) each.getFirst().source()))
+            .mapToDouble(
+                each -> timeline.predictDeliverySeconds((Dataset) each.getFirst().source()))
             .min()
             .orElse(0);
     ToDoubleFunction<Dataset> scorer =
         dataset -> {
           Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
-          return Math.max(0, delivery.seconds() - horizonSeconds) + READ_WEIGHT * delivery.workSeconds();
+          return Math.max(0, delivery.seconds() - horizonSeconds)
+              + READ_WEIGHT * delivery.workSeconds();
         };
 
-List<KeyFilter> applied = new ArrayList<>();
+    List<KeyFilter> applied = new ArrayList<>();
     Dataset best = createStatement(relation, location, List.of());
     if (builder
         .observations

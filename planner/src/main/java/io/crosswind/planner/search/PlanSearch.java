@@ -1,12 +1,11 @@
 package io.crosswind.planner.search;
 
-import io.crosswind.planner.dataflow.Timeline;
-
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Observations;
+import io.crosswind.planner.dataflow.Timeline;
 import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.physical.Chooser;
 import io.crosswind.planner.physical.LogicalQuery;
@@ -103,8 +102,8 @@ public final class PlanSearch implements PlanSpace {
     runningOptions = options;
     Map<List<Object>, WorkEstimate> estimates = new HashMap<>();
     reviewed = new Search(costModel, progress).build(options, servers);
-reviewedProgress = progress;
-for (Stage stage : reviewed.plan().stages()) {
+    reviewedProgress = progress;
+    for (Stage stage : reviewed.plan().stages()) {
       estimates.put(List.of(stage.work().logicalKey(), stage.site().getName()), stage.work());
     }
     return new Plan(
@@ -120,7 +119,7 @@ for (Stage stage : reviewed.plan().stages()) {
   @Override
   public synchronized void recordGuardFailure(long guardId) {
     query.recordGuardFailure(guardId);
-reviewed = null;
+    reviewed = null;
     runningOptions = Map.of();
   }
 
@@ -174,7 +173,7 @@ reviewed = null;
     void tryAlternatives(Candidate start) {
       double workSeconds = sumRemainingWork(start.plan());
 
-int trialCount =
+      int trialCount =
           (int)
               Math.min(
                   workSeconds / SECONDS_PER_TRIAL - 1,
@@ -209,7 +208,9 @@ int trialCount =
     }
 
     private double computeObjective(Plan plan) {
-      double seconds = costModel.predictPlan(plan, progress).objectiveSeconds() + Timeline.WORK_WEIGHT * sumRemainingWork(plan);
+      double seconds =
+          costModel.predictPlan(plan, progress).objectiveSeconds()
+              + Timeline.WORK_WEIGHT * sumRemainingWork(plan);
       return progress.repeatsFinishedWork(plan) ? seconds + Chooser.UNCOSTED : seconds;
     }
   }
