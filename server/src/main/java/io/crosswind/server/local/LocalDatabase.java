@@ -2,6 +2,7 @@ package io.crosswind.server.local;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.error.QueryError;
@@ -26,6 +27,7 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,6 +50,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class LocalDatabase implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(LocalDatabase.class);
+
+  private static final Duration MAX_LOCK_POLL_TIME = Duration.ofSeconds(10);
+  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(1);
 
   private final Options options;
   private final ByteBudget tableBudget;
@@ -132,32 +137,30 @@ public final class LocalDatabase implements AutoCloseable {
    * @param views the SELECT of each view in schema public by name, in dependency order
    */
   public void installCatalog(Catalog catalog, Map<String, String> views) {
-    runLocked(
-        schemaLock.writeLock(),
-        () -> {
-          Instance current = instance;
-          boolean hasSameViews =
-              List.copyOf(views.entrySet()).equals(List.copyOf(viewDefinitions.entrySet()));
-          viewDefinitions = new LinkedHashMap<>(views);
-          if (current == null
-              || !current.server.isAlive()
-              || !current.server.locale.equals(catalog.locale())) {
-            return restartServer(catalog);
-          }
-          if (hasSameViews && current.schema.catalog().schemaVersion() == catalog.schemaVersion()) {
-            current.schema =
-                current.schema.withCatalog(LocalProfiles.applyProfile(catalog, current.profile));
-            current.installer.updateRowCounts(catalog);
-            return current;
-          }
-          try {
-            current.changeSchema(catalog, views);
-            return current;
-          } catch (QueryException failure) {
-            logger.warn("cannot change the logical schema in place; restarting", failure);
-            return restartServer(catalog);
-          }
-        });
+    runWhenUnused(() -> {
+      Instance current = instance;
+      boolean hasSameViews =
+          List.copyOf(views.entrySet()).equals(List.copyOf(viewDefinitions.entrySet()));
+      viewDefinitions = new LinkedHashMap<>(views);
+      if (current == null
+          || !current.server.isAlive()
+          || !current.server.locale.equals(catalog.locale())) {
+        return restartServer(catalog);
+      }
+      if (hasSameViews && current.schema.catalog().schemaVersion() == catalog.schemaVersion()) {
+        current.schema =
+            current.schema.withCatalog(LocalProfiles.applyProfile(catalog, current.profile));
+        current.installer.updateRowCounts(catalog);
+        return current;
+      }
+      try {
+        current.changeSchema(catalog, views);
+        return current;
+      } catch (QueryException failure) {
+        logger.warn("cannot change the logical schema in place; restarting", failure);
+        return restartServer(catalog);
+      }
+    });
   }
 
   /** Runs {@code sql} as the owner, now if the server is running, and after each start. */
@@ -410,6 +413,27 @@ public final class LocalDatabase implements AutoCloseable {
     } catch (RuntimeException failure) {
       server.close();
       throw failure;
+    }
+  }
+
+  /**
+   * Runs {@code change} under the write lock. It first polls for the lock, because a queued writer
+   * would hold up every new analysis until the longest running one has ended.
+   */
+  private void runWhenUnused(Supplier<Instance> change) {
+    Lock lock = schemaLock.writeLock();
+    long startNanos = System.nanoTime();
+    while (!lock.tryLock()) {
+      if (System.nanoTime() - startNanos > MAX_LOCK_POLL_TIME.toNanos()) {
+        lock.lock();
+        break;
+      }
+      Uninterruptibles.sleepUninterruptibly(LOCK_POLL_INTERVAL);
+    }
+    try {
+      var _ = change.get();
+    } finally {
+      lock.unlock();
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Utf8;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
@@ -98,8 +99,26 @@ final class SchemaInstaller {
 
   private void dropViewsAfter(int keptCount) {
     while (installedViews.size() > keptCount) {
-      TableName view = installedViews.pollLastEntry().getKey();
-      server.executeAsOwner("DROP VIEW IF EXISTS " + SqlText.quoteTableName(view) + " CASCADE");
+      dropView(SqlText.quoteTableName(installedViews.pollLastEntry().getKey()));
+    }
+  }
+
+  /**
+   * A catalog query locks the views that it describes. All analyses wait here, so a long one is
+   * ended.
+   */
+  private void dropView(String name) {
+    String sql = "DROP VIEW IF EXISTS " + name + " CASCADE";
+    try {
+      server.executeScriptAsOwner("SET LOCAL lock_timeout = '200ms'; " + sql);
+    } catch (QueryException failure) {
+      if (!failure.getError().sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)) {
+        throw failure;
+      }
+      server.executeAsOwner(
+          "SELECT pg_cancel_backend(pid) FROM pg_locks WHERE relation = $1::regclass AND granted",
+          name);
+      server.executeAsOwner(sql);
     }
   }
 

@@ -134,6 +134,9 @@ final class WriteParser {
     RelationName table = readName();
     List<SqlToken> remainingTokens = readRemainingTokens();
     checkAbsent(remainingTokens, QUERY_KEYWORDS);
+    if (command.equals("UPDATE") || command.equals("DELETE")) {
+      checkAbsent(listClauseTokens(remainingTokens), Set.of("from", "using"));
+    }
     checkAbsent(remainingTokens, Set.of("returning"));
     return new Statement.ChangeTable(command, table, text);
   }
@@ -180,6 +183,19 @@ final class WriteParser {
 
   private List<SqlToken> readRemainingTokens() {
     return tokens.isAtEnd() ? List.of() : SqlLexer.tokenizeSql(tokens.readRemainder().sql());
+  }
+
+  /** Omits the FROM of function arguments and of IS DISTINCT FROM. */
+  private static List<SqlToken> listClauseTokens(List<SqlToken> allTokens) {
+    List<SqlToken> clauseTokens = new ArrayList<>();
+    int depth = 0;
+    for (int index = 0; index < allTokens.size(); index++) {
+      depth += allTokens.get(index).getDepthChange();
+      if (depth == 0 && (index == 0 || !allTokens.get(index - 1).matches("distinct"))) {
+        clauseTokens.add(allTokens.get(index));
+      }
+    }
+    return clauseTokens;
   }
 
   private static boolean isQueryKeyword(SqlToken token) {

@@ -34,7 +34,7 @@ class TemporaryTableTest {
         SELECT t.*, c.name FROM t JOIN customers c USING (id) ORDER BY id
         WITH RECURSIVE r AS (SELECT id FROM pg_temp.t) SELECT count(*) FROM orders WHERE id IN (TABLE r)
         UPDATE t SET note = 'NULL'::char(3) WHERE id = 3
-        DELETE FROM t WHERE id = 1
+        DELETE FROM t WHERE id IS NOT DISTINCT FROM extract(day FROM date '2024-01-01')
         ALTER TABLE t ADD b boolean DEFAULT true
         TABLE t
         SELECT missing FROM t
@@ -141,6 +141,7 @@ class TemporaryTableTest {
         "INSERT INTO t SELECT employee FROM salaries",
         "INSERT INTO t VALUES ((SELECT employee FROM salaries))",
         "UPDATE t SET a = employee FROM salaries",
+        "DELETE FROM t USING crosswind.links",
         "DELETE FROM t WHERE a IN (SELECT 'a')",
         "INSERT INTO t VALUES (pg_read_file('PG_VERSION'))",
         "INSERT INTO t VALUES (table_to_xml('orders', true, true, ''))",

@@ -10,6 +10,8 @@ import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +131,26 @@ class ViewTest {
       assertThat(client.getPath("/v1/tables").body())
           .contains("payroll")
           .doesNotContain("salaries");
+    }
+  }
+
+  @Test
+  void dropsViewThatLongCatalogQueryHasLockedWithoutFailingOthers() throws Exception {
+    try (Connection owner = CLUSTER.connect(0, "analyst");
+        Connection browser = CLUSTER.connect(0, "analyst")) {
+      executeSql(owner, "CREATE VIEW team_locked AS SELECT 1 AS n");
+      String serverStartSql = "SELECT pg_postmaster_start_time()";
+      List<String> serverStart = queryRows(owner, serverStartSql);
+      var failure =
+          CompletableFuture.supplyAsync(
+              () -> describeFailure(browser, "SELECT pg_get_viewdef('team_locked'), pg_sleep(60)"));
+      String locksSql = "SELECT FROM pg_locks WHERE relation = 'team_locked'::regclass";
+      while (!failure.isDone() && queryRows(owner, locksSql).isEmpty()) {
+        Thread.sleep(10);
+      }
+      executeSql(owner, "DROP VIEW team_locked");
+      assertThat(failure.join()).contains("canceling statement");
+      assertThat(queryRows(owner, serverStartSql)).isEqualTo(serverStart);
     }
   }
 
