@@ -29,12 +29,15 @@ final class CoordinatorQueue {
   private static final int MIN_QUERY_COUNT = 16;
 
   /** A lower target makes refusals faster, but leaves cores idle. */
-  private static final Duration TARGET_SCHEDULING_DELAY = Duration.ofMillis(15);
+  private static final Duration TARGET_SCHEDULING_DELAY = Duration.ofMillis(10);
 
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(10);
 
   /** One pause of the process must not look like a lasting run queue. */
   private static final double MAX_SAMPLE_SECONDS = 0.1;
+
+  /** A query is counted once for its analysis and once for its planning. */
+  private static final int PREPARATIONS_PER_QUERY = 2;
 
   private static final double RATE_GAIN = 1.0 / 32;
 
@@ -102,7 +105,8 @@ final class CoordinatorQueue {
 
   private synchronized void recordPreparation(int queueLength, double seconds) {
     if (queueLength >= MIN_QUERY_COUNT) {
-      measuredQuerySeconds += RATE_GAIN * (seconds / queueLength - measuredQuerySeconds);
+      measuredQuerySeconds +=
+          RATE_GAIN * (PREPARATIONS_PER_QUERY * seconds / queueLength - measuredQuerySeconds);
     } else if (preparingCount.get() == 0 && !controller.isOverloaded()) {
       measuredQuerySeconds = 0;
     }

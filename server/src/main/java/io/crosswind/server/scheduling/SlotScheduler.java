@@ -296,10 +296,10 @@ public final class SlotScheduler {
           continue;
         }
         // Long statements may run for hours, and must not hold up another user or a brief one.
-        boolean deservesExtraSlot =
+        boolean canExceedSlotLimit =
             user.runningCount == 0
                 || MIN_OVERTAKING_RATIO * queue.first().idleSeconds * 1e9 < youngestLongNanos;
-        if (!(isLong ? admitsLong || (hasExtraSlot && deservesExtraSlot) : admitsShort)) {
+        if (!(isLong ? admitsLong || (hasExtraSlot && canExceedSlotLimit) : admitsShort)) {
           continue;
         }
         if (best == null
