@@ -121,6 +121,21 @@ class PlanSimulatorTest {
   }
 
   @Test
+  void aChunkedScanKeepsItsIdWhenItsEstimatesChange() {
+    var sql = new Operation.SourceSql("SELECT 1", List.of());
+    assertThat(
+            Stream.of(10, 20)
+                .map(count ->
+                    sql.withChunking(
+                        new Operation.Chunking(
+                            new TableName("public", "t"), count, count, List.of())))
+                .map(chunked ->
+                    Stage.create(EU_SERVER, chunked, List.of(), 1, createScan(0, 1, 1).work()).id())
+                .distinct())
+        .hasSize(1);
+  }
+
+  @Test
   void sharesCoresBetweenChunks() {
     Stage[] chunks = {createScan(0, 100, 0.2), createScan(1, 100, 0.2)};
     assertThat(predictSeconds(chunks)).isCloseTo(0.503, within(0.003));
