@@ -72,6 +72,12 @@ public sealed interface Operation {
     /** 256 MiB, which must stay cached until every scan of the table has used it. */
     public static final long MAX_CHUNK_PAGE_COUNT = 32_768;
 
+    /** Omits the sizes, so that new estimates do not change the ID of a running stage. */
+    @Override
+    public String toString() {
+      return "Chunking[%s, %s]".formatted(table, fixedBoundaries);
+    }
+
     /**
      * Returns the conjunct on {@code quotedAlias}, if the inputs have {@code parameterCount}
      * columns.

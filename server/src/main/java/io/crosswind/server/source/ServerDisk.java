@@ -38,6 +38,11 @@ final class ServerDisk {
 
   private static final long MAX_CALIBRATION_PAGE_COUNT = 131_072;
 
+  /**
+   * Covers the wait behind the read that is in flight, and behind the kernel's readahead for it.
+   */
+  private static final double MIN_PRIORITY_SECONDS = 2;
+
   /** Runs an action on one of the server's connections. */
   interface Access {
     <T> T readStorage(Function<StorageReader, T> action);
@@ -75,7 +80,7 @@ final class ServerDisk {
   }
 
   /** Gives a statement priority over scans, for twice its time if none of its pages is cached. */
-  ScanSchedule.Registration registerStatement(SourceStatement statement, double roundTripSeconds) {
+  ScanSchedule.Registration registerStatement(SourceStatement statement) {
     if (!statement.range().isEmpty()) {
       return () -> {};
     }
@@ -89,7 +94,7 @@ final class ServerDisk {
     return schedule.registerStatement(
         missSeconds == 0
             ? 0
-            : roundTripSeconds / 2 + 2 * (missSeconds + statement.expectedIdleSeconds()));
+            : MIN_PRIORITY_SECONDS + 2 * (missSeconds + statement.expectedIdleSeconds()));
   }
 
   synchronized ScanSchedule.Scan addScan(SourceStatement statement, Operation.Chunking chunking) {

@@ -193,7 +193,7 @@ public final class SnapshotLease implements AutoCloseable {
       Consumer<Batch> output,
       CancellationToken cancellation) {
     try (var slot = awaitSlot(server, statement, cancellation);
-        var _ = server.getDisk().registerStatement(statement, server.getRoundTripSeconds())) {
+        var _ = server.getDisk().registerStatement(statement)) {
       ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
       listener.markRunning();
       SourceTiming timing = current.executeStatement(statement, listener, output, cancellation);
