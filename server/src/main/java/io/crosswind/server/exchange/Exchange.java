@@ -71,7 +71,7 @@ public interface Exchange {
    * Sends without blocking: best effort, at most once and in no guaranteed order. A message to the
    * local node is not serialized. The serialized size is limited to 256 MiB.
    */
-  void send(String node, Object message, Priority priority);
+  Transmission send(String node, Object message, Priority priority);
 
   /** Like {@link #send}, but through {@code relay} or, if it is null, on the direct link. */
   Transmission sendThrough(String node, @Nullable String relay, Object message, Priority priority);

@@ -124,12 +124,10 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   @Override
-  public void send(String node, Object message, Priority priority) {
-    if (isLocal(node)) {
-      deliverLocally(message);
-    } else {
-      sendEnvelope(node, Envelope.wrapMessage(message, 0, priority));
-    }
+  public Transmission send(String node, Object message, Priority priority) {
+    return isLocal(node)
+        ? sendThrough(node, null, message, priority)
+        : sendEnvelope(node, Envelope.wrapMessage(message, 0, priority));
   }
 
   @Override
@@ -259,14 +257,20 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     CompletableFuture<R> result =
         response.thenApplyAsync(
             reply -> decodeResponse(reply, type), chooseExecutor(request.getClass()));
-    var _ = result.whenComplete((_, _) -> pendingCalls.remove(callId));
-    sendEnvelope(node, envelope);
+    Transmission transmission = sendEnvelope(node, envelope);
+    var _ =
+        result.whenComplete((_, _) -> {
+          pendingCalls.remove(callId);
+          transmission.tryWithdraw();
+        });
     return result;
   }
 
-  private void sendEnvelope(String node, Envelope envelope) {
+  private Transmission sendEnvelope(String node, Envelope envelope) {
     String relay = router.chooseRelay(node, envelope.payload().bytes().length);
-    transport.runOnEventLoop(() -> transport.routeEnvelope(node, relay, envelope, 0));
+    var transmission = new Transmission();
+    transport.runOnEventLoop(() -> transport.routeEnvelope(node, relay, envelope, transmission, 0));
+    return transmission;
   }
 
   private void receiveEnvelope(String sender, Envelope envelope) {

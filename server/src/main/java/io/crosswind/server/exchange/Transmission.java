@@ -23,6 +23,12 @@ public final class Transmission {
     return Objects.requireNonNull(state.get());
   }
 
+  /** Returns whether a second copy on the same route could only delay this one. */
+  public boolean isInTransit() {
+    State current = getState();
+    return current == State.QUEUED || current == State.SENDING;
+  }
+
   /** Returns true if no byte of the message has been or will be sent. */
   public boolean tryWithdraw() {
     return state.compareAndSet(State.QUEUED, State.LOST);

@@ -177,20 +177,27 @@ final class Transport implements AutoCloseable {
 
   /** Sends on the best path. If there is none, waits up to a second for one to appear. */
   void routeEnvelope(
-      String node, @Nullable String preferredRelay, Envelope envelope, int retryCount) {
+      String node,
+      @Nullable String preferredRelay,
+      Envelope envelope,
+      Transmission transmission,
+      int retryCount) {
     Link direct = links.get(node);
     if (direct == null) {
+      transmission.markLost();
       return;
     }
     String relayNode = resolveRelay(node, preferredRelay);
     if (relayNode != null || direct.hasLane(Lane.CONTROL)) {
-      sendThrough(node, relayNode, envelope, new Transmission());
+      sendThrough(node, relayNode, envelope, transmission);
     } else if (retryCount < MAX_ROUTE_RETRY_COUNT) {
       var _ =
           eventLoop.schedule(
-              () -> routeEnvelope(node, null, envelope, retryCount + 1),
+              () -> routeEnvelope(node, null, envelope, transmission, retryCount + 1),
               ROUTE_RETRY_MILLIS,
               TimeUnit.MILLISECONDS);
+    } else {
+      transmission.markLost();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster.raft;
 
+import io.crosswind.server.exchange.Transmission;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,7 +41,12 @@ final class PipelinedLogAppender extends LogAppenderBase {
   private static final int MAX_CURRENT_LAG_ENTRY_COUNT = 100;
 
   private record InFlight(
-      long firstIndex, long lastIndex, int byteCount, long sendNanos, long callId) {}
+      long firstIndex,
+      long lastIndex,
+      int byteCount,
+      long sendNanos,
+      long callId,
+      Transmission transmission) {}
 
   private final RaftTransport transport;
   private final Semaphore wakeups = new Semaphore(0);
@@ -109,7 +115,7 @@ final class PipelinedLogAppender extends LogAppenderBase {
       } else if (hasAppendEntries() && isWindowOpen()) {
         sendEntries();
       } else if (heartbeatDelayMillis <= 0) {
-        sendRequest(List.of());
+        sendRequest(List.of(), CallId.getAndIncrement());
       } else {
         var _ = wakeups.tryAcquire(heartbeatDelayMillis, TimeUnit.MILLISECONDS);
       }
@@ -144,28 +150,30 @@ final class PipelinedLogAppender extends LogAppenderBase {
       entries.add(entry);
       byteCount += entry.getSerializedSize();
     }
-    long callId = sendRequest(entries);
+    long callId = CallId.getAndIncrement();
+    Transmission transmission = sendRequest(entries, callId);
     long lastIndex = entries.getLast().getIndex();
-    inFlight.add(new InFlight(firstIndex, lastIndex, byteCount, System.nanoTime(), callId));
+    inFlight.add(
+        new InFlight(firstIndex, lastIndex, byteCount, System.nanoTime(), callId, transmission));
     inFlightByteCount += byteCount;
     isProbing |= byteCount > MAX_BATCH_BYTE_COUNT;
     getFollower().increaseNextIndex(lastIndex + 1);
   }
 
-  /** Returns the call ID. */
-  private long sendRequest(List<LogEntryProto> entries) {
-    long callId = CallId.getAndIncrement();
+  private Transmission sendRequest(List<LogEntryProto> entries, long callId) {
     // A heartbeat may overtake a probe, so it refers to the entry that precedes the probe.
     long nextIndex =
         entries.isEmpty() && isProbing && !inFlight.isEmpty()
             ? inFlight.element().firstIndex()
             : getFollower().getNextIndex();
-    transport.sendAppend(
-        getFollowerId().toString(),
-        getLeaderState()
-            .newAppendEntriesRequestProto(getFollower(), entries, getPrevious(nextIndex), callId));
+    Transmission transmission =
+        transport.sendAppend(
+            getFollowerId().toString(),
+            getLeaderState()
+                .newAppendEntriesRequestProto(
+                    getFollower(), entries, getPrevious(nextIndex), callId));
     getFollower().updateLastRpcSendTime(entries.isEmpty());
-    return callId;
+    return transmission;
   }
 
   private void handleReply(AppendEntriesReplyProto reply) {
@@ -211,7 +219,8 @@ final class PipelinedLogAppender extends LogAppenderBase {
 
   /** A later heartbeat does not overtake a small request, so its reply shows a loss at once. */
   private static boolean isLost(InFlight request, AppendEntriesReplyProto reply) {
-    return System.nanoTime() - request.sendNanos() > RETRANSMISSION_TIMEOUT_NANOS
+    return (System.nanoTime() - request.sendNanos() > RETRANSMISSION_TIMEOUT_NANOS
+            && !request.transmission().isInTransit())
         || (request.byteCount() <= MAX_BATCH_BYTE_COUNT
             && reply.getIsHearbeat()
             && reply.getServerReply().getCallId() > request.callId()
@@ -219,6 +228,7 @@ final class PipelinedLogAppender extends LogAppenderBase {
   }
 
   private void rewindTo(long nextIndex) {
+    inFlight.forEach(request -> request.transmission().tryWithdraw());
     inFlight.clear();
     inFlightByteCount = 0;
     isProbing = true;

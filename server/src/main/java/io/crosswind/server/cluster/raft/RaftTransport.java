@@ -5,6 +5,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.SerialExecutors;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.exchange.Transmission;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -113,9 +114,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     return pendingVoteCount.get() > 0 || votedTerm.get() == term;
   }
 
-  void sendAppend(String follower, AppendEntriesRequestProto request) {
+  Transmission sendAppend(String follower, AppendEntriesRequestProto request) {
     byte[] proto = request.toBuilder().clearCommitInfos().build().toByteArray();
-    exchange.send(follower, new Append(proto), Exchange.Priority.REPLICATED);
+    return exchange.send(follower, new Append(proto), Exchange.Priority.REPLICATED);
   }
 
   @Override

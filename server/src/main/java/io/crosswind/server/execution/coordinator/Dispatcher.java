@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.exchange.Transmission;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.Release;
 import io.crosswind.server.execution.worker.WorkerReport;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,7 @@ final class Dispatcher {
     int reportedVersion;
     long sentNanos;
     @Nullable String relay;
+    @Nullable Transmission transmission;
     long heardNanos = firstSentNanos;
     long clockOffsetNanos;
     boolean isLost;
@@ -179,7 +182,8 @@ final class Dispatcher {
           || silenceNanos > LOST_SILENCE_NANOS) {
         failedNodes.add(node);
       } else if ((worker.reportedVersion < worker.version || silenceNanos > POLL_SILENCE_NANOS)
-          && (nowNanos - worker.sentNanos > RESEND_INTERVAL_NANOS + silenceNanos / 4
+          && ((nowNanos - worker.sentNanos > RESEND_INTERVAL_NANOS + silenceNanos / 4
+                  && (worker.transmission == null || !worker.transmission.isInTransit()))
               || hasLeftSilentRoute(node, worker))) {
         sendAssignment(node, worker);
       }
@@ -245,7 +249,8 @@ final class Dispatcher {
     if (node.equals(localNode)) {
       services.worker().applyAssignment(localNode, assignment);
     } else {
-      services.exchange().send(node, assignment, Exchange.Priority.URGENT);
+      Optional.ofNullable(worker.transmission).ifPresent(Transmission::tryWithdraw);
+      worker.transmission = services.exchange().send(node, assignment, Exchange.Priority.URGENT);
     }
   }
 }

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteWindow {
   private static final long MIN_BYTE_COUNT = 2 * StreamChunk.MAX_BYTE_COUNT;
-  private static final long MAX_BYTE_COUNT = 64 << 20;
+
+  /** The exchange holds a second copy of what is queued, and there is a window for each node. */
+  private static final long MAX_BYTE_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 4 << 20, 64 << 20);
 
   /** A direct link is assumed to be fast. A relay doubles the bytes, so it must prove its rate. */
   private static final long INITIAL_DIRECT_BYTE_COUNT = 2 << 20;
