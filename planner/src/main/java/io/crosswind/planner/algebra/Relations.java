@@ -140,6 +140,14 @@ public final class Relations {
     return false;
   }
 
+  /** Searches every expression node, also inside subqueries. */
+  public static boolean containsScalar(Relation relation, Predicate<Scalar> predicate) {
+    return contains(
+        relation,
+        operator ->
+            listScalars(operator).stream().anyMatch(each -> Scalars.contains(each, predicate)));
+  }
+
   /** Applies {@code rule} to every operator from the bottom up, also inside subqueries. */
   public static Relation rewrite(Relation relation, UnaryOperator<Relation> rule) {
     return rule.apply(mapChildren(relation, child -> rewrite(child, rule)));

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The private PostgreSQL, which has no source's rows. */
-class LocalTarget implements SqlTarget {
+final class LocalTarget implements SqlTarget {
   @Override
   public List<SourceTable> listTables(Scan scan) {
     throw new IllegalArgumentException("a node's stage cannot scan " + scan.table());

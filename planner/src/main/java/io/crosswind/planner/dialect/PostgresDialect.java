@@ -44,6 +44,11 @@ public final class PostgresDialect implements Dialect {
     return new RelationPrinter(new LocalTarget()).printStatement(relation);
   }
 
+  /** Returns a statement without inputs for the private PostgreSQL. It has no dummy column. */
+  public static String printDirectSql(Relation relation) {
+    return new RelationPrinter(new LocalTarget()).printSelect(relation);
+  }
+
   @Override
   public String printSourceSql(Relation relation, String source, List<Integer> inputColumnCounts) {
     var target = new SourceTarget(catalog, source, inputColumnCounts);

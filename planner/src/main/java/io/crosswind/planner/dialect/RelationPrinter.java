@@ -88,6 +88,10 @@ final class RelationPrinter {
         needsColumns || block.returnsSets ? listTexts(relation.columns()) : List.of());
   }
 
+  String printSelect(Relation relation) {
+    return printRelation(relation).formatSelect(listTexts(relation.columns()));
+  }
+
   private SelectBlock printRelation(Relation relation) {
     return switch (relation) {
       case Scan scan -> printScan(scan);

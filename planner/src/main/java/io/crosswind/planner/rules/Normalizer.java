@@ -7,6 +7,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.error.PlanningCancellation;
 import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.schema.Catalog;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -46,6 +47,16 @@ public final class Normalizer {
   public static Relation applyRules(
       Relation subtree, PlanningRequest request, VariableAllocator allocator) {
     return new Normalizer(subtree, request, allocator).applyRules();
+  }
+
+  /**
+   * Prepares a query that PostgreSQL plans as a whole. It undoes only what would keep PostgreSQL
+   * from planning the query as it would the client's text: every printed WITH query is
+   * materialized.
+   */
+  public static Relation flatten(Relation query, Catalog catalog, VariableAllocator allocator) {
+    return CommonTables.inlineCheapTables(
+        new ColumnPruner(new Constraints(catalog)).pruneColumns(query), allocator);
   }
 
   private Relation applyRules() {

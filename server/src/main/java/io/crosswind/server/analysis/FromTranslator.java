@@ -239,11 +239,11 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
       }
     }
     scope.columns.put(index, columns);
-    var item = new TemplateBuilder(names + translator.catalog.getRelationName(oid) + " ");
-    Template sample = translateSample(entry);
-    if (sample != null) {
-      item.addOperand(sample);
-    }
+    var item =
+        new TemplateBuilder(names.toString())
+            .addOperand(
+                SystemRelations.createReference(
+                    translator.catalog.getRelationName(oid), translateSample(entry)));
     return new TableFunction(
         List.copyOf(columns.values()),
         item.addText(")").addRoutine(TreeTranslator.PRIVATE_SYNTAX).build(Types.RECORD));

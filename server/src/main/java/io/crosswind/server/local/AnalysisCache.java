@@ -1,10 +1,10 @@
 package io.crosswind.server.local;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Parameter;
@@ -21,8 +21,8 @@ import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class AnalysisCache {
   private static final int MAX_SQL_LENGTH = 50_000;
-  private static final int MAX_CACHED_CHARACTER_COUNT = 32 << 20;
-  private static final int ENTRY_OVERHEAD_CHARACTER_COUNT = 500;
-  private static final int VARIABLE_CHARACTER_COUNT = 50;
+  private static final int MAX_CACHED_BYTE_COUNT = 32 << 20;
+  private static final int ENTRY_BYTE_COUNT = 500;
 
   /** The values of these types depend on the date, the search path or the roles. */
   private static final Pattern CONTEXT_DEPENDENT_TYPE =
@@ -48,15 +47,12 @@ final class AnalysisCache {
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])");
 
-  /** The outcome of {@link GroupingSetCheck} depends on whether two literals are equal. */
-  private static final Pattern GROUPING_SETS = Pattern.compile("ROLLUP|CUBE|GROUPING SETS");
-
   private final QueryAnalyzer analyzer;
   private final LiteralConverter converter;
   private final Cache<Key, Entry> entries =
       Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
-          .weigher(AnalysisCache::countCharacters)
+          .maximumWeight(MAX_CACHED_BYTE_COUNT)
+          .weigher(AnalysisCache::estimateByteCount)
           .executor(Runnable::run)
           .build();
 
@@ -71,9 +67,8 @@ final class AnalysisCache {
     NO_TEMPLATE
   }
 
-  /** Literal {@code literalIndexes[i]} stands between {@code texts[i]} and {@code texts[i + 1]}. */
-  private record Template(AnalyzedQuery query, List<String> texts, List<Integer> literalIndexes)
-      implements Entry {}
+  /** The last parameters of {@code query} stand for the shape's literals. */
+  private record Template(AnalyzedQuery query) implements Entry {}
 
   AnalysisCache(QueryAnalyzer analyzer, LiteralConverter converter) {
     this.analyzer = analyzer;
@@ -120,7 +115,7 @@ final class AnalysisCache {
     if (expected.tables().isEmpty()
         || mayHaveRelativeTime(shape.sql())
         || hasContextDependentType(expected)
-        || GROUPING_SETS.matcher(expected.canonicalSql()).find()) {
+        || hasGroupingSets(expected)) {
       return Optional.empty();
     }
     AnalyzedQuery query;
@@ -129,23 +124,7 @@ final class AnalysisCache {
     } catch (QueryException _) {
       return Optional.empty(); // For example, GROUP BY repeats an expression with a literal.
     }
-    List<String> texts = new ArrayList<>();
-    List<Integer> literalIndexes = new ArrayList<>();
-    List<SqlToken> tokens = SqlLexer.tokenizeSql(query.canonicalSql());
-    int copiedIndex = 0;
-    for (int index = 0; index < tokens.size(); index++) {
-      if (tokens.get(index).matches("$")) {
-        SqlToken number = tokens.get(index + 1);
-        int literalIndex = Integer.parseInt(number.value()) - shape.countClientParameters() - 1;
-        if (literalIndex >= 0) {
-          texts.add(query.canonicalSql().substring(copiedIndex, tokens.get(index).start()));
-          literalIndexes.add(literalIndex);
-          copiedIndex = number.end();
-        }
-      }
-    }
-    texts.add(query.canonicalSql().substring(copiedIndex));
-    return Optional.of(new Template(query, texts, literalIndexes))
+    return Optional.of(new Template(query))
         .filter(template ->
             fillTemplate(template, shape, expected.sql(), settings, schema)
                 .equals(Optional.of(expected)));
@@ -173,15 +152,10 @@ final class AnalysisCache {
     } catch (QueryException _) {
       return Optional.empty();
     }
-    var canonicalSql = new StringBuilder(template.texts().getFirst());
-    for (int index = 0; index < template.literalIndexes().size(); index++) {
-      int literalIndex = template.literalIndexes().get(index);
-      String value = requireNonNull(values.get(literalIndex));
-      if (QueryBinder.isClockParameter(value, types.get(literalIndex))) {
+    for (int index = 0; index < types.size(); index++) {
+      if (QueryBinder.isClockParameter(shape.literals().get(index), types.get(index))) {
         return Optional.empty();
       }
-      canonicalSql.append(LiteralConverter.formatConstant(value, types.get(literalIndex).name()));
-      canonicalSql.append(template.texts().get(index + 1));
     }
     Relation relation =
         Relations.rewriteScalars(
@@ -193,7 +167,6 @@ final class AnalysisCache {
     return Optional.of(
         new AnalyzedQuery(
             sql,
-            canonicalSql.toString(),
             relation,
             query.nextVariableId(),
             query.columns(),
@@ -222,20 +195,25 @@ final class AnalysisCache {
     return false;
   }
 
+  /** An expression reads a key of a grouping set if their literals are equal. */
+  private static boolean hasGroupingSets(AnalyzedQuery query) {
+    return Relations.contains(
+        query.relation(),
+        operator -> operator instanceof Aggregate aggregate && !aggregate.groupingSets().isEmpty());
+  }
+
   private static boolean hasContextDependentType(AnalyzedQuery query) {
-    return Stream.concat(
-            Stream.of(query.canonicalSql()),
-            query.catalog().userTypes().stream().map(UserType::definition))
-        .anyMatch(CONTEXT_DEPENDENT_TYPE.asPredicate());
+    Predicate<String> isContextDependent = CONTEXT_DEPENDENT_TYPE.asPredicate();
+    return query.catalog().userTypes().stream()
+            .map(UserType::definition)
+            .anyMatch(isContextDependent)
+        || Relations.containsScalar(
+            query.relation(),
+            node -> node instanceof Constant && isContextDependent.test(node.type().name()));
   }
 
-  private static int countCharacters(Key key, Entry entry) {
-    return ENTRY_OVERHEAD_CHARACTER_COUNT
-        + key.sql().length()
-        + (entry instanceof Template template ? estimateSize(template.query()) : 0);
-  }
-
-  private static int estimateSize(AnalyzedQuery query) {
-    return 10 * query.canonicalSql().length() + VARIABLE_CHARACTER_COUNT * query.nextVariableId();
+  private static int estimateByteCount(Key key, Entry entry) {
+    long queryByteCount = entry instanceof Template(var query) ? query.estimateByteCount() : 0;
+    return Ints.saturatedCast(ENTRY_BYTE_COUNT + key.sql().length() + queryByteCount);
   }
 }

@@ -2,19 +2,13 @@ package io.crosswind.server.local;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.schema.SemanticResolver.FunctionProperties;
-import io.crosswind.planner.schema.SemanticResolver.Volatility;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.CommandResult;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
-/** The properties of PostgreSQL's functions, and which of them analysts may call. */
+/** Decides which of PostgreSQL's functions analysts may call. */
 final class BuiltInFunctions {
   /** The volatile functions that have no side effect. Every other volatile function is refused. */
   private static final Pattern HARMLESS_VOLATILE_NAMES =
@@ -30,17 +24,14 @@ final class BuiltInFunctions {
   private static final Pattern REFUSED_STABLE_NAMES =
       Pattern.compile("(table|schema|database)_to_xml\\w*|pg_prepared_statement|pg_cursor");
 
-  private final Map<String, FunctionProperties> propertiesByName = new ConcurrentHashMap<>();
   private final Map<Long, String> refusedNamesByOid = new HashMap<>();
 
   /** Reads the functions, and revokes the refused ones in case a call escapes analysis. */
   BuiltInFunctions(LocalServer server) {
-    String sql = "SELECT oid, proname, provolatile, prokind, proretset FROM pg_proc";
+    String sql = "SELECT oid, proname, provolatile FROM pg_proc";
     for (CommandResult.Row row : server.executeAsOwner(sql).getRows()) {
       String name = row.getString(1);
-      FunctionProperties properties = parseProperties(row);
-      propertiesByName.merge(name, properties, BuiltInFunctions::mergeProperties);
-      if (properties.volatility() == Volatility.VOLATILE
+      if (row.getString(2).equals("v")
           ? !HARMLESS_VOLATILE_NAMES.matcher(name).matches()
           : REFUSED_STABLE_NAMES.matcher(name).matches()) {
         refusedNamesByOid.put(row.getLong(0), name);
@@ -54,20 +45,6 @@ final class BuiltInFunctions {
             refusedNamesByOid.keySet().stream().map(Object::toString).toList()));
   }
 
-  /** Adds the functions of the installed extensions, as {@code public.NAME}. */
-  void readExtensionFunctions(LocalServer server) {
-    String sql =
-        "SELECT oid, 'public.' || proname, provolatile, prokind, proretset FROM pg_proc WHERE oid >= 16384";
-    for (CommandResult.Row row : server.executeAsOwner(sql).getRows()) {
-      propertiesByName.merge(
-          row.getString(1), parseProperties(row), BuiltInFunctions::mergeProperties);
-    }
-  }
-
-  Optional<FunctionProperties> findProperties(String name) {
-    return Optional.ofNullable(propertiesByName.get(name));
-  }
-
   void checkAllowed(long functionOid) {
     String name = refusedNamesByOid.get(functionOid);
     if (name != null) {
@@ -77,26 +54,5 @@ final class BuiltInFunctions {
                   + " tables that the query does not name")
               .formatted(name));
     }
-  }
-
-  private static FunctionProperties parseProperties(CommandResult.Row row) {
-    Volatility volatility =
-        switch (row.getString(2)) {
-          case "i" -> Volatility.IMMUTABLE;
-          case "s" -> Volatility.STABLE;
-          default -> Volatility.VOLATILE;
-        };
-    String kind = row.getString(3);
-    return new FunctionProperties(
-        volatility, kind.equals("a"), kind.equals("w"), row.getBoolean(4));
-  }
-
-  private static FunctionProperties mergeProperties(
-      FunctionProperties first, FunctionProperties second) {
-    return new FunctionProperties(
-        Collections.max(List.of(first.volatility(), second.volatility())),
-        first.isAggregate() || second.isAggregate(),
-        first.isWindow() || second.isWindow(),
-        first.returnsSet() || second.returnsSet());
   }
 }

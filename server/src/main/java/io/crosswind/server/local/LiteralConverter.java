@@ -96,15 +96,4 @@ final class LiteralConverter {
         new CancellationToken(),
         connection -> connection.executePipeline(commands).getLast().getFirstRow());
   }
-
-  /** Follows {@code get_const_expr} in PostgreSQL's ruleutils.c. */
-  static String formatConstant(String value, String type) {
-    if (type.equals("boolean")) {
-      return Boolean.toString(value.equals("t"));
-    }
-    boolean isUnsigned = !value.isEmpty() && Character.isDigit(value.charAt(0));
-    return isUnsigned && (type.equals("integer") || (type.equals("numeric") && value.contains(".")))
-        ? value
-        : "'" + value.replace("'", "''") + "'::" + type;
-  }
 }

@@ -11,8 +11,6 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.Catalog;
-import io.crosswind.planner.schema.SemanticResolver;
-import io.crosswind.planner.schema.SemanticResolver.FunctionProperties;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.ValueType;
@@ -56,7 +54,6 @@ public final class LocalDatabase implements AutoCloseable {
 
   private final Options options;
   private final ByteBudget tableBudget;
-  private final SemanticResolver resolver = new CurrentResolver();
 
   /** Analysis holds the read lock; a schema change and a restart hold the write lock. */
   private final ReentrantReadWriteLock schemaLock = new ReentrantReadWriteLock();
@@ -87,26 +84,20 @@ public final class LocalDatabase implements AutoCloseable {
   private static final class Instance {
     final LocalServer server;
     final SourceProfile profile;
-    final BuiltInFunctions functions;
-    final TypeNames typeNames = new TypeNames();
     final QueryAnalyzer analyzer;
     final SchemaInstaller installer;
     final ReaderRoles readerRoles;
     volatile LogicalSchema schema;
-    volatile LocalResolver resolver;
     volatile AnalysisCache analyses;
 
     Instance(LocalServer server, Catalog catalog, Map<String, String> views, String timeZone) {
       this.server = server;
       profile = LocalProfiles.readProfile(server);
-      functions = new BuiltInFunctions(server);
-      analyzer = new QueryAnalyzer(server, functions, typeNames);
+      analyzer = new QueryAnalyzer(server, new BuiltInFunctions(server));
       installer = new SchemaInstaller(server, analyzer, SessionSettings.createDefault(timeZone));
       readerRoles = new ReaderRoles(server);
       schema = installer.installSchema(LocalProfiles.applyProfile(catalog, profile), views);
       installer.updateRowCounts(catalog);
-      functions.readExtensionFunctions(server);
-      resolver = new LocalResolver(server, functions, typeNames);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
 
@@ -115,8 +106,6 @@ public final class LocalDatabase implements AutoCloseable {
       readerRoles.clearRoles();
       schema = installer.installSchema(LocalProfiles.applyProfile(catalog, profile), views);
       installer.updateRowCounts(catalog);
-      functions.readExtensionFunctions(server);
-      resolver = new LocalResolver(server, functions, typeNames);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
   }
@@ -195,20 +184,11 @@ public final class LocalDatabase implements AutoCloseable {
             throw failure.toQueryException(grants.apply(user));
           }
         });
-    return new AnalyzedQuery(
-        sql,
-        CanonicalText.substituteUser(query.canonicalSql(), user),
+    return query.withRelation(
         Relations.rewriteScalars(
             query.relation(),
             node ->
-                TreeTranslator.CURRENT_USER.equals(node) ? new Constant(user, node.type()) : node),
-        query.nextVariableId(),
-        query.columns(),
-        query.parameterTypeOids(),
-        query.parameterTypes(),
-        query.tables(),
-        query.relations(),
-        query.catalog());
+                TreeTranslator.CURRENT_USER.equals(node) ? new Constant(user, node.type()) : node));
   }
 
   /** Returns the installed catalog, with this server's profile. */
@@ -229,10 +209,6 @@ public final class LocalDatabase implements AutoCloseable {
       AnalyzedQuery query, List<@Nullable String> values, SessionSettings settings) {
     return new LiteralConverter(getInstance().server)
         .normalizeValues(values, query.parameterTypeOids(), query.parameterTypes(), settings);
-  }
-
-  public SemanticResolver getResolver() {
-    return resolver;
   }
 
   /**
@@ -265,7 +241,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   /**
    * Runs a read-only statement that needs no source, without waiting for stages. It is not
-   * analyzed: a client's query must be the {@link AnalyzedQuery#canonicalSql} of one without
+   * analyzed: a client's query must be the {@link AnalyzedQuery#printDirectSql} of one without
    * tables.
    *
    * @param settings parameters that apply to this statement only
@@ -443,24 +419,6 @@ public final class LocalDatabase implements AutoCloseable {
       return action.get();
     } finally {
       lock.unlock();
-    }
-  }
-
-  /** Follows schema changes and restarts. */
-  private final class CurrentResolver implements SemanticResolver {
-    @Override
-    public List<ValueType> describeColumns(String selectSql) {
-      return readSchema(current -> current.resolver.describeColumns(selectSql));
-    }
-
-    @Override
-    public Optional<FunctionProperties> findFunction(String name) {
-      return getInstance().resolver.findFunction(name);
-    }
-
-    @Override
-    public boolean isDeterministicCollation(String collation) {
-      return getInstance().resolver.isDeterministicCollation(collation);
     }
   }
 }

@@ -27,10 +27,10 @@ final class LocalServer implements AutoCloseable {
   private static final String WORKER_LOGIN = "crosswind_worker";
 
   /**
-   * The path under which canonical SQL is parsed. IS DISTINCT FROM, NULLIF and CASE cannot name the
+   * The path under which a stage's SQL is parsed. IS DISTINCT FROM, NULLIF and CASE cannot name the
    * schema of their operator, which for an extension's type is {@code public}.
    */
-  static final String CANONICAL_SEARCH_PATH = "pg_catalog, public";
+  private static final String STAGE_SEARCH_PATH = "pg_catalog, public";
 
   private static final String DATABASE = "crosswind";
   private static final Duration CRASH_EXIT_TIMEOUT = Duration.ofSeconds(1);
@@ -77,7 +77,7 @@ final class LocalServer implements AutoCloseable {
         createPool(
             WORKER_LOGIN,
             options.slotCount(),
-            Map.of("enable_nestloop", "off", "search_path", CANONICAL_SEARCH_PATH));
+            Map.of("enable_nestloop", "off", "search_path", STAGE_SEARCH_PATH));
     readerPool = createPool(READER_LOGIN, READER_SLOT_COUNT, Map.of());
     probePool = createPool(READER_LOGIN, 1, Map.of());
     try {
@@ -133,13 +133,9 @@ final class LocalServer implements AutoCloseable {
         new CancellationToken(), connection -> connection.execute(sql, parameters));
   }
 
-  /** Runs one statement of canonical SQL as the owner of the logical schema. */
-  void executeCanonicalAsOwner(String sql) {
-    List<Command> commands =
-        List.of(
-            LocalSettings.createCommand(Map.of("search_path", CANONICAL_SEARCH_PATH)),
-            Command.of(sql));
-    ownerPool.useConnection(
+  /** Runs one pipeline as the owner of the logical schema. */
+  List<CommandResult> executeAsOwner(List<Command> commands) {
+    return ownerPool.useConnection(
         new CancellationToken(), connection -> connection.executePipeline(commands));
   }
 

@@ -28,12 +28,6 @@ public final class LocalSettings {
         .withCaching();
   }
 
-  /** Returns the command after which constants print in a form that parses back to their value. */
-  static Command createCanonicalOutputCommand() {
-    return createCommand(
-        Map.of("search_path", "pg_catalog", "DateStyle", "ISO", "extra_float_digits", "1"));
-  }
-
   /**
    * Returns the command after which names and values print in a form that reads the same under any
    * settings.
@@ -51,10 +45,10 @@ public final class LocalSettings {
             "1"));
   }
 
-  /** Returns the command that prepares a transaction for running canonical SQL. */
+  /** Returns the command that prepares a transaction for running printed SQL. */
   static Command createReadOnlyCommand(Map<String, String> parameters) {
     Map<String, String> readOnlyParameters = new HashMap<>(parameters);
-    // Built-in names are unqualified in canonical SQL, so pg_catalog has to stay first.
+    // Built-in names are unqualified in printed SQL, so pg_catalog has to stay first.
     readOnlyParameters.computeIfPresent(
         "search_path",
         (_, path) -> Ascii.toLowerCase(path).contains("pg_catalog") ? "pg_catalog, " + path : path);

@@ -7,7 +7,6 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,18 +45,6 @@ record LogicalSchema(
     return view == null
         ? new NamedRelation(name, null, List.of())
         : new NamedRelation(name, view.sql(), view.relations());
-  }
-
-  /** Returns the canonical SELECT of each view among {@code relationOids}, by name. */
-  Map<String, String> findViewSelects(Set<Long> relationOids) {
-    Map<String, String> selects = new HashMap<>();
-    for (TableName name : findTables(relationOids)) {
-      AnalyzedQuery view = views.get(name);
-      if (view != null) {
-        selects.put(name.name(), view.canonicalSql());
-      }
-    }
-    return selects;
   }
 
   /** Replaces "relation does not exist" with the cause if the relation is only unavailable. */

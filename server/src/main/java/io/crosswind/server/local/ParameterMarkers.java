@@ -3,7 +3,6 @@ package io.crosswind.server.local;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.crosswind.planner.schema.ValueType;
-import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.ArrayLiterals;
@@ -22,7 +21,7 @@ import java.util.stream.Collectors;
 /**
  * Carries parameters through the analysis of a function body, although a function has at most 100
  * arguments. {@code $7} becomes a call {@code marker(7)} of a function that returns its type, and
- * the calls become parameters again in the tree and in the deparsed text.
+ * the calls become parameters again in the tree .
  */
 final class ParameterMarkers {
   static final int MAX_ARGUMENT_COUNT = 100;
@@ -31,9 +30,6 @@ final class ParameterMarkers {
       Pattern.compile(
           "\\{FUNCEXPR :funcid (\\d+) :funcresulttype (\\d+) [^{}]* :funccollid (\\d+) [^{}]*"
               + "\\{CONST [^{}]* :constvalue 4 \\[ ([-\\d ]+) \\]\\}\\) :location -?\\d+\\}");
-
-  /** The tokens of {@code schema.marker(7)}. */
-  private static final int CALL_TOKEN_COUNT = 6;
 
   private final List<ValueType> parameterTypes;
   private final Map<ValueType, String> functionsByType = new LinkedHashMap<>();
@@ -94,30 +90,6 @@ final class ParameterMarkers {
                 ? "$0"
                 : "{PARAM :paramkind 0 :paramid %d :paramtype $2 :paramtypmod -1 :paramcollid $3 :location -1}"
                     .formatted(decodeDatum(call.group(4))));
-  }
-
-  String restoreText(String sql) {
-    var lexer = new SqlLexer(new SqlFragment(sql, 0));
-    var restored = new StringBuilder();
-    List<SqlToken> window = new ArrayList<>();
-    int copiedEnd = 0;
-    for (SqlToken token = lexer.readToken(); token != null; token = lexer.readToken()) {
-      window.add(token);
-      if (window.size() == CALL_TOKEN_COUNT) {
-        if (window.getFirst().matches(LocalServer.WORK_SCHEMA)
-            && window.get(1).matches(".")
-            && window.get(3).matches("(")
-            && functionsByType.containsValue(window.get(2).value())) {
-          restored
-              .append(sql, copiedEnd, window.getFirst().start())
-              .append('$')
-              .append(window.get(4).value());
-          copiedEnd = token.end();
-        }
-        window.removeFirst();
-      }
-    }
-    return restored.append(sql, copiedEnd, sql.length()).toString();
   }
 
   /** A tree lists a constant's eight bytes as they are in memory. */

@@ -21,28 +21,21 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a client's text into canonical SQL, and refuses everything but one read-only SELECT. */
+/** Turns a client's text into algebra, and refuses everything but one read-only SELECT. */
 final class QueryAnalyzer {
   private static final int MAX_SQL_LENGTH = 1 << 20;
-  private static final int MAX_CANONICAL_LENGTH = 8 << 20;
-  private static final int MAX_NESTING_DEPTH = 400;
   private static final long SELECT_COMMAND_TYPE = 1;
   private static final String READ_ONLY_MESSAGE = "Crosswind is read-only: only SELECT can run";
 
   private final LocalServer server;
   private final BuiltInFunctions functions;
-  private final TypeNames typeNames;
   private final SystemCatalog systemCatalog;
 
-  QueryAnalyzer(LocalServer server, BuiltInFunctions functions, TypeNames typeNames) {
+  QueryAnalyzer(LocalServer server, BuiltInFunctions functions) {
     this.server = server;
     this.functions = functions;
-    this.typeNames = typeNames;
     server.executeScriptAsOwner(SystemCatalog.SETUP_SCRIPT);
-    systemCatalog =
-        new SystemCatalog(commands ->
-            server.lookupPool.useConnection(
-                new CancellationToken(), connection -> connection.executePipeline(commands)));
+    systemCatalog = new SystemCatalog(server::executeAsOwner);
   }
 
   /** Must be called when the logical schema changes. */
@@ -52,7 +45,11 @@ final class QueryAnalyzer {
 
   AnalyzedQuery analyzeQuery(
       String sql, List<Integer> parameterTypeOids, SessionSettings settings, LogicalSchema schema) {
-    checkLength("query", sql, MAX_SQL_LENGTH);
+    if (sql.length() > MAX_SQL_LENGTH) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the query has %d characters; the limit is %d".formatted(sql.length(), MAX_SQL_LENGTH));
+    }
     if (sql.indexOf('\0') >= 0) {
       throw new QueryException("22021", "invalid byte sequence for encoding \"UTF8\": 0x00");
     }
@@ -72,9 +69,7 @@ final class QueryAnalyzer {
     CommandResult description =
         describeStatement(connection, sql, parameterTypeOids, settings, schema);
     List<ValueType> parameterTypes =
-        description.parameterTypeOids().stream()
-            .map(oid -> typeNames.getType(connection, oid, -1))
-            .toList();
+        description.parameterTypeOids().stream().map(oid -> getType(oid, -1)).toList();
     QueryTree tree = analyzeSelect(connection, sql, parameterTypes, settings);
     TreeTranslator.Result algebra =
         TreeTranslator.translateBody(
@@ -85,50 +80,30 @@ final class QueryAnalyzer {
     List<NamedRelation> relations =
         schema.findTables(tree.listValues("relid")).stream().map(schema::describeRelation).toList();
     schema.inexactConstructs().checkTree(tree);
-    Map<String, String> viewSelects = schema.findViewSelects(tree.listValues("relid"));
-    if (!viewSelects.isEmpty()) {
-      String expandedSql = CanonicalText.expandViews(tree.canonicalSql(), viewSelects);
-      checkLength("query with its views expanded", expandedSql, MAX_CANONICAL_LENGTH);
-
-      settings.put("search_path", LocalServer.CANONICAL_SEARCH_PATH);
-      // Deparsed text can have another meaning when it is analyzed, so the planner gets the first.
-      tree =
-          new QueryTree(
-              analyzeSelect(connection, expandedSql, parameterTypes, settings).nodeText(),
-              expandedSql,
-              Set.of());
-    } else if (DeparseCheck.mayLoseQuotes(tree)) {
-      settings.put("search_path", "pg_catalog");
-      DeparseCheck.checkSameRelations(
-          tree, analyzeSelect(connection, tree.canonicalSql(), parameterTypes, settings));
-    }
-    Set<TableName> tables = schema.findTables(tree.listValues("relid"));
-    if (!tables.isEmpty() && tree.listValues("varattno").stream().anyMatch(number -> number < 0)) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "system columns such as ctid, xmin and tableoid are not supported on source tables");
-    }
     List<ResultColumn> columns =
         description.fields().stream()
             .map(field ->
                 new ResultColumn(
                     field.name(),
-                    typeNames.getType(connection, field.typeOid(), field.typeModifier()),
+                    getType(field.typeOid(), field.typeModifier()),
                     field.typeOid(),
                     field.typeLength(),
                     field.typeModifier()))
             .toList();
     return new AnalyzedQuery(
         sql,
-        tree.canonicalSql(),
         algebra.relation(),
         algebra.nextVariableId(),
         columns,
         description.parameterTypeOids(),
         parameterTypes,
-        tables,
+        algebra.tables(),
         relations,
         schema.catalog());
+  }
+
+  private ValueType getType(int typeOid, int modifier) {
+    return systemCatalog.getType(Integer.toUnsignedLong(typeOid), modifier, 0);
   }
 
   /** Parses the unchanged text, so that errors and their positions are PostgreSQL's own. */
@@ -181,16 +156,6 @@ final class QueryAnalyzer {
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "Crosswind is read-only: FOR UPDATE and FOR SHARE cannot lock rows");
     }
-    DeparseCheck.checkExtractFields(tree);
-    GroupingSetCheck.checkTree(tree);
-    tree.listValues("funcid").forEach(functions::checkAllowed);
-    checkLength("analyzed query", tree.canonicalSql(), MAX_CANONICAL_LENGTH);
-    int depth = CanonicalText.measureNestingDepth(tree.canonicalSql());
-    if (depth > MAX_NESTING_DEPTH) {
-      throw new QueryException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "the query nests %d levels deep; the limit is %d".formatted(depth, MAX_NESTING_DEPTH));
-    }
     return tree;
   }
 
@@ -210,14 +175,6 @@ final class QueryAnalyzer {
     @Override
     public void checkFunction(long oid) {
       functions.checkAllowed(oid);
-    }
-  }
-
-  private static void checkLength(String subject, String sql, int maxLength) {
-    if (sql.length() > maxLength) {
-      throw new QueryException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the %s has %d characters; the limit is %d".formatted(subject, sql.length(), maxLength));
     }
   }
 }

@@ -15,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -24,10 +23,9 @@ import java.util.stream.IntStream;
  *
  * @param nodeText the {@code pg_node_tree}. It escapes spaces and braces in names and writes
  *     constants as numbers, so the text of a query cannot hide a field from a search.
- * @param canonicalSql the deparsed text under {@code search_path = pg_catalog}
  * @param clockLiterals what the literal {@code 'now'} gave for each type in this analysis
  */
-record QueryTree(String nodeText, String canonicalSql, Set<Constant> clockLiterals) {
+record QueryTree(String nodeText, Set<Constant> clockLiterals) {
   private static final String CLOCK_SQL =
       "SELECT CURRENT_TIMESTAMP, LOCALTIMESTAMP, CURRENT_TIME, LOCALTIME, "
           + SystemCatalog.CANONICAL_OUTPUT_CALLS;
@@ -37,10 +35,6 @@ record QueryTree(String nodeText, String canonicalSql, Set<Constant> clockLitera
           "timestamp without time zone",
           "time with time zone",
           "time without time zone");
-  private static final String BODY_PREFIX = "BEGIN ATOMIC\n";
-  private static final String BODY_SUFFIX = ";\nEND";
-  private static final Pattern VARIABLE_TYPE =
-      Pattern.compile(":vartype (\\d+) :vartypmod (-?\\d+) :varcollid (\\d+)");
 
   /**
    * Analyzes one statement as the body of a function that is rolled back. Nothing is executed.
@@ -75,30 +69,27 @@ record QueryTree(String nodeText, String canonicalSql, Set<Constant> clockLitera
         List.of(
             Command.of(definition),
             Command.of(CLOCK_SQL).withCaching(),
-            LocalSettings.createCanonicalOutputCommand(),
             Command.of(
-                    "SELECT prosqlbody, pg_get_function_sqlbody(oid) FROM pg_proc"
+                    "SELECT prosqlbody FROM pg_proc"
                         + " WHERE proname = $1 AND octet_length(prosqlbody) <= $2::int8",
                     function,
                     Long.toString(TreeSizeLimit.getMaxByteCount()))
                 .withCaching(),
             Command.of("ROLLBACK")));
     List<CommandResult> results = connection.executePipeline(commands);
-    CommandResult tree = results.get(definitionIndex + 3);
+    CommandResult tree = results.get(definitionIndex + 2);
     if (tree.batches().isEmpty()) {
       throw TreeSizeLimit.createError();
     }
     CommandResult.Row clock = results.get(definitionIndex + 1).getFirstRow();
     CommandResult.Row row = tree.getFirstRow();
-    String body = needsMarkers ? markers.restoreText(row.getString(1)) : row.getString(1);
-    if (!body.endsWith(BODY_SUFFIX)) {
+    if (!row.getString(0).contains("{QUERY ")) {
       throw new QueryException(SqlState.SYNTAX_ERROR, "the query is empty");
     }
     return new QueryTree(
         needsMarkers
             ? ParameterMarkers.restoreTree(row.getString(0), results.get(definitionIndex - 1))
             : row.getString(0),
-        body.substring(BODY_PREFIX.length(), body.length() - BODY_SUFFIX.length()).strip(),
         IntStream.range(0, CLOCK_TYPES.size())
             .mapToObj(
                 index -> new Constant(clock.getString(index), ValueType.of(CLOCK_TYPES.get(index))))
@@ -126,23 +117,5 @@ record QueryTree(String nodeText, String canonicalSql, Set<Constant> clockLitera
 
   boolean isFlagSet(String fieldName) {
     return nodeText.contains(" :" + fieldName + " true ");
-  }
-
-  /** Returns the column types of a statement of the form {@code SELECT * FROM (...) alias}. */
-  List<TypeNames.TypeKey> listColumnTypes() {
-    // The outer target list follows the range table, which holds the subquery.
-    int start = nodeText.lastIndexOf(" :targetList ");
-    while (nodeText.charAt(start + " :targetList ".length()) == ':') {
-      start = nodeText.lastIndexOf(" :targetList ", start - 1);
-    }
-    return VARIABLE_TYPE
-        .matcher(nodeText.substring(start))
-        .results()
-        .map(match ->
-            new TypeNames.TypeKey(
-                Long.parseLong(match.group(1)),
-                Integer.parseInt(match.group(2)),
-                Long.parseLong(match.group(3))))
-        .toList();
   }
 }

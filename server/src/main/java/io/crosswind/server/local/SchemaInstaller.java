@@ -13,6 +13,7 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.AnalyzedQuery;
 import java.util.HashMap;
@@ -176,8 +177,11 @@ final class SchemaInstaller {
       } catch (UnavailableRelationException failure) {
         throw failure.toQueryException(_ -> true);
       }
-      server.executeCanonicalAsOwner(
-          "CREATE VIEW " + SqlText.quoteTableName(name) + " AS " + query.canonicalSql());
+      // Analysis has shown that the text is one SELECT.
+      server.executeAsOwner(
+          List.of(
+              LocalSettings.createCommand(LocalSettings.toParameters(viewSettings)),
+              Command.of("CREATE VIEW " + SqlText.quoteTableName(name) + " AS " + sql)));
       installedViews.put(name, query);
     }
     long oid =

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class TypeInstaller {
   private static final Logger logger = LoggerFactory.getLogger(TypeInstaller.class);
   private static final Pattern QUALIFIED_NAME =
-      Pattern.compile("(%1$s)\\.%1$s".formatted(CanonicalText.IDENTIFIER));
+      Pattern.compile("(%1$s)\\.%1$s".formatted("(?:(?:\"[^\"]*+\")++|[a-z_][a-z0-9_]*+)"));
   private static final String COLLATION_PREFIX = "CREATE COLLATION ";
 
   private final LocalServer server;

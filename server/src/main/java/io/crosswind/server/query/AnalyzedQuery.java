@@ -1,6 +1,11 @@
 package io.crosswind.server.query;
 
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.dialect.PostgresDialect;
+import io.crosswind.planner.rules.Normalizer;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
@@ -12,7 +17,6 @@ import java.util.stream.Stream;
  * One read-only SELECT, with names and types resolved by the private PostgreSQL.
  *
  * @param sql the client's text
- * @param canonicalSql see {@link io.crosswind.planner.optimizer.context.PlanningRequest}
  * @param relation its algebra, with views expanded; the columns are the result's
  * @param nextVariableId above the ID of every variable in {@code relation}
  * @param tables the logical tables that it reads; if empty, the query needs no source
@@ -21,7 +25,6 @@ import java.util.stream.Stream;
  */
 public record AnalyzedQuery(
     String sql,
-    String canonicalSql,
     Relation relation,
     int nextVariableId,
     List<ResultColumn> columns,
@@ -30,10 +33,11 @@ public record AnalyzedQuery(
     Set<TableName> tables,
     List<NamedRelation> relations,
     Catalog catalog) {
+  private static final int NODE_BYTE_COUNT = 64;
+
   public AnalyzedQuery withCatalog(Catalog newCatalog) {
     return new AnalyzedQuery(
         sql,
-        canonicalSql,
         relation,
         nextVariableId,
         columns,
@@ -42,6 +46,41 @@ public record AnalyzedQuery(
         tables,
         relations,
         newCatalog);
+  }
+
+  /** {@code newRelation} must define no new variable. */
+  public AnalyzedQuery withRelation(Relation newRelation) {
+    return new AnalyzedQuery(
+        sql,
+        newRelation,
+        nextVariableId,
+        columns,
+        parameterTypeOids,
+        parameterTypes,
+        tables,
+        relations,
+        catalog);
+  }
+
+  /** Returns the statement for the private PostgreSQL of a query that has no {@code tables}. */
+  public String printDirectSql() {
+    return PostgresDialect.printDirectSql(
+        Normalizer.flatten(relation, catalog, new VariableAllocator(nextVariableId)));
+  }
+
+  /** Returns about how much heap the algebra takes. */
+  public long estimateByteCount() {
+    long[] byteCount = {(long) NODE_BYTE_COUNT * nextVariableId};
+    Relations.containsScalar(
+        relation,
+        node -> {
+          byteCount[0] += NODE_BYTE_COUNT;
+          if (node instanceof Constant(String text, var _) && text != null) {
+            byteCount[0] += text.length();
+          }
+          return false;
+        });
+    return byteCount[0];
   }
 
   /** Returns whether ONLY would omit the rows of inheritance children from one of its tables. */

@@ -65,7 +65,8 @@ public final class LocalEvaluator {
       CancellationToken cancellation) {
     Spool spool = spoolFactory.createSpool(request.user());
     Command command =
-        Command.of(request.query().canonicalSql(), request.parameterValues().toArray(String[]::new))
+        Command.of(
+                request.query().printDirectSql(), request.parameterValues().toArray(String[]::new))
             .withParameterTypes(request.query().parameterTypeOids())
             .withOutput(batch -> {
               checkResultSize(spool.getByteCount(), MAX_RESULT_BYTE_COUNT);

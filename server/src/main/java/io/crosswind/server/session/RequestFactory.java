@@ -1,5 +1,9 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -7,8 +11,6 @@ import io.crosswind.server.concurrent.FairExecutor;
 import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.lexer.SqlFragment;
-import io.crosswind.server.lexer.SqlLexer;
-import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.TreeSizeLimit;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -25,7 +27,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Analyzes a client's query, checks its grants, and builds the request that a coordinator runs. */
 final class RequestFactory {
@@ -155,25 +156,33 @@ final class RequestFactory {
     }
   }
 
-  /** Returns {@code query} with a LIMIT; empty if it has one already or reads no source. */
+  /**
+   * Returns {@code query} with a LIMIT; empty if it ends in LIMIT or OFFSET already or reads no
+   * source.
+   */
   Optional<AnalyzedQuery> addLimit(
       Client client,
       AnalyzedQuery query,
       long rowCount,
       SessionParameters parameters,
       CancellationToken cancellation) {
-    int depth = 0;
-    for (SqlToken token : SqlLexer.tokenizeSql(query.canonicalSql())) {
-      depth += token.getDepthChange();
-      if (depth == 0 && (token.matches("limit") || token.matches("fetch"))) {
-        return Optional.empty();
-      }
+    if (hasOuterLimit(query.relation())) {
+      return Optional.empty();
     }
     var text = new SqlFragment(query.sql() + "\nLIMIT " + rowCount, 0);
     return query.tables().isEmpty()
         ? Optional.empty()
         : Optional.of(
             analyzeQuery(client, text, query.parameterTypeOids(), parameters, cancellation));
+  }
+
+  private static boolean hasOuterLimit(Relation relation) {
+    return switch (relation) {
+      case Limit _ -> true;
+      case Project project -> hasOuterLimit(project.input());
+      case With with -> hasOuterLimit(with.body());
+      default -> false;
+    };
   }
 
   QueryRequest rebuildRequest(ClientQuery origin) {
@@ -216,22 +225,14 @@ final class RequestFactory {
     AnalyzedQuery query = request.query();
     views.checkGrants(client, query);
     User user = accessControl.getUser(client);
-    var rewriter = new CatalogRewriter(query, user);
-    Optional<String> rewrittenSql = rewriter.rewriteSql();
+    var rewriter = new CatalogRewriter(user, systemTables);
+    AnalyzedQuery rewritten = rewriter.rewriteQuery(query);
     if (rewriter.dependsOnRole() && !query.tables().isEmpty()) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a query cannot read both source tables and a catalog that depends on grants, such as information_schema");
     }
-    if (rewrittenSql.isEmpty()) {
-      return request;
-    }
-    List<@Nullable String> parameterValues = new ArrayList<>(request.parameterValues());
-    rewriter
-        .getSystemTableNames()
-        .forEach(table -> parameterValues.add(systemTables.formatRows(table, user)));
-    return replaceQuery(
-        request, rewrittenSql.get(), rewriter.listParameterTypeOids(), parameterValues);
+    return new QueryRequest(request.origin(), rewritten, request.parameterValues());
   }
 
   /**
@@ -244,22 +245,12 @@ final class RequestFactory {
         IntStream.rangeClosed(1, arrays.size())
             .mapToObj("unnest($%d::text[])"::formatted)
             .collect(Collectors.joining(", "));
-    return replaceQuery(request, "SELECT " + columns, List.of(), new ArrayList<>(arrays));
-  }
-
-  /** Returns a request that runs {@code sql}, but reports the client's text and columns. */
-  private QueryRequest replaceQuery(
-      QueryRequest request,
-      String sql,
-      List<Integer> parameterTypeOids,
-      List<@Nullable String> parameterValues) {
     AnalyzedQuery query = request.query();
-    AnalyzedQuery replacement = analyzeAgain(request.origin(), sql, parameterTypeOids);
+    AnalyzedQuery replacement = analyzeAgain(request.origin(), "SELECT " + columns, List.of());
     return new QueryRequest(
         request.origin(),
         new AnalyzedQuery(
             query.sql(),
-            replacement.canonicalSql(),
             replacement.relation(),
             replacement.nextVariableId(),
             query.columns(),
@@ -268,6 +259,6 @@ final class RequestFactory {
             replacement.tables(),
             query.relations(),
             replacement.catalog()),
-        parameterValues);
+        new ArrayList<>(arrays));
   }
 }

@@ -122,7 +122,7 @@ public final class SessionObjects {
     AnalyzedQuery query = prepared.query();
     return (long) name.length()
         + prepared.statement().toString().length()
-        + (query == null ? 0 : query.canonicalSql().length());
+        + (query == null ? 0 : query.estimateByteCount());
   }
 
   private static long estimateByteCount(String name, Portal portal) {

@@ -1,5 +1,7 @@
 package io.crosswind.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -47,14 +49,9 @@ final class SystemTables {
         + "GRANT SELECT ON ALL TABLES IN SCHEMA crosswind TO PUBLIC";
   }
 
-  static boolean hasTable(String table) {
-    return COLUMNS_BY_TABLE.containsKey(table);
-  }
-
-  /** Returns a query for the rows of {@link #formatRows} in the given parameter. */
-  static String formatSelect(String table, int parameterNumber) {
-    return "SELECT * FROM json_to_recordset($%d) AS system_rows (%s)"
-        .formatted(parameterNumber, COLUMNS_BY_TABLE.get(table));
+  /** Returns the column definitions of the objects of {@link #formatRows}. */
+  static String getColumns(String table) {
+    return requireNonNull(COLUMNS_BY_TABLE.get(table));
   }
 
   String formatRows(String table, User user) {

@@ -34,7 +34,7 @@ record ViewWriter(
   private static final int MAX_NAME_BYTE_COUNT = 63;
 
   /** Every node keeps each view with the views in it expanded. */
-  private static final int MAX_EXPANDED_LENGTH = 256 * 1024;
+  private static final int MAX_EXPANDED_BYTE_COUNT = 2 << 20;
 
   /** Returns the command tag. */
   String executeWrite(
@@ -62,11 +62,11 @@ record ViewWriter(
         .anyMatch(relation -> relation.dependsOn(new TableName(ViewCatalog.SCHEMA, name)))) {
       throw new QueryException("42P17", "view \"%s\" cannot read itself".formatted(name));
     }
-    if (query.canonicalSql().length() > MAX_EXPANDED_LENGTH) {
+    if (query.estimateByteCount() > MAX_EXPANDED_BYTE_COUNT) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the view has %d characters with its views expanded; the limit is %d"
-              .formatted(query.canonicalSql().length(), MAX_EXPANDED_LENGTH));
+          "the view takes %d bytes with its views expanded; the limit is %d"
+              .formatted(query.estimateByteCount(), MAX_EXPANDED_BYTE_COUNT));
     }
     if (previous != null) {
       checkOwner(previous);

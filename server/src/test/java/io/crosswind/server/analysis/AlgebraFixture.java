@@ -105,9 +105,8 @@ final class AlgebraFixture implements AutoCloseable {
   }
 
   PlanningRequest createRequest(String sql, Set<String> disabledRewrites) {
-    AnalyzedQuery query = database.analyzeQuery(sql, List.of(), SETTINGS, "ann");
+    AnalyzedQuery query = database.analyzeQuery(sql, List.of(), SETTINGS, "postgres");
     return new PlanningRequest(
-        query.canonicalSql(),
         query.relation(),
         query.nextVariableId(),
         List.of(),
@@ -116,7 +115,6 @@ final class AlgebraFixture implements AutoCloseable {
         Instant.now(),
         new PlannerOptions(disabledRewrites, 0, false),
         catalog,
-        database.getResolver(),
         TimeZoneAgreement.ALWAYS);
   }
 

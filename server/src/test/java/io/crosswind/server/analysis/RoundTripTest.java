@@ -73,6 +73,8 @@ class RoundTripTest {
       for (Relation relation :
           List.of(
               QueryBinder.bindQuery(request, allocator),
+              Normalizer.flatten(
+                  QueryBinder.bindQuery(request, allocator), request.catalog(), allocator),
               Normalizer.normalize(request, allocator))) {
         String printedSql = fixture.printSql(relation);
         Outcome actual = fixture.executeQuery(printedSql, "pg_catalog");

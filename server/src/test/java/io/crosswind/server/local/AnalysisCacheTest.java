@@ -176,9 +176,14 @@ class AnalysisCacheTest {
   void evaluatesRelativeTimesAgain(String sql) {
     analyzeQuery(sql.replace("> 'now'", "> '2020-01-01'"), SETTINGS);
     analyzeQuery(sql.replace("> 'now'", "> '2020-01-01'"), SETTINGS);
-    assertThat(analyzeQuery(sql, SETTINGS))
-        .isInstanceOf(List.class)
-        .isNotEqualTo(analyzeQuery(sql, SETTINGS));
+    // A scalar becomes the query's now(). An array holds the time of each analysis.
+    Object analysis = analyzeQuery(sql, SETTINGS);
+    assertThat(analysis).isInstanceOf(List.class);
+    if (sql.contains("[]")) {
+      assertThat(analysis).isNotEqualTo(analyzeQuery(sql, SETTINGS));
+    } else {
+      assertThat(analysis.toString()).contains("name=now,");
+    }
   }
 
   @Test
@@ -186,14 +191,14 @@ class AnalysisCacheTest {
     String sql = "select current_user from t where i = '1'";
     double initialHitCount = countHits();
     for (String user : List.of("ann", "bob", "cy")) {
-      assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, user).canonicalSql())
-          .contains("'" + user + "'::name", "(t.i = 1)");
+      assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, user).relation().toString())
+          .contains("text=" + user + ",", "text=1, type=ValueType[name=integer");
     }
     assertThat(countHits()).isEqualTo(initialHitCount + 1);
     try {
       installTable(List.of("i text"));
-      assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, "ann").canonicalSql())
-          .contains("(t.i = '1'::text)");
+      assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, "ann").relation().toString())
+          .contains("text=1, type=ValueType[name=text");
     } finally {
       installTable(COLUMNS);
     }
@@ -204,10 +209,11 @@ class AnalysisCacheTest {
     String sql = "select i from shadowed where i = '1'";
     double initialHitCount = countHits();
     for (int round = 0; round < 3; round++) {
-      assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, "ann").canonicalSql())
-          .contains("public.shadowed", "i = 1)");
-      assertThat(database.analyzeQuery(sql, List.of(), EUROPEAN_SETTINGS, "ann").canonicalSql())
-          .contains("crm.shadowed", "i = '1'::text)");
+      assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, "ann").relation().toString())
+          .contains("schema=public, name=shadowed", "text=1, type=ValueType[name=integer");
+      assertThat(
+              database.analyzeQuery(sql, List.of(), EUROPEAN_SETTINGS, "ann").relation().toString())
+          .contains("schema=crm, name=shadowed", "text=1, type=ValueType[name=text");
     }
     assertThat(countHits()).isEqualTo(initialHitCount + 2);
   }
@@ -275,7 +281,7 @@ class AnalysisCacheTest {
     try {
       AnalyzedQuery query = database.analyzeQuery(sql, List.of(), settings, "ann");
       return List.of(
-          query.canonicalSql(),
+          query.relation(),
           query.columns(),
           query.parameterTypeOids(),
           query.parameterTypes(),

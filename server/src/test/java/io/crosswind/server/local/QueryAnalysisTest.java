@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.ImmutableMap;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.schema.SemanticResolver;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
@@ -62,9 +62,9 @@ class QueryAnalysisTest {
   @Test
   void resolvesNamesTypesAndParameters() {
     AnalyzedQuery query = analyzeQuery("select total, id+1 from orders where id = $1; -- end");
-    assertThat(query.canonicalSql())
+    assertThat(Relations.formatTree(query.relation()))
         .isEqualToNormalizingWhitespace(
-            "SELECT orders.total, (orders.id + 1) FROM public.orders WHERE (orders.id = $1)");
+            "Project [orders.total, v1 := (orders.id + '1')] Filter orders.id = $1 Scan orders [id, total, note] partitions=[]");
     assertThat(query.parameterTypes()).containsExactly(ValueType.of("bigint"));
     assertThat(query.columns().stream().map(column -> column.name() + " " + column.type().name()))
         .containsExactly("total numeric(12,2)", "?column? bigint");
@@ -77,7 +77,7 @@ class QueryAnalysisTest {
   void printsConstantsExactlyUnderAnySettings() {
     var settings = new SessionSettings("Asia/Kolkata", "SQL, DMY", "postgres", -5, "hex", "crm");
     String sql = "select '1/2/2020'::timestamptz, '0.1234567890123'::float8, user, 'USER'";
-    assertThat(database.analyzeQuery(sql, List.of(), settings, "o'hara").canonicalSql())
+    assertThat(database.analyzeQuery(sql, List.of(), settings, "o'hara").printDirectSql())
         .contains("2020-01-31 18:30:00+00", "0.1234567890123", "'o''hara'::name", "'USER'");
   }
 
@@ -86,7 +86,7 @@ class QueryAnalysisTest {
     AnalyzedQuery query =
         analyzeQuery("select t.total, large.id, v.a, v from \"Totals\" t, large, large v(a)");
     assertThat(query.tables()).containsExactly(new TableName("public", "orders"));
-    assertThat(query.canonicalSql()).contains("'public.large'").doesNotContain("FROM public.large");
+    assertThat(Relations.formatTree(query.relation())).contains("'public.large'", "Scan orders3");
   }
 
   @Test
@@ -125,23 +125,10 @@ class QueryAnalysisTest {
           0A000 | select pg_advisory_lock(1), lo_creat(1)
           0A000 | select pg_terminate_backend(0)
           0A000 | select ctid from orders
-          0A000 | select note a, note b, count(*) from orders group by rollup (1, 2)
-          0A000 | select 1 where exists (select id > 1 "}", id > 1 b from orders group by b, cube ("}"))
           """)
   void refusesAllButReadOnlySelect(String sqlState, String sql) {
     assertThat(getError(sql).sqlState()).isEqualTo(sqlState);
-    assertThat(analyzeQuery("select 1").canonicalSql()).isEqualTo("SELECT 1");
-  }
-
-  @Test
-  void acceptsGroupingSetsThatRepeatOneColumn() {
-    for (String clause :
-        List.of("rollup (note, note)", "rollup (2) order by 1", "grouping sets ((1), (1, id))")) {
-      assertThat(
-              analyzeQuery("select note, note \":expr {(\" from orders group by " + clause)
-                  .columns())
-          .hasSize(2);
-    }
+    assertThat(analyzeQuery("select 1").printDirectSql()).isEqualTo("SELECT 1");
   }
 
   @Test
@@ -150,25 +137,6 @@ class QueryAnalysisTest {
     assertThat(getError("select 1" + "+1".repeat(500)).sqlState()).isEqualTo("54001");
     assertThat(getError("select 1" + "+1".repeat(100_000)).sqlState()).isEqualTo("54001");
     assertThat(getError("select '\0'").sqlState()).isEqualTo("22021");
-  }
-
-  @Test
-  void resolverDescribesTypesCollationsAndFunctions() {
-    SemanticResolver resolver = database.getResolver();
-    assertThat(
-            resolver.describeColumns(
-                "SELECT u.tier, lower(u.name), 'x'::varchar(3) AS \":targetList\", avg(u.id) OVER ()"
-                    + " FROM crm.\"Users\" u"))
-        .containsExactly(
-            ValueType.of("crm.tier"),
-            new ValueType("text", "crm.ci"),
-            ValueType.of("character varying(3)"),
-            ValueType.of("numeric"));
-    assertThat(resolver.isDeterministicCollation("crm.ci")).isFalse();
-    assertThat(resolver.isDeterministicCollation("pg_catalog.\"C\"")).isTrue();
-    assertThat(resolver.findFunction("sum").orElseThrow().isAggregate()).isTrue();
-    assertThat(resolver.findFunction("date_trunc").orElseThrow().volatility())
-        .isEqualTo(SemanticResolver.Volatility.STABLE);
   }
 
   @Test

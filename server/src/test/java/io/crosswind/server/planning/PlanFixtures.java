@@ -51,7 +51,6 @@ final class PlanFixtures {
     var query = database.analyzeQuery(sql, List.of(), settings, "analyst");
     return QueryPlanner.createPlanSpace(
         new PlanningRequest(
-            query.canonicalSql(),
             query.relation(),
             query.nextVariableId(),
             List.of(),
@@ -60,7 +59,6 @@ final class PlanFixtures {
             Instant.parse("2027-01-02T03:04:05Z"),
             new PlannerOptions(disabledRewrites, 0, false),
             catalog,
-            database.getResolver(),
             TimeZoneAgreement.ALWAYS));
   }
 

@@ -73,7 +73,6 @@ record PlannedQuery(
     PlanSpace planSpace =
         QueryPlanner.createPlanSpace(
             new PlanningRequest(
-                query.canonicalSql(),
                 query.relation(),
                 query.nextVariableId(),
                 parameters,
@@ -82,7 +81,6 @@ record PlannedQuery(
                 now,
                 options,
                 QueryClock.bindViews(query.catalog(), query.tables(), now),
-                services.localDatabase().getResolver(),
                 services.timeZones()));
     PlannerConfig config = services.config().get().planner();
     RandomGenerator random = createRandom(options, config);

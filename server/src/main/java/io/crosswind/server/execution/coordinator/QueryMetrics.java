@@ -35,7 +35,7 @@ final class QueryMetrics {
 
   private static final Timer PLANNING_TIME =
       Timer.builder("crosswind.query.planning")
-          .description("Time from a query's canonical text to its plan")
+          .description("Time from a query's algebra to its plan")
           .serviceLevelObjectives(Duration.ofMillis(20), Duration.ofMillis(100))
           .publishPercentileHistogram()
           .register(Metrics.globalRegistry);
