@@ -1,5 +1,8 @@
 # Analyzing SQL in the private PostgreSQL
 
+The planner no longer reads deparsed text; [analyzed-tree.md](analyzed-tree.md) says why. The two round trips and the cache by shape
+remain, and a template now holds algebra.
+
 ## Problem
 Analysis must give PostgreSQL's own errors and types, produce canonical text, refuse everything
 that is not a read-only SELECT, and fit a budget of 10 ms for all of Crosswind's work on a query.

@@ -2,7 +2,6 @@ package io.crosswind.planner.adaptive;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
-import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
 import io.crosswind.planner.plan.PageReads;
@@ -10,6 +9,7 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.search.PlanSpace;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

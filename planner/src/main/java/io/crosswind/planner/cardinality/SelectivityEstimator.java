@@ -161,7 +161,9 @@ final class SelectivityEstimator {
         Comparison directed = putColumnFirst(comparison);
         double equal =
             estimateEquality(directed.left(), ConstantFolder.foldConstant(directed.right()));
-        yield comparison.comparator() == Comparator.NOT_EQUAL ? 1 - equal : equal;
+        yield comparison.comparator() == Comparator.NOT_EQUAL
+            ? estimateComplement(directed.left(), equal)
+            : equal;
       }
       case ArrayComparison comparison -> estimateArrayComparison(comparison);
       case Call call when call.arguments().size() == 2 -> estimateMatch(call);
@@ -170,6 +172,12 @@ final class SelectivityEstimator {
       case Constant constant -> constant.equals(Constant.TRUE) ? 1 : 0;
       default -> DEFAULT_PREDICATE;
     };
+  }
+
+  /** Returns the fraction for the negation of a test that is NULL if {@code operand} is. */
+  private double estimateComplement(Scalar operand, double selectivity) {
+    ColumnDistribution column = findDistribution(operand);
+    return 1 - selectivity - (column == null ? 0 : column.getNullFraction());
   }
 
   private double estimateMatch(Call call) {
@@ -184,7 +192,9 @@ final class SelectivityEstimator {
               ? pattern.guessSelectivity()
               : column.estimateMatching(pattern, pattern.guessSelectivity());
     }
-    return symbol.startsWith("!") || symbol.equals("<>") ? 1 - selectivity : selectivity;
+    return symbol.startsWith("!") || symbol.equals("<>")
+        ? estimateComplement(call.arguments().getFirst(), selectivity)
+        : selectivity;
   }
 
   private double estimateEquality(Scalar operand, @Nullable Value value) {

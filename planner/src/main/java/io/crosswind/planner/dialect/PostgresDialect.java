@@ -7,7 +7,7 @@ import io.crosswind.planner.dialect.Requirement.Extension;
 import io.crosswind.planner.dialect.Requirement.Feature;
 import io.crosswind.planner.dialect.Requirement.NamedType;
 import io.crosswind.planner.dialect.Requirement.TimeZone;
-import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;

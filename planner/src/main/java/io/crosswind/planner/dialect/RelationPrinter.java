@@ -40,7 +40,7 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.dialect.Binding.Kind;
 import io.crosswind.planner.schema.SourceTable;
-import io.crosswind.planner.sql.SqlText;
+import io.crosswind.planner.schema.SqlText;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

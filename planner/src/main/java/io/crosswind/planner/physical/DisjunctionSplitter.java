@@ -15,7 +15,7 @@ import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.locality.Locator;
-import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.Normalizer;
 import java.util.ArrayList;
 import java.util.List;

@@ -23,7 +23,7 @@ import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Feed;
 import io.crosswind.planner.dataflow.Fingerprints;
 import io.crosswind.planner.locality.Location;
-import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
 import io.crosswind.planner.transfer.ValueCounts;
 import java.util.ArrayList;

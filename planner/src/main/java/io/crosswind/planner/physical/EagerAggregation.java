@@ -20,7 +20,7 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.cardinality.RelationEstimator;
-import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
 import io.crosswind.planner.transfer.Renaming;

@@ -23,7 +23,7 @@ import io.crosswind.planner.dataflow.Fragment;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
-import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
 import java.util.ArrayList;

@@ -21,7 +21,7 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.dataflow.Orderings;
-import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.Renaming;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

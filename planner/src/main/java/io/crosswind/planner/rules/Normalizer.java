@@ -6,7 +6,8 @@ import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.error.PlanningCancellation;
-import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.request.PlanningRequest;
+import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.schema.Catalog;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,7 +36,7 @@ public final class Normalizer {
     var normalizer = new Normalizer(QueryBinder.bindQuery(request, allocator), request, allocator);
     normalizer.applyRules();
     // A second application would add a second reduction.
-    if (normalizer.isEnabled("subquery_flattening")
+    if (normalizer.isEnabled(Rewrite.SUBQUERY_FLATTENING)
         && normalizer.hasOperator(ArrayJoins::isCandidate)) {
       normalizer.applyRule(new ArrayJoins(allocator)::expandArrays);
       normalizer.applyRules();
@@ -63,7 +64,7 @@ public final class Normalizer {
     var constraints = new Constraints(request.catalog());
     applyRule(new ColumnPruner(constraints)::pruneColumns);
     applyRule(ExpressionSimplifier::simplifyExpressions);
-    boolean isFlattening = isEnabled("subquery_flattening");
+    boolean isFlattening = isEnabled(Rewrite.SUBQUERY_FLATTENING);
     if (isFlattening && hasOperator(With.class::isInstance)) {
       applyRule(each -> CommonTables.inlineCheapTables(each, allocator));
     }
@@ -75,7 +76,7 @@ public final class Normalizer {
       simplifyOperators();
       pushPredicates(true);
     }
-    if (isEnabled("partition_pruning")) {
+    if (isEnabled(Rewrite.PARTITION_PRUNING)) {
       applyRule(new PartitionPruner(request.catalog())::prunePartitions);
     }
     if (isFlattening && isEnabled(FALLIBLE_PUSHDOWN)) {
@@ -104,8 +105,9 @@ public final class Normalizer {
 
   /** Copies of a correlated condition would hinder decorrelation, so they come after it. */
   private void pushPredicates(boolean copiesCorrelations) {
-    if (isEnabled("filter_pushdown")) {
-      var inference = new PredicateInference(isEnabled("filter_propagation"), copiesCorrelations);
+    if (isEnabled(Rewrite.FILTER_PUSHDOWN)) {
+      var inference =
+          new PredicateInference(isEnabled(Rewrite.FILTER_PROPAGATION), copiesCorrelations);
       applyRule(
           new PredicatePushdown(inference, allocator, isEnabled(FALLIBLE_PUSHDOWN))
               ::pushPredicates);
@@ -122,8 +124,12 @@ public final class Normalizer {
     return Relations.contains(relation, predicate);
   }
 
+  private boolean isEnabled(Rewrite rewrite) {
+    return isEnabled(rewrite.getOptionName());
+  }
+
   private boolean isEnabled(String rewriteName) {
     Set<String> disabled = request.options().disabledRewrites();
-    return !disabled.contains(rewriteName) && !disabled.contains("all");
+    return !disabled.contains(rewriteName) && !disabled.contains(Rewrite.ALL);
   }
 }

@@ -19,7 +19,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
-import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.ValueType;
 import java.time.ZoneOffset;

@@ -6,7 +6,6 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Observations;
 import io.crosswind.planner.dataflow.Timeline;
-import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.physical.Chooser;
 import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.physical.PlanBuilder;

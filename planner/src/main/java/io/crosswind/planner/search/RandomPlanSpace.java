@@ -2,7 +2,6 @@ package io.crosswind.planner.search;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.dataflow.Observations;
-import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.physical.Chooser;
 import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.physical.PlanBuilder;

@@ -1,40 +1,51 @@
 package io.crosswind.planner.simulation;
 
 import com.google.common.base.Splitter;
+import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.algebra.Volatility;
-import io.crosswind.planner.optimizer.PlanSpace;
-import io.crosswind.planner.optimizer.QueryPlanner;
-import io.crosswind.planner.optimizer.context.PlannerOptions;
-import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.request.PlannerOptions;
+import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
-import io.crosswind.planner.schema.SemanticResolver;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TimeZoneAgreement;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.search.PlanSpace;
+import io.crosswind.planner.search.QueryPlanner;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A schema with statistics, and queries in PostgreSQL's canonical text for the real optimizer. */
+/** A schema with statistics, and analyzed queries for the real optimizer. */
 final class SqlWorkload {
-  private static final ValueType BIGINT = ValueType.of("bigint");
   private static final int PARAMETER_COUNT = 1000;
 
   private static final List<LogicalTable> TABLES =
@@ -56,39 +67,38 @@ final class SqlWorkload {
           .map(partition -> partition.table().source())
           .toList();
 
-  /** {@code sql} has one integer placeholder, and only bigint output columns. */
-  private record Template(int weight, int columnCount, String sql) {}
+  /**
+   * A join of tables whose columns are named {@code table.column}.
+   *
+   * @param equalities the joins, as {@code column=column}
+   * @param filter the column that is compared with a random integer, after {@code !} for {@code <>}
+   * @param outputs columns; a last one in {@code sum()} or {@code count()} groups by the others
+   */
+  private record Template(int weight, String equalities, String filter, String outputs) {}
 
+  private static final String ORDER_SHIPMENTS = "orders.id=shipments.order_id";
+  private static final String CUSTOMER_ORDERS = "customers.id=orders.customer_id";
+  private static final String CUSTOMER_INVOICES = "customers.id=invoices.customer_id";
   private static final List<Template> TEMPLATES =
       List.of(
           new Template(
-              6,
-              3,
-              "SELECT o.id, o.amount, s.delay FROM (public.orders o JOIN public.shipments s ON ((s.order_id = o.id))) WHERE (o.customer_id = %d)"),
+              6, ORDER_SHIPMENTS, "orders.customer_id", "orders.id orders.amount shipments.delay"),
+          new Template(4, CUSTOMER_INVOICES, "customers.team", "customers.id sum(invoices.total)"),
           new Template(
               4,
-              2,
-              "SELECT c.id, sum(i.total) AS sum FROM (public.customers c JOIN public.invoices i ON ((i.customer_id = c.id))) WHERE (c.team = %d) GROUP BY c.id"),
-          new Template(
-              4,
-              2,
-              "SELECT p.category, sum(o.amount) AS sum FROM ((public.customers c JOIN public.orders o ON ((o.customer_id = c.id))) JOIN public.products p ON ((p.id = o.product_id))) WHERE (c.team = %d) GROUP BY p.category"),
+              CUSTOMER_ORDERS + " orders.product_id=products.id",
+              "customers.team",
+              "products.category sum(orders.amount)"),
           new Template(
               2,
-              2,
-              "SELECT s.carrier, count(*) AS count FROM ((public.products p JOIN public.orders o ON ((o.product_id = p.id))) JOIN public.shipments s ON ((s.order_id = o.id))) WHERE (p.category = %d) GROUP BY s.carrier"),
+              "products.id=orders.product_id " + ORDER_SHIPMENTS,
+              "products.category",
+              "shipments.carrier count()"),
+          new Template(2, CUSTOMER_ORDERS, "orders.week", "customers.segment sum(orders.amount)"),
           new Template(
-              2,
-              2,
-              "SELECT c.segment, sum(o.amount) AS sum FROM (public.customers c JOIN public.orders o ON ((o.customer_id = c.id))) WHERE (o.week = %d) GROUP BY c.segment"),
+              1, CUSTOMER_INVOICES, "!invoices.week", "customers.segment sum(invoices.total)"),
           new Template(
-              1,
-              2,
-              "SELECT c.segment, sum(i.total) AS sum FROM (public.customers c JOIN public.invoices i ON ((i.customer_id = c.id))) WHERE (i.week <> %d) GROUP BY c.segment"),
-          new Template(
-              1,
-              3,
-              "SELECT o.id, o.amount, s.carrier FROM (public.orders o JOIN public.shipments s ON ((s.order_id = o.id))) WHERE (s.delay = %d)"));
+              1, ORDER_SHIPMENTS, "shipments.delay", "orders.id orders.amount shipments.carrier"));
 
   private static final List<Template> WEIGHTED_TEMPLATES =
       TEMPLATES.stream()
@@ -108,23 +118,61 @@ final class SqlWorkload {
           List.of(),
           Map.of());
 
-  /** Stands in for the private PostgreSQL. The templates have only sums, counts and comparisons. */
-  private static final class Resolver implements SemanticResolver {
-    @Override
-    public List<ValueType> describeColumns(String selectSql) {
-      return List.of(selectSql.contains("sum(") ? BIGINT : ValueType.of("boolean"));
+  /** Builds the algebra of one query. */
+  private static final class QueryBuilder {
+    final VariableAllocator allocator = new VariableAllocator(0);
+    private final Map<String, Variable> columns = new HashMap<>();
+    private Relation product = Values.SINGLE_ROW;
+
+    Relation createQuery(Template template, int value) {
+      List<Scalar> conditions = new ArrayList<>();
+      Splitter.on(' ')
+          .withKeyValueSeparator('=')
+          .split(template.equalities())
+          .forEach((left, right) ->
+              conditions.add(new Comparison(Comparator.EQUAL, getColumn(left), getColumn(right))));
+      conditions.add(
+          new Comparison(
+              template.filter().startsWith("!") ? Comparator.NOT_EQUAL : Comparator.EQUAL,
+              getColumn(template.filter().replace("!", "")),
+              new Constant(Integer.toString(value), Types.INTEGER)));
+      Relation rows = Relations.filter(product, conditions);
+      List<String> outputs = Splitter.on(' ').splitToList(template.outputs());
+      List<Variable> keys =
+          outputs.stream().filter(each -> !each.endsWith(")")).map(this::getColumn).toList();
+      if (keys.size() == outputs.size()) {
+        return Relations.project(rows, keys);
+      }
+      String call = outputs.getLast();
+      Variable result = allocator.createVariable(Types.BIGINT);
+      return new Aggregate(
+          rows,
+          keys,
+          List.of(),
+          List.of(
+              call.equals("count()")
+                  ? AggregateCall.of(result, Routine.ofFunction("count"))
+                  : AggregateCall.of(
+                      result,
+                      Routine.ofFunction("sum", "integer"),
+                      getColumn(call.substring("sum(".length(), call.length() - 1)))));
     }
 
-    @Override
-    public Optional<FunctionProperties> findFunction(String name) {
-      return Optional.of(
-          new FunctionProperties(
-              Volatility.IMMUTABLE, name.equals("sum") || name.equals("count"), false, false));
-    }
-
-    @Override
-    public boolean isDeterministicCollation(String collation) {
-      return true;
+    /** Adds the column's table to the product if it is new. */
+    private Variable getColumn(String name) {
+      if (!columns.containsKey(name)) {
+        var table = new TableName("public", name.substring(0, name.indexOf('.')));
+        List<String> names =
+            CATALOG.tables().get(table).columns().stream().map(Column::name).toList();
+        List<Variable> variables =
+            names.stream().map(_ -> allocator.createVariable(Types.INTEGER)).toList();
+        for (int index = 0; index < names.size(); index++) {
+          columns.put(table.name() + "." + names.get(index), variables.get(index));
+        }
+        var scan = new Scan(table, names, variables, List.of(), false, null, false);
+        product = new Join(JoinKind.INNER, product, scan, Constant.TRUE);
+      }
+      return columns.get(name);
     }
   }
 
@@ -132,18 +180,18 @@ final class SqlWorkload {
 
   static PlanSpace drawQuery(RandomGenerator random) {
     Template template = WEIGHTED_TEMPLATES.get(random.nextInt(WEIGHTED_TEMPLATES.size()));
+    var builder = new QueryBuilder();
+    Relation query = builder.createQuery(template, random.nextInt(PARAMETER_COUNT));
     return QueryPlanner.createPlanSpace(
         new PlanningRequest(
-            template.sql().formatted(random.nextInt(PARAMETER_COUNT)),
-            Relation.Values.SINGLE_ROW,
-            0,
+            query,
+            builder.allocator.getNextId(),
             List.of(),
-            Collections.nCopies(template.columnCount(), BIGINT),
+            query.columns().stream().map(Variable::type).toList(),
             SessionSettings.createDefault("UTC"),
             Instant.EPOCH,
             PlannerOptions.DEFAULT,
             CATALOG,
-            new Resolver(),
             TimeZoneAgreement.ALWAYS));
   }
 

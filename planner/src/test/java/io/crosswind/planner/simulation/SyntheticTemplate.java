@@ -1,7 +1,6 @@
 package io.crosswind.planner.simulation;
 
 import io.crosswind.planner.cost.CostModel;
-import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
@@ -10,6 +9,7 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.search.PlanSpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

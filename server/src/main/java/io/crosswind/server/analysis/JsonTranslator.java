@@ -8,8 +8,8 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
-import io.crosswind.planner.sql.SqlText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

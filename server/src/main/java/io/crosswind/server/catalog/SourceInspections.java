@@ -7,7 +7,7 @@ import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SourceTable;
-import io.crosswind.planner.sql.SqlText;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.source.SchemaReader;

@@ -1,12 +1,12 @@
 package io.crosswind.server.catalog;
 
-import static io.crosswind.planner.sql.SqlText.quoteLiteral;
+import static io.crosswind.planner.schema.SqlText.quoteLiteral;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.source.SourceSchema;
 import java.util.List;
 import java.util.Optional;

@@ -2,10 +2,10 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
-import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.source.SourceSchema;
 import java.util.ArrayList;
 import java.util.Comparator;

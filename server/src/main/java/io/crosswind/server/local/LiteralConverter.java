@@ -23,7 +23,9 @@ final class LiteralConverter {
       SystemCatalog.CANONICAL_OUTPUT_CALLS
           + ", pg_catalog.set_config('search_path', 'pg_catalog', true)";
   private static final Pattern INTEGER = Pattern.compile("0|[1-9]\\d{0,8}");
-  private static final Pattern DECIMAL = Pattern.compile("(0|[1-9]\\d{0,30})\\.\\d{1,30}");
+  private static final Pattern DECIMAL = Pattern.compile("(0|[1-9]\\d{0,30})(\\.\\d{1,30})?");
+  private static final Pattern BIGINT = Pattern.compile("0|[1-9]\\d{0,17}");
+  private static final Pattern UUID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Pattern DATE = Pattern.compile("[12]\\d{3}-\\d\\d-\\d\\d");
   private static final Pattern TIMESTAMP =
       Pattern.compile(DATE.pattern() + " ([01]\\d|2[0-3]):[0-5]\\d:[0-5]\\d");
@@ -65,7 +67,9 @@ final class LiteralConverter {
   private static boolean isOutputForm(String text, String type) {
     return switch (type) {
       case "text", "character varying", "bpchar" -> true;
-      case "integer", "bigint" -> INTEGER.matcher(text).matches();
+      case "integer" -> INTEGER.matcher(text).matches();
+      case "bigint" -> BIGINT.matcher(text).matches();
+      case "uuid" -> UUID.matcher(text).matches();
       case "numeric" -> DECIMAL.matcher(text).matches();
       case "date" -> DATE.matcher(text).matches() && startsWithValidDate(text);
       case "timestamp without time zone" ->

@@ -3,7 +3,7 @@ package io.crosswind.server.local;
 import com.google.common.collect.ImmutableMap;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.DatabaseLocale;
-import io.crosswind.planner.sql.SqlText;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;

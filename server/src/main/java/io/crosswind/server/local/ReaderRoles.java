@@ -1,7 +1,7 @@
 package io.crosswind.server.local;
 
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.query.NamedRelation;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package io.crosswind.server.local;
 
-import static io.crosswind.planner.sql.SqlText.quoteLiteral;
+import static io.crosswind.planner.schema.SqlText.quoteLiteral;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;

@@ -1,6 +1,6 @@
 package io.crosswind.server.query;
 
-import io.crosswind.planner.optimizer.context.PlannerOptions;
+import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.schema.SessionSettings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

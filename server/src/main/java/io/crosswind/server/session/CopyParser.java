@@ -2,7 +2,7 @@ package io.crosswind.server.session;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.sql.SqlText;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.session.CopyOptions.Format;
 import java.nio.charset.StandardCharsets;

@@ -3,7 +3,7 @@ package io.crosswind.server.session;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
-import io.crosswind.planner.optimizer.context.PlannerOptions;
+import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ClientQuery;

@@ -3,7 +3,7 @@ package io.crosswind.server.session;
 import com.google.common.base.Ascii;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.sql.SqlText;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;

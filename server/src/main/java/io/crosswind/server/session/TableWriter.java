@@ -2,8 +2,8 @@ package io.crosswind.server.session;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
-import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.query.ResultColumn;

@@ -1,7 +1,7 @@
 package io.crosswind.server.session;
 
 import com.google.common.collect.Sets;
-import io.crosswind.planner.sql.SqlText;
+import io.crosswind.planner.schema.SqlText;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.crosswind.server.session;
 
-import io.crosswind.planner.sql.SqlText;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.VariableAllocator;
-import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.rules.Normalizer;
 import io.crosswind.planner.rules.QueryBinder;
 import io.crosswind.server.analysis.AlgebraFixture.Outcome;

@@ -7,7 +7,7 @@ import com.google.common.base.Splitter;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.VariableAllocator;
-import io.crosswind.planner.optimizer.context.PlanningRequest;
+import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.rules.Normalizer;
 import java.io.IOException;
 import java.nio.file.Files;

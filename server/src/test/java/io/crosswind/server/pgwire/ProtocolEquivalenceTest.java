@@ -3,7 +3,7 @@ package io.crosswind.server.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
-import io.crosswind.planner.sql.SqlText;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.node.TestCluster;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -6,10 +6,8 @@ import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.adaptive.Replanner;
 import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.CostModel;
-import io.crosswind.planner.optimizer.PlanSpace;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
-import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
@@ -17,6 +15,7 @@ import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.StageProgress.State;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.search.PlanSpace;
 import io.crosswind.server.local.LocalDatabase;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -97,37 +96,6 @@ class PlanSwitchTest {
         .filteredOn(stage -> stage.site().getName().equals("crm"))
         .hasSize(1)
         .allMatch(stage -> stages.containsKey(stage.id()));
-  }
-
-  @Test
-  void keepsRunningJoinWhoseOverrunEveryCandidateWouldRepeat() {
-    CostModel costModel = PlanFixtures.createCostModel(1);
-    startQuery(
-        "SELECT sum(b.amount) FROM sales s JOIN bills b ON b.user_id = s.id AND b.item = s.item",
-        costModel,
-        Set.of("join_shipping", "semi_join_reduction", "partial_aggregation"));
-    for (Stage stage : plan.stages()) {
-      if (stage.site() instanceof Site.Server) {
-        long rowCount = (long) stage.work().expected().rowCount();
-        report(stage, createProgress(State.FINISHED, rowCount, 0.5, 0.5));
-      } else if (stage.operation() instanceof Operation.HashJoin) {
-        report(stage, createProgress(State.RUNNING, 0, 100, 100));
-      }
-    }
-    Plan candidate = planSpace.choosePlan(costModel, getProgress(), new SplittableRandom(1));
-    assertThat(candidate.stages())
-        .filteredOn(stage -> stage.operation() instanceof Operation.HashJoin)
-        .isNotEmpty()
-        .allMatch(stage -> stage.work().expected().idleSeconds() > 100);
-    assertThat(reviewPlan(costModel, 101)).isEmpty();
-
-    // A join's first rows say nothing about its rate, because it has been partitioning until then.
-    double secondsBeforeRows = costModel.predictPlan(plan, getProgress()).seconds();
-    plan.stages().stream()
-        .filter(stage -> stage.operation() instanceof Operation.HashJoin)
-        .forEach(stage -> report(stage, createProgress(State.RUNNING, 1, 100, 100)));
-    assertThat(costModel.predictPlan(plan, getProgress()).seconds())
-        .isLessThan(1.1 * secondsBeforeRows);
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.optimizer.context.PlannerOptions;
-import io.crosswind.planner.optimizer.context.Rewrite;
+import io.crosswind.planner.request.PlannerOptions;
+import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.Normalizer;
 import io.crosswind.server.query.QueryRequest;
 import java.util.HashSet;

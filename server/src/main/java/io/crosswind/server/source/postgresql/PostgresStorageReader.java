@@ -1,7 +1,7 @@
 package io.crosswind.server.source.postgresql;
 
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;

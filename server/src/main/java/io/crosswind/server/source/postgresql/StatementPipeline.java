@@ -2,9 +2,9 @@ package io.crosswind.server.source.postgresql;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableTraits;
-import io.crosswind.planner.sql.SqlText;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.ArrayLiterals;

@@ -1,0 +1,23 @@
+package io.crosswind.planner.request;
+
+import java.util.Set;
+
+/**
+ * Session options that make the planner take plans that it would not choose, for differential
+ * tests.
+ *
+ * @param disabledRewrites names of rewrites to skip; {@code all} leaves the fallback plan
+ * @param randomPlanSeed if not 0, every choice between valid plans is random with this seed
+ * @param forceSwitches whether the coordinator switches to a random plan at each safe point
+ */
+public record PlannerOptions(
+    Set<String> disabledRewrites, long randomPlanSeed, boolean forceSwitches) {
+  public static final PlannerOptions DEFAULT = new PlannerOptions(Set.of(), 0, false);
+
+  /**
+   * Returns whether the plan is not the planner's own choice, so that no model may learn from it.
+   */
+  public boolean isPlanForced() {
+    return !equals(DEFAULT);
+  }
+}
