@@ -16,6 +16,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.operator.MapOperator;
+import io.crosswind.server.engine.operator.PartitionSelector;
 import io.crosswind.server.engine.runtime.Collations;
 import io.crosswind.server.engine.runtime.MorselPool;
 import io.crosswind.server.engine.runtime.PartitionedRows;
@@ -155,6 +156,8 @@ public final class Engine implements AutoCloseable {
                         List.of(Vectors.createNulls(VectorType.OPAQUE, batch.rowCount()))))
             : rows;
       }
+      case Operation.PartitionUnion(var valuesByInput) ->
+          new PartitionSelector(context, spools, valuesByInput);
       case Operation.KeySummaryBuild _ ->
           new KeySummaryBuilder(
               context,

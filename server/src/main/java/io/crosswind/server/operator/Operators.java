@@ -9,9 +9,7 @@ import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Runs the operations that need no PostgreSQL. */
@@ -74,7 +72,7 @@ public final class Operators {
         inputs.getFirst().forEachBatch(batch -> operator.filterBatch(batch, builder));
         builder.flush();
       }
-      case Operation.PartitionUnion union -> unitePartitions(union, inputs, cancellableOutput);
+
       default -> throw new IllegalArgumentException("not a Java operator: " + operation);
     }
   }
@@ -91,25 +89,6 @@ public final class Operators {
                 evaluators.stream().map(evaluator -> evaluator.evaluateBatch(batch)).toList()));
       }
     });
-  }
-
-  private static void unitePartitions(
-      Operation.PartitionUnion union, List<BatchSource> inputs, Consumer<Batch> output) {
-    Set<String> unmatchedValues = new HashSet<>();
-    union.valuesByInput().forEach(unmatchedValues::addAll);
-    inputs
-        .getFirst()
-        .forEachBatch(batch -> {
-          for (int row = 0; row < batch.rowCount(); row++) {
-            unmatchedValues.remove(batch.columns().getFirst().getString(row));
-          }
-        });
-    for (int index = 1; index < inputs.size(); index++) {
-      List<String> values = union.valuesByInput().get(index - 1);
-      if (values.isEmpty() || !unmatchedValues.containsAll(values)) {
-        inputs.get(index).forEachBatch(output);
-      }
-    }
   }
 
   public Engine getEngine() {

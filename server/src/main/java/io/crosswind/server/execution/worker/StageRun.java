@@ -246,10 +246,11 @@ final class StageRun {
     try {
       executeStreamingOperator(inputs);
     } catch (QueryException failure) {
-      QueryError cause = failure.getError();
-      if (!cause.sqlState().equals(SqlState.OUT_OF_MEMORY)
-          || cause.retryAfterMillis() > 0
-          || output.getRowCount() > 0) {
+      String sqlState = failure.getError().sqlState();
+      boolean isTooLarge =
+          sqlState.equals(SqlState.OUT_OF_MEMORY)
+              || sqlState.equals(SqlState.PROGRAM_LIMIT_EXCEEDED);
+      if (!isTooLarge || output.getRowCount() > 0) {
         throw failure;
       }
       if (awaitInputs(inputs)) {
@@ -297,6 +298,7 @@ final class StageRun {
                 });
       }
       if (stage.operation() instanceof Operation.Evaluate
+          || stage.operation() instanceof Operation.PartitionUnion
           || stage.operation() instanceof Operation.KeySummaryBuild
           || stage.operation() instanceof Operation.KeySummaryProbe) {
         clock.markRunning();
