@@ -11,12 +11,17 @@ import io.crosswind.server.engine.runtime.RowCollector;
 import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.SpoolScan;
 import io.crosswind.server.engine.runtime.StageContext;
+import io.crosswind.server.engine.runtime.TaskRunner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -35,6 +40,12 @@ public record HashJoin(
     int depth)
     implements RowSource {
   private static final int MAX_DEPTH = 3;
+
+  /** Small partitions are joined by one task each; the others by all threads, one after another. */
+  private static final long MAX_SMALL_PARTITION_ROW_COUNT = 1 << 18;
+
+  /** The most probe rows of a small partition, as a multiple of the average. */
+  private static final long MAX_SMALL_PARTITION_SKEW = 4;
 
   /** A smaller table fits the caches, so it is not worth replacing with the other input. */
   private static final long MIN_SWAPPED_ROW_COUNT = 65_536;
@@ -99,7 +110,7 @@ public record HashJoin(
             ? factory.get()
             : context.callTask(table.rows.rowCount(), factory);
     probeInput.produceRows(probe::probeBatch);
-    probe.emitTableRows();
+    probe.emitTableRows(context);
   }
 
   private void joinPartitions(
@@ -111,21 +122,72 @@ public record HashJoin(
         PartitionedRows.createForOperator(context, definition.getKeys(!isTableLeft), depth)) {
       probeInput.produceRows(probeRows::addBatch);
       context.runTask(Integer.MAX_VALUE, probeRows::finish);
+      long maxSmallProbeRowCount =
+          MAX_SMALL_PARTITION_SKEW
+              * PartitionWaves.countRows(probeRows.listSpools())
+              / tablePartitions.size();
+      Map<Spool, Spool> smallPartitions = new LinkedHashMap<>();
       for (int index = 0; index < tablePartitions.size(); index++) {
-        try (Spool tableSpool = tablePartitions.get(index);
-            Spool probeSpool = probeRows.listSpools().get(index)) {
-          var tableScan = new SpoolScan(context, tableSpool);
-          var probeScan = new SpoolScan(context, probeSpool);
-          new HashJoin(
-                  context,
-                  definition,
-                  outputs,
-                  isTableLeft ? tableScan : probeScan,
-                  isTableLeft ? probeScan : tableScan,
-                  depth + 1)
-              .produceRows(sink);
+        Spool tableSpool = tablePartitions.get(index);
+        Spool probeSpool = probeRows.listSpools().get(index);
+        if (tableSpool.getRowCount() > 0
+            && tableSpool.getRowCount() <= MAX_SMALL_PARTITION_ROW_COUNT
+            && probeSpool.getRowCount() <= maxSmallProbeRowCount) {
+          smallPartitions.put(tableSpool, probeSpool);
+        } else {
+          joinLargePartition(tableSpool, isTableLeft, probeSpool, sink);
         }
       }
+      Function<Spool, Spool> probeOf =
+          tableSpool -> Objects.requireNonNull(smallPartitions.get(tableSpool));
+      PartitionWaves.processPartitions(
+          context,
+          List.copyOf(smallPartitions.keySet()),
+          wave ->
+              context.runTasks(
+                  wave.size(),
+                  Integer.MAX_VALUE,
+                  index ->
+                      joinSmallPartition(
+                          wave.get(index), isTableLeft, probeOf.apply(wave.get(index)), sink)),
+          tableSpool ->
+              joinLargePartition(tableSpool, isTableLeft, probeOf.apply(tableSpool), sink));
+    }
+  }
+
+  /** Runs within one task. */
+  private void joinSmallPartition(
+      Spool tableSpool, boolean isTableLeft, Spool probeSpool, Consumer<Batch> sink) {
+    try (probeSpool) {
+      var table =
+          new JoinTable(
+              TaskRunner.SERIAL,
+              definition,
+              isTableLeft,
+              List.of(PartitionWaves.readPartition(tableSpool)));
+      var probe = new JoinProbe(context, definition, outputs, table, isTableLeft, sink);
+      for (Spool.Morsel morsel : probeSpool.readTail(0).morsels()) {
+        context.checkProgress();
+        probe.probeBatch(morsel.reader().get());
+      }
+      probe.emitTableRows(TaskRunner.SERIAL);
+    }
+  }
+
+  private void joinLargePartition(
+      Spool tableSpool, boolean isTableLeft, Spool probeSpool, Consumer<Batch> sink) {
+    try (tableSpool;
+        probeSpool) {
+      var tableScan = new SpoolScan(context, tableSpool);
+      var probeScan = new SpoolScan(context, probeSpool);
+      new HashJoin(
+              context,
+              definition,
+              outputs,
+              isTableLeft ? tableScan : probeScan,
+              isTableLeft ? probeScan : tableScan,
+              depth + 1)
+          .produceRows(sink);
     }
   }
 

@@ -8,6 +8,7 @@ import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.operator.JoinDefinition.Output;
 import io.crosswind.server.engine.runtime.BatchSizes;
 import io.crosswind.server.engine.runtime.StageContext;
+import io.crosswind.server.engine.runtime.TaskRunner;
 import java.util.AbstractList;
 import java.util.BitSet;
 import java.util.Set;
@@ -150,10 +151,10 @@ final class JoinProbe {
   }
 
   /** Returns the rows of the table that are returned alone. All probes must have ended. */
-  void emitTableRows() {
+  void emitTableRows(TaskRunner runner) {
     int stride = BatchSizes.computeMaxRowCount(table.maxRowByteCount);
     int rowCount = matchedTableRows.length;
-    context.runTasks(
+    runner.runTasks(
         Math.ceilDiv(rowCount, stride),
         rowCount,
         index ->

@@ -5,7 +5,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.engine.key.Keys;
-import io.crosswind.server.engine.runtime.StageContext;
+import io.crosswind.server.engine.runtime.TaskRunner;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -34,7 +34,7 @@ final class JoinTable {
   /** Null if every key is one word, which its hash identifies. */
   private final @Nullable Keys keys;
 
-  JoinTable(StageContext context, JoinDefinition definition, boolean isLeft, List<Batch> batches) {
+  JoinTable(TaskRunner runner, JoinDefinition definition, boolean isLeft, List<Batch> batches) {
     int[] firstRows = new int[batches.size() + 1];
     for (int index = 0; index < batches.size(); index++) {
       firstRows[index + 1] = firstRows[index] + batches.get(index).rowCount();
@@ -50,7 +50,7 @@ final class JoinTable {
     Arrays.fill(columns, UNUSED_COLUMN);
     Keys[] keyParts = new Keys[batches.size()];
     var rowByteCount = new AtomicLong();
-    context.runTasks(
+    runner.runTasks(
         columnCount + batches.size(),
         rowCount,
         task -> {

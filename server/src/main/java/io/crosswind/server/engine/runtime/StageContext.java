@@ -10,7 +10,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** The resources of one run of a stage. Thread-safe. */
-public final class StageContext {
+public final class StageContext implements TaskRunner {
   /** Up to this many rows, handing a task to another thread costs about as much as running it. */
   private static final int MAX_INLINE_ROW_COUNT = 8_192;
 
@@ -62,10 +62,7 @@ public final class StageContext {
     return new MemoryReservation(spoolFactory.getOperatorBudget(user));
   }
 
-  /**
-   * Runs {@code action} for each index below {@code count}, in parallel, on {@code rowCount} rows
-   * in all.
-   */
+  @Override
   public void runTasks(int count, long rowCount, IntConsumer action) {
     boolean isInline = isInline(rowCount);
     try (var tasks = new TaskGroup(this, getMaxTaskCount())) {

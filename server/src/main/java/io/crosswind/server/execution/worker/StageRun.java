@@ -253,6 +253,11 @@ final class StageRun {
       if (!isTooLarge || output.getRowCount() > 0) {
         throw failure;
       }
+      LOGGER.info(
+          "stage {} of query {} restarts in the private PostgreSQL: {}",
+          number,
+          context.queryId(),
+          failure.getMessage());
       if (awaitInputs(inputs)) {
         executeLocally(
             new Operation.LocalSql(PostgresDialect.printLocalSql(evaluation.relation())),
