@@ -3,7 +3,6 @@ package io.crosswind.server.batch;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
@@ -22,6 +21,7 @@ public final class LargeArrays {
   /** An array leaves this fraction of its size free, so that the largest are refused first. */
   private static final double HEADROOM_FRACTION = 0.25;
 
+  private static final int MIN_WIDE_VALUE_BYTE_COUNT = 256;
   private static final long RETRY_MILLIS = 1000;
   private static final ReentrantLock LOCK = new ReentrantLock(true);
 
@@ -32,9 +32,14 @@ public final class LargeArrays {
     return allocateArray(byteCount, () -> new byte[byteCount]);
   }
 
-  /** Like {@link Arrays#copyOf(long[], int)}, within the limit of {@link #allocateBytes}. */
-  public static long[] copyLongs(long[] values, int newLength) {
-    return allocateArray((long) Long.BYTES * newLength, () -> Arrays.copyOf(values, newLength));
+  /**
+   * Allocates an array of {@code byteCount} bytes for {@code valueCount} values. It is checked only
+   * if they are wide, because operators reserve the memory of many narrow values.
+   */
+  public static <T> T allocateForValues(long byteCount, int valueCount, Supplier<T> allocator) {
+    return byteCount / Math.max(1, valueCount) < MIN_WIDE_VALUE_BYTE_COUNT
+        ? allocator.get()
+        : allocateArray(byteCount, allocator);
   }
 
   private static <T> T allocateArray(long byteCount, Supplier<T> allocator) {

@@ -65,7 +65,7 @@ public final class TextColumn implements ColumnVector {
       }
       ends[index + 1] = (int) byteCount;
     }
-    byte[] gathered = allocateBytes(byteCount);
+    byte[] gathered = allocateBytes(byteCount, count);
     for (int index = 0; index < count; index++) {
       ShortCopies.appendBytes(
           bytes, starts[index], ends[index + 1] - ends[index], gathered, ends[index]);
@@ -93,11 +93,11 @@ public final class TextColumn implements ColumnVector {
     return Integer.BYTES + maxLength;
   }
 
-  static byte[] allocateBytes(long byteCount) {
+  static byte[] allocateBytes(long byteCount, int valueCount) {
     if (byteCount > MAX_BYTE_COUNT) {
       throw createSizeError(byteCount, MAX_BYTE_COUNT);
     }
-    return LargeArrays.allocateBytes((int) byteCount);
+    return LargeArrays.allocateForValues(byteCount, valueCount, () -> new byte[(int) byteCount]);
   }
 
   static QueryException createSizeError(long byteCount, long maxByteCount) {

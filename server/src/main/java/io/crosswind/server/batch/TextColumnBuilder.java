@@ -2,6 +2,7 @@ package io.crosswind.server.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +29,10 @@ public final class TextColumnBuilder {
       if (requiredCount > MAX_BYTE_COUNT) {
         throw TextColumn.createSizeError(requiredCount, MAX_BYTE_COUNT);
       }
+      int capacity = Math.clamp(2L * bytes.length, (int) requiredCount, MAX_BYTE_COUNT);
       bytes =
-          LargeArrays.copyBytes(
-              bytes, Math.clamp(2L * bytes.length, (int) requiredCount, MAX_BYTE_COUNT));
+          LargeArrays.allocateForValues(
+              capacity, offsets.length, () -> Arrays.copyOf(bytes, capacity));
     }
     end = ShortCopies.appendBytes(source, offset, length, bytes, end);
   }

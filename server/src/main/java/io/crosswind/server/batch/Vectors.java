@@ -101,7 +101,8 @@ public final class Vectors {
 
   private static TextColumn concatenateText(List<TextColumn> columns, int rowCount, BitSet nulls) {
     byte[] bytes =
-        TextColumn.allocateBytes(columns.stream().mapToLong(TextColumn::getTextByteCount).sum());
+        TextColumn.allocateBytes(
+            columns.stream().mapToLong(TextColumn::getTextByteCount).sum(), rowCount);
     int[] offsets = new int[rowCount + 1];
     int firstRow = 0;
     for (TextColumn column : columns) {

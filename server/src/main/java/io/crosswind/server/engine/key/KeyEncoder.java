@@ -16,6 +16,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Encodes one column as words that sort, as signed numbers, in the order of its values. NULL starts
@@ -217,7 +218,11 @@ final class KeyEncoder {
 
   private void addWord(long word) {
     if (wordCount == words.length) {
-      words = LargeArrays.copyLongs(words, 2 * wordCount);
+      words =
+          LargeArrays.allocateForValues(
+              2L * Long.BYTES * wordCount,
+              offsets.length,
+              () -> Arrays.copyOf(words, 2 * wordCount));
     }
     words[wordCount++] = word;
   }

@@ -69,7 +69,10 @@ public final class KeyTable {
     int start = keys.getStart(row);
     int length = keys.getStart(row + 1) - start;
     if (wordCount + length > words.length) {
-      words = LargeArrays.copyLongs(words, Math.max(wordCount + length, 2 * words.length));
+      int capacity = Math.max(wordCount + length, 2 * words.length);
+      words =
+          LargeArrays.allocateForValues(
+              (long) Long.BYTES * capacity, keyCount, () -> Arrays.copyOf(words, capacity));
     }
     for (int index = 0; index < length; index++) {
       words[wordCount + index] = keys.words[start + index];
