@@ -273,10 +273,11 @@ final class QueryGenerator {
     if (choices.drawChance(15)) {
       keys.add(expressions.generateLeaf(own, expressions.pickKind(own)));
     }
-    // Before version 18, PostgreSQL's own answer for other keys in grouping sets varies by plan.
+    // Before version 18, PostgreSQL's own answer for other keys in grouping sets varies by plan,
+// and it may not sort by a key that WHERE equates with a constant.
     boolean hasPlainKeys = keys.stream().allMatch(key -> key.toString().matches("a\\d+\\.\\w+"));
     String grouping =
-        groupsByKey || !hasPlainKeys || choices.drawChance(72)
+        groupsByKey || isOrdered || !hasPlainKeys || choices.drawChance(72)
             ? "{}"
             : choices.pickText("ROLLUP ({})", "CUBE ({})", "GROUPING SETS ({}, ())");
     int integerIndex = kinds.lastIndexOf(ValueKind.INT);
