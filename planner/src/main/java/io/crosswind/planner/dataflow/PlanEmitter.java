@@ -304,7 +304,10 @@ public final class PlanEmitter {
         });
     List<Integer> columnCounts = bound.feeds().stream().map(feed -> feed.columns().size()).toList();
     Operation.Chunking chunking = null;
-    StatementDivider.ChunkedScan chunked = findChunkedScan(fragment, task).orElse(null);
+    StatementDivider.ChunkedScan chunked =
+        findChunkedScan(fragment, task)
+            .filter(each -> StatementDivider.isScannedOnce(task.relation(), each.scan()))
+            .orElse(null);
     List<SourceTable> own =
         chunked == null ? List.of() : stageWork.listTables(chunked.scan(), source);
     if (chunked != null && own.size() == 1 && own.getFirst().isHeap()) {

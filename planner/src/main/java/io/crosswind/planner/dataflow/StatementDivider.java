@@ -96,6 +96,13 @@ final class StatementDivider {
                 : operator);
   }
 
+  /** Scans of one table without columns are equal, and only one of them may get a page range. */
+  static boolean isScannedOnce(Relation relation, Scan scan) {
+    List<Relation> operators = new ArrayList<>();
+    Relations.visit(relation, operators::add);
+    return operators.stream().filter(scan::equals).count() == 1;
+  }
+
   static Variable createAddress(VariableAllocator allocator) {
     return allocator.createVariable(TID);
   }

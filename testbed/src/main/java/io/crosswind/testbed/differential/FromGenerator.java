@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Generates FROM clauses: joins of tables, common table expressions and subqueries. */
 final class FromGenerator {
@@ -21,6 +22,7 @@ final class FromGenerator {
   /** Uncorrelated subqueries, which a later FROM clause may repeat. */
   private final List<Relation> earlierSubqueries = new ArrayList<>();
 
+  private @Nullable TestTable lastTable;
   private int aliasCount;
 
   /** A query or the name of one. Its columns are named c0, c1 and so on. */
@@ -170,6 +172,11 @@ final class FromGenerator {
 
   private Fragment generateCondition(Scope scope, FromItem left, FromItem right, String type) {
     boolean isFull = type.equals("FULL ");
+    if (!isFull && !hasLargeTables && choices.drawChance(5)) {
+      return choices.drawChance(50)
+          ? Fragment.of("true")
+          : expressions.generatePredicate(scope.withColumns(left.columns()));
+    }
     Fragment equality = expressions.generateEquality(left.columns(), right.columns(), isFull);
     if (choices.drawChance(65)) {
       return equality.withReductions(Fragment.of("true"));
@@ -237,7 +244,9 @@ final class FromGenerator {
               "SELECT 2 AS c0 WHERE false");
       return nameRelation("({})", new Relation(Fragment.of(rows), List.of(ValueKind.INT)));
     }
-    TestTable table = choices.pickItem(tables);
+    TestTable table =
+        lastTable != null && choices.drawChance(12) ? lastTable : choices.pickItem(tables);
+    lastTable = table;
     String alias = "a" + aliasCount++;
     List<Scope.Variable> columns =
         table.columns().stream()

@@ -274,7 +274,7 @@ final class QueryGenerator {
       keys.add(expressions.generateLeaf(own, expressions.pickKind(own)));
     }
     // Before version 18, PostgreSQL's own answer for other keys in grouping sets varies by plan,
-// and it may not sort by a key that WHERE equates with a constant.
+    // and it may not sort by a key that WHERE equates with a constant.
     boolean hasPlainKeys = keys.stream().allMatch(key -> key.toString().matches("a\\d+\\.\\w+"));
     String grouping =
         groupsByKey || isOrdered || !hasPlainKeys || choices.drawChance(72)

@@ -50,3 +50,8 @@ SELECT id FROM people p WHERE EXISTS (SELECT 0 FROM other UNION (SELECT DISTINCT
 
 -- DISTINCT over a constant sees no row of an empty input.
 SELECT count(DISTINCT 1), sum(DISTINCT 2.5), count(*) FROM orders WHERE id + 0 < 0;
+
+-- A page range divides only one of two scans that read no column.
+SELECT count(*) FROM other a, other b;
+SELECT count(*) FROM people a LEFT JOIN (people b LEFT JOIN people c ON b.id = 1) ON b.id = 1;
+SELECT 1 FROM other a LEFT JOIN other b ON true;
