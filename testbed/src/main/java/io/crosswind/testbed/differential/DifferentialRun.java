@@ -26,6 +26,7 @@ final class DifferentialRun {
   private static final System.Logger logger = System.getLogger(DifferentialRun.class.getName());
   private static final Duration SLOW_EXECUTION = Duration.ofSeconds(5);
   private static final int MAX_REPORTS_PER_ERROR = 2;
+  private static final int SIMPLIFIED_PERCENT = 30;
 
   /** A query that multiplies large tables is skipped. */
   private static final int MAX_ROW_COUNT = 30_000;
@@ -129,9 +130,13 @@ final class DifferentialRun {
             skippedStates);
   }
 
-  private void checkQuery(QueryChecker checker, Fragment query, long seed) {
-    String sql = query.toString();
+  private void checkQuery(QueryChecker checker, Fragment original, long seed) {
     var choices = new Choices(~seed);
+    Fragment query =
+        choices.drawChance(SIMPLIFIED_PERCENT)
+            ? simplifyRandomly(checker, original, choices)
+            : original;
+    String sql = query.toString();
     Map<String, String> sessionSettings = createSessionSettings(choices);
     QueryOutcome expected = checker.executeOnReference(sql, sessionSettings);
     // Whether a query fails in planning or at run time may depend on the plan.
@@ -173,6 +178,24 @@ final class DifferentialRun {
         return;
       }
     }
+  }
+
+  /** Yields degenerate queries, such as joins without conditions and scans without columns. */
+  private static Fragment simplifyRandomly(
+      QueryChecker checker, Fragment original, Choices choices) {
+    Fragment query = original;
+    for (int remaining = choices.drawInt(2, 10); remaining > 0; remaining--) {
+      List<Fragment> candidates = query.listSimplifications();
+      if (candidates.isEmpty()) {
+        break;
+      }
+      Fragment candidate = choices.pickItem(candidates);
+      if (checker.executeOnReference("EXPLAIN " + candidate, Map.of())
+          instanceof QueryOutcome.Succeeded) {
+        query = candidate;
+      }
+    }
+    return query;
   }
 
   /** Errors that differ only in names and numbers probably have one cause. */
