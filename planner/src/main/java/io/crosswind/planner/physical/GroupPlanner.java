@@ -108,7 +108,7 @@ final class GroupPlanner {
     Relation inputRelation = Relations.listInputs(operator).getFirst();
     List<KeyFilter> filters = KeyFilterPushdown.pushFilters(operator, 0, demand.filters());
     double fraction = 1;
-    if (steps != null && !query.locator.isLocal(inputRelation)) {
+    if (steps != null) {
       Estimate rows = builder.estimator.estimateRows(inputRelation, filters);
       int partCount = Math.max(1, rows.sourceShares().size());
       fraction =
