@@ -1,0 +1,67 @@
+# An optimizer on a typed algebra
+
+## Problem
+
+The text planner split a query into SQL blocks and searched bit masks of semi-joins between them. Keys reached a table only through
+the patterns that it knew. On the analyst benchmark its p99 slowdown was 61: a LIMIT over a join, keys from a function, a recursion or a
+full join, and an OR across two tables each read whole tables. Join order was not searched.
+
+## Options for the search
+
+| Option | Outcome |
+|---|---|
+| A memo with transformation rules | Not built. A plan here is a graph in which one input's keys reduce several others at once, and its cost is a critical path. Neither has optimal substructure, and a group would need one entry for each set of key filters. |
+| Reducers as bit masks over fragments, as before | Not built. The keys of a join's result, a page or an iteration are not the keys of any one fragment. |
+| One recursive builder whose every choice goes through a `Chooser`, and an outer search that changes close choices | Chosen. |
+
+Key filters travel down the tree, and datasets come back up. A dataset is a set of fragments into which further operators are fused until
+someone else reads it. The same builder serves four purposes: the cheapest option of each decision gives the first plan; pinning one other
+option gives a trial; pinning all gives the running plan with new estimates; and random options give the differential tests every valid
+plan, with no test branch in the planners.
+
+The first version ran the 54 lookup and day forms correctly at its first attempt. The differential generator then found one wrong answer
+in it: a condition over three members was dropped when no two of them had a condition of their own.
+
+## Row goals and recursion
+
+Both need a loop, and a plan is a fixed graph.
+
+| Option | Outcome |
+|---|---|
+| Partial plans: the coordinator waits for a batch, then plans the rest | Not built. A source's snapshot closes with its last stage, so the rest would open a new one and repeat the batch, possibly for ever. |
+| Unrolled rounds that skip themselves when an earlier one sufficed | Not built. The news that a round is skipped has to cross the WAN once for each round. |
+| A complete plan with a guard stage, which fails if the assumption did not hold | Chosen. Success costs no coordination. A failure plans again with 16 times the batch or 4 times the iterations, and correctness never depends on the coordinator. |
+
+A recursion costs one round trip to the farthest partition for each iteration (185 ms in five regions), because any partition may hold the
+next key. That is the slowest lookup form: 1.3 s for five iterations and the joins after them, against 3 ms on one PostgreSQL.
+
+## What the first runs showed
+
+Logistics schema, 1 million orders, 20 sources, five regions, one run of each form on a busy machine. Rows fetched are exact.
+
+| Change | Form | Rows fetched before | After |
+|---|---|---|---|
+| A reduction's wait counts only beyond the arrival of the keys' own rows, and source work weighs 8 | `lookup.recursion` | 1,039,218 | 30 |
+| The same, with selective members first | `lookup.totals`, `lookup.shared_cte`, `day.inner_join` | 50,065; 50,771; 50,583 | 84; 777; 685 |
+| Keys from the earliest dataset that has them, also through outer and semi joins | `lookup.outer_join`, `lookup.in_subquery` | 533 and 491 ms | 398 and 298 ms |
+
+The first two rows landed together, so their separate gains were not measured.
+
+- **The weight of source work.** With 0.5, a table of 50,000 rows was fetched whole to save one hop of 100 ms, and an unreduced scan that
+  started at once looked free beside keys that arrived after a second. With 8, the median slowdown of lookups rose from 1.29 to 1.47 in these
+  runs, and their work stopped growing with the dimension tables. Weights between were not tried.
+- **Cheapest member first** fetched a dimension table before the chain of lookups had reached it, so no keys existed for it. A member that
+  keeps its whole table reduces nothing and loses nothing by coming later, since planning order is not execution order.
+- **Joining each member at once** made TPC-H query 7 join suppliers and customers through their nations (48,000 rows) and then the line
+  items to that (an estimated 25 million). A join that multiplies its rows now waits for the other members.
+- **Statistics by variable** were overwritten by alternatives that share variables: costing `l_orderkey = outer` left the column with one
+  distinct value, and query 21 expected 200 groups where there were 120,000.
+- **Decorrelated aggregates at one source** would aggregate the whole table, because PostgreSQL moves no join key below an aggregate. The
+  statement is correlated again when the keys are few.
+- **`x >= (SELECT max(x) ...) - interval`** at the default third of the table started scans of three other tables. A computed bound on a time
+  now counts as selective: a wrong guess in that direction shows in the row count before any key is sent.
+
+## Removed
+
+Late fetch saved no time in its own measurements, and was not rebuilt; its rewrite name is accepted and does nothing. The gateway's exact
+key filter is the broadcast join, and its Bloom filter is the track join's summary.
