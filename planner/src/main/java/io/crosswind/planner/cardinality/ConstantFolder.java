@@ -1,5 +1,7 @@
 package io.crosswind.planner.cardinality;
 
+import java.util.Set;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
@@ -65,6 +67,30 @@ final class ConstantFolder {
       }
       default -> null;
     };
+  }
+
+  /** Returns {@code first - second} if both add constants to one expression, and otherwise NaN. */
+  static double foldDifference(Scalar first, Scalar second) {
+    Sum left = splitSum(first);
+    Sum right = splitSum(second);
+    return left.base().equals(right.base()) ? left.offset() - right.offset() : Double.NaN;
+  }
+
+  private record Sum(Scalar base, double offset) {}
+
+  private static Sum splitSum(Scalar scalar) {
+    if (scalar instanceof Call(var routine, var arguments, var type)) {
+      if (routine.syntax() == Routine.Syntax.CAST) {
+        return splitSum(arguments.getFirst());
+      }
+      Value addend = arguments.size() == 2 ? foldConstant(arguments.getLast()) : null;
+      if (addend != null && Set.of("+", "-").contains(routine.name())) {
+        Sum inner = splitSum(arguments.getFirst());
+        double offset = toAddend(addend, ValueScale.ofType(type.name()) == ValueScale.TIME);
+        return new Sum(inner.base(), inner.offset() + (routine.name().equals("+") ? offset : -offset));
+      }
+    }
+    return new Sum(scalar, 0);
   }
 
   private static @Nullable Value foldCall(Call call) {

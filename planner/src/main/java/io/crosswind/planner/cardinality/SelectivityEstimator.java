@@ -42,12 +42,12 @@ final class SelectivityEstimator {
   private final ToDoubleFunction<Scalar> distinctCounts;
   private final Collection<Variable> columns;
 
-  /** The tightest bounds on one operand, as the fractions of rows below each; NaN if unknown. */
+  /** The tightest bounds on one operand, as the fractions of rows below each, or their expressions. */
   private static final class Range {
     double lowerFraction;
     double upperFraction = 1;
-    boolean hasUnknownLower;
-    boolean hasUnknownUpper;
+    @Nullable Scalar unknownLower;
+@Nullable Scalar unknownUpper;
   }
 
   /** A variable that is not in {@code columns} is an unknown constant. */
@@ -73,13 +73,14 @@ final class SelectivityEstimator {
     }
     for (Map.Entry<Scalar, Range> entry : ranges.entrySet()) {
       Range range = entry.getValue();
-      double unknownFraction =
-          range.hasUnknownLower && range.hasUnknownUpper
-              ? DEFAULT_RANGE
-              : (range.hasUnknownLower || range.hasUnknownUpper
-                  ? estimateUnknownBound(entry.getKey())
-                  : 1);
-      // Rows added since the last ANALYZE lie beyond the histogram, so no range counts as empty.
+      double unknownFraction = 1;
+      if (range.unknownLower != null && range.unknownUpper != null) {
+        unknownFraction = estimateUnknownRange(findDistribution(entry.getKey()), range.unknownLower, range.unknownUpper);
+      } else if (range.unknownLower != null || range.unknownUpper != null) {
+        unknownFraction = estimateUnknownBound(entry.getKey());
+      }
+
+// Rows added since the last ANALYZE lie beyond the histogram, so no range counts as empty.
       selectivity *=
           Math.max(
               (range.upperFraction - range.lowerFraction) * unknownFraction,
@@ -96,6 +97,12 @@ final class SelectivityEstimator {
     return ValueScale.ofType(operand.type().name()) == ValueScale.TIME
         ? DEFAULT_RANGE
         : DEFAULT_INEQUALITY;
+  }
+
+  /** The width of a range is known if its bounds differ by a constant. */
+  static double estimateUnknownRange(@Nullable ColumnDistribution column, Scalar first, Scalar second) {
+    double fraction = Math.abs(ConstantFolder.foldDifference(first, second)) / (column == null ? Double.NaN : column.computeSpan());
+    return fraction > 0 ? Math.min(1, fraction) : DEFAULT_RANGE;
   }
 
   static boolean isInequality(Comparator comparator) {
@@ -130,8 +137,8 @@ final class SelectivityEstimator {
     Value value = ConstantFolder.foldConstant(bound.right());
     boolean isInclusive = bound.comparator().getSymbol().endsWith("=");
     if (column == null || value == null || value.scale() != column.getScale()) {
-      range.hasUnknownUpper |= isUpper;
-      range.hasUnknownLower |= !isUpper;
+      range.unknownUpper = isUpper ? bound.right() : range.unknownUpper;
+range.unknownLower = isUpper ? range.unknownLower : bound.right();
     } else if (isUpper) {
       range.upperFraction = Math.min(range.upperFraction, column.estimateBelow(value, isInclusive));
     } else {

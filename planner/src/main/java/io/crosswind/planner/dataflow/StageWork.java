@@ -23,6 +23,9 @@ final class StageWork {
   /** A core is worth starting for about this much work. */
   private static final double MIN_CORE_SECONDS = 0.002;
 
+  /** Memory bandwidth and the decoding of inputs limit one stage beyond this. */
+  private static final double MAX_USEFUL_CORE_COUNT = 8;
+
   private final Catalog catalog;
   private final CostModel costModel;
 
@@ -43,7 +46,7 @@ final class StageWork {
         seconds += WorkFormulas.STATEMENT_SECONDS;
       } else {
         seconds *= JAVA_TIME_FRACTION;
-        double coreCount = Math.max(1, costModel.getLoad(placement.site()).coreCount());
+        double coreCount = Math.clamp(costModel.getLoad(placement.site()).coreCount(), 1, MAX_USEFUL_CORE_COUNT);
         seconds /= Math.clamp(seconds / MIN_CORE_SECONDS, 1, coreCount);
         seconds += WorkFormulas.OPERATOR_SECONDS;
       }

@@ -1,7 +1,10 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.cost.WorkFormulas;
+
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.DoubleMath;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Scalar;
@@ -42,13 +45,12 @@ final class SourcePlanner {
   private static final int MAX_REDUCTION_COUNT = 3;
 
   /**
-   * The wait that is accepted to spare sources and links one second of work. Their own traffic
-   * comes first, and a table that is read whole is exposed to every slowdown; see
-   * journal/optimizer.md.
+   * The wait that is accepted to halve a statement's work. A table that is read whole costs more as
+   * it grows, and is exposed to every slowdown; see journal/optimizer.md.
    */
-  private static final double READ_WEIGHT = 8;
+  private static final double SECONDS_PER_HALVING = 0.06;
 
-  /** A reduction that leaves more than this fraction of the rows and of the work is not costed. */
+/** A reduction that leaves more than this fraction of the rows and of the work is not costed. */
   private static final double MAX_REMAINING_FRACTION = 0.8;
 
   /** Half of what a gateway accepts as the parameters of one statement. */
@@ -86,7 +88,7 @@ final class SourcePlanner {
         dataset -> {
           Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
           return Math.max(0, delivery.seconds() - horizonSeconds)
-              + READ_WEIGHT * delivery.workSeconds();
+              + Timeline.WORK_WEIGHT * delivery.workSeconds() + SECONDS_PER_HALVING * DoubleMath.log2(1 + delivery.workSeconds() / WorkFormulas.STATEMENT_SECONDS);
         };
 
     List<KeyFilter> applied = new ArrayList<>();
