@@ -1,7 +1,5 @@
 package io.crosswind.planner.cardinality;
 
-import java.util.Set;
-
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
@@ -16,6 +14,7 @@ import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +86,8 @@ final class ConstantFolder {
       if (addend != null && Set.of("+", "-").contains(routine.name())) {
         Sum inner = splitSum(arguments.getFirst());
         double offset = toAddend(addend, ValueScale.ofType(type.name()) == ValueScale.TIME);
-        return new Sum(inner.base(), inner.offset() + (routine.name().equals("+") ? offset : -offset));
+        return new Sum(
+            inner.base(), inner.offset() + (routine.name().equals("+") ? offset : -offset));
       }
     }
     return new Sum(scalar, 0);

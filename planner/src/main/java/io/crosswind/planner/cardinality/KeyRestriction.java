@@ -64,7 +64,13 @@ record KeyRestriction(
     double fraction =
         oppositeKeys.isEmpty()
             ? SelectivityEstimator.estimateUnknownBound(filter.target())
-            : SelectivityEstimator.estimateUnknownRange(statistics.findOrigin(filter.target()).map(origin -> origin.column().findDistribution()).orElse(null), filter.key(), oppositeKeys.getFirst());
+            : SelectivityEstimator.estimateUnknownRange(
+                statistics
+                    .findOrigin(filter.target())
+                    .map(origin -> origin.column().findDistribution())
+                    .orElse(null),
+                filter.key(),
+                oppositeKeys.getFirst());
     double selectivity = 1 - Math.pow(1 - fraction, rowCount);
 
     return new KeyRestriction(filter.target(), filter.source(), selectivity, 0, selectivity);

@@ -259,12 +259,21 @@ public final class RelationEstimator {
     if (Relations.isDependent(join)) {
       Estimate joined =
           OperatorEstimator.estimateJoin(
-              join.kind(), left, right.withCost(right.cost().multiply(Math.max(1, left.rowCount()))), join.condition());
+              join.kind(),
+              left,
+              right.withCost(right.cost().multiply(Math.max(1, left.rowCount()))),
+              join.condition());
       // Each evaluation of the right input has other values.
-      return new Estimate(joined.columns(), joined.rowCount(), left.restricted(), joined.sourceShares(), joined.cost(), statistics);
+      return new Estimate(
+          joined.columns(),
+          joined.rowCount(),
+          left.restricted(),
+          joined.sourceShares(),
+          joined.cost(),
+          statistics);
     }
 
-if (graph.isReducible(0) && right.cost().getSeconds() < left.cost().getSeconds()) {
+    if (graph.isReducible(0) && right.cost().getSeconds() < left.cost().getSeconds()) {
       left = reduceMember(graph, 0, leftFilters, left, right);
     } else if (graph.isReducible(1)) {
       right = reduceMember(graph, 1, rightFilters, right, left);

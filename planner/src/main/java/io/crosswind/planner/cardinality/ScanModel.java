@@ -35,6 +35,11 @@ final class ScanModel {
   /** The fraction of a table's scan time that reading a whole index takes. */
   private static final double FULL_INDEX_SCAN_FRACTION = 0.3;
 
+  /** PostgreSQL's default {@code seq_page_cost}, on the scale of its CPU costs. */
+  private static final double PLANNER_PAGE_SECONDS = 4e-6;
+
+  private static final double PLANNER_RANDOM_PAGE_COST = 4;
+
   private final Scan scan;
   private final VariableStatistics statistics;
   private final int conjunctCount;
@@ -182,7 +187,18 @@ final class ScanModel {
   }
 
   private static Cost chooseCheaper(Cost cost, Optional<Cost> other) {
-    return other.filter(each -> each.getSeconds() < cost.getSeconds()).orElse(cost);
+    return other.filter(each -> getPlannerSeconds(each) < getPlannerSeconds(cost)).orElse(cost);
+  }
+
+  /** The source chooses the access path, with fixed page costs and no knowledge of its cache. */
+  private static double getPlannerSeconds(Cost cost) {
+    double seconds = cost.cpuSeconds();
+    for (Cost.TableRead read : cost.reads()) {
+      seconds +=
+          PLANNER_PAGE_SECONDS
+              * (read.sequentialPageCount() + PLANNER_RANDOM_PAGE_COST * read.randomPageCount());
+    }
+    return seconds;
   }
 
   private Cost estimateFullScan(int predicateCount, PagePrices prices) {
@@ -197,7 +213,7 @@ final class ScanModel {
     return indexes.stream()
         .filter(index -> index.stream().limit(2).anyMatch(usable::containsKey))
         .map(index -> estimateIndexScan(index, usable, prices))
-        .min(comparingDouble(Cost::getSeconds));
+        .min(comparingDouble(ScanModel::getPlannerSeconds));
   }
 
   private Cost estimateIndexScan(

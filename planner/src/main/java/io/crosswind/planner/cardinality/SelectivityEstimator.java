@@ -42,12 +42,14 @@ final class SelectivityEstimator {
   private final ToDoubleFunction<Scalar> distinctCounts;
   private final Collection<Variable> columns;
 
-  /** The tightest bounds on one operand, as the fractions of rows below each, or their expressions. */
+  /**
+   * The tightest bounds on one operand, as the fractions of rows below each, or their expressions.
+   */
   private static final class Range {
     double lowerFraction;
     double upperFraction = 1;
     @Nullable Scalar unknownLower;
-@Nullable Scalar unknownUpper;
+    @Nullable Scalar unknownUpper;
   }
 
   /** A variable that is not in {@code columns} is an unknown constant. */
@@ -75,12 +77,14 @@ final class SelectivityEstimator {
       Range range = entry.getValue();
       double unknownFraction = 1;
       if (range.unknownLower != null && range.unknownUpper != null) {
-        unknownFraction = estimateUnknownRange(findDistribution(entry.getKey()), range.unknownLower, range.unknownUpper);
+        unknownFraction =
+            estimateUnknownRange(
+                findDistribution(entry.getKey()), range.unknownLower, range.unknownUpper);
       } else if (range.unknownLower != null || range.unknownUpper != null) {
         unknownFraction = estimateUnknownBound(entry.getKey());
       }
 
-// Rows added since the last ANALYZE lie beyond the histogram, so no range counts as empty.
+      // Rows added since the last ANALYZE lie beyond the histogram, so no range counts as empty.
       selectivity *=
           Math.max(
               (range.upperFraction - range.lowerFraction) * unknownFraction,
@@ -100,8 +104,11 @@ final class SelectivityEstimator {
   }
 
   /** The width of a range is known if its bounds differ by a constant. */
-  static double estimateUnknownRange(@Nullable ColumnDistribution column, Scalar first, Scalar second) {
-    double fraction = Math.abs(ConstantFolder.foldDifference(first, second)) / (column == null ? Double.NaN : column.computeSpan());
+  static double estimateUnknownRange(
+      @Nullable ColumnDistribution column, Scalar first, Scalar second) {
+    double fraction =
+        Math.abs(ConstantFolder.foldDifference(first, second))
+            / (column == null ? Double.NaN : column.computeSpan());
     return fraction > 0 ? Math.min(1, fraction) : DEFAULT_RANGE;
   }
 
@@ -138,7 +145,7 @@ final class SelectivityEstimator {
     boolean isInclusive = bound.comparator().getSymbol().endsWith("=");
     if (column == null || value == null || value.scale() != column.getScale()) {
       range.unknownUpper = isUpper ? bound.right() : range.unknownUpper;
-range.unknownLower = isUpper ? range.unknownLower : bound.right();
+      range.unknownLower = isUpper ? range.unknownLower : bound.right();
     } else if (isUpper) {
       range.upperFraction = Math.min(range.upperFraction, column.estimateBelow(value, isInclusive));
     } else {

@@ -46,7 +46,8 @@ final class StageWork {
         seconds += WorkFormulas.STATEMENT_SECONDS;
       } else {
         seconds *= JAVA_TIME_FRACTION;
-        double coreCount = Math.clamp(costModel.getLoad(placement.site()).coreCount(), 1, MAX_USEFUL_CORE_COUNT);
+        double coreCount =
+            Math.clamp(costModel.getLoad(placement.site()).coreCount(), 1, MAX_USEFUL_CORE_COUNT);
         seconds /= Math.clamp(seconds / MIN_CORE_SECONDS, 1, coreCount);
         seconds += WorkFormulas.OPERATOR_SECONDS;
       }

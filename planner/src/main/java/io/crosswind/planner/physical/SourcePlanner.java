@@ -1,7 +1,5 @@
 package io.crosswind.planner.physical;
 
-import io.crosswind.planner.cost.WorkFormulas;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
@@ -14,6 +12,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Engine;
@@ -50,7 +49,7 @@ final class SourcePlanner {
    */
   private static final double SECONDS_PER_HALVING = 0.06;
 
-/** A reduction that leaves more than this fraction of the rows and of the work is not costed. */
+  /** A reduction that leaves more than this fraction of the rows and of the work is not costed. */
   private static final double MAX_REMAINING_FRACTION = 0.8;
 
   /** Half of what a gateway accepts as the parameters of one statement. */
@@ -88,7 +87,9 @@ final class SourcePlanner {
         dataset -> {
           Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
           return Math.max(0, delivery.seconds() - horizonSeconds)
-              + Timeline.WORK_WEIGHT * delivery.workSeconds() + SECONDS_PER_HALVING * DoubleMath.log2(1 + delivery.workSeconds() / WorkFormulas.STATEMENT_SECONDS);
+              + Timeline.WORK_WEIGHT * delivery.workSeconds()
+              + SECONDS_PER_HALVING
+                  * DoubleMath.log2(1 + delivery.workSeconds() / WorkFormulas.STATEMENT_SECONDS);
         };
 
     List<KeyFilter> applied = new ArrayList<>();
