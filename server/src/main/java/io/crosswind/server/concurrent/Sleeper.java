@@ -11,10 +11,13 @@ import java.util.concurrent.Semaphore;
 public final class Sleeper {
   private final Semaphore wakeUps = new Semaphore(0);
 
-  /** Returns at once if {@link #wakeUp} was called since the last return. */
-  public void sleep(Duration timeout) {
-    var _ = Uninterruptibles.tryAcquireUninterruptibly(wakeUps, timeout);
+  /**
+   * Returns whether {@link #wakeUp} has been called since the last return, in which case at once.
+   */
+  public boolean sleep(Duration timeout) {
+    boolean isWoken = Uninterruptibles.tryAcquireUninterruptibly(wakeUps, timeout);
     wakeUps.drainPermits();
+    return isWoken;
   }
 
   public void wakeUp() {

@@ -29,7 +29,7 @@ final class OwnedServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(OwnedServer.class);
   private static final String SYSTEM_USER = "";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
   private static final Duration LASTING_OUTAGE = Duration.ofSeconds(10);

@@ -319,8 +319,9 @@ final class PostgresSession implements ServerSession {
       }
       workers.growPool(
           roundTripSeconds > FAR_ROUND_TRIP_SECONDS ? workers.getMaxSize() : NEAR_WARM_COUNT);
-      Uninterruptibles.sleepUninterruptibly(MAINTENANCE_INTERVAL);
-      statementMonitor.awaitWork(IDLE_INTERVAL);
+      if (statementMonitor.awaitWork(IDLE_INTERVAL)) {
+        Uninterruptibles.sleepUninterruptibly(MAINTENANCE_INTERVAL);
+      }
     }
   }
 

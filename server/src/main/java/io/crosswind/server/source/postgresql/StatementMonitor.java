@@ -58,11 +58,9 @@ final class StatementMonitor {
     abortCounter = Metrics.counter("crosswind.source.lock.aborts", "server", server);
   }
 
-  /** Returns once there is anything to monitor, or after {@code timeout}. */
-  void awaitWork(Duration timeout) {
-    if (leases.isEmpty() && heldWorkers.isEmpty()) {
-      sleeper.sleep(timeout);
-    }
+  /** Waits up to {@code timeout} for a statement to monitor, and returns whether one has begun. */
+  boolean awaitWork(Duration timeout) {
+    return !leases.isEmpty() || !heldWorkers.isEmpty() || sleeper.sleep(timeout);
   }
 
   void addLease(WorkerLease lease) {
