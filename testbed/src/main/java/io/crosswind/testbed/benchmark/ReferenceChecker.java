@@ -24,9 +24,10 @@ final class ReferenceChecker implements AutoCloseable {
   private static final int CONNECTION_COUNT =
       Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String DATA_EXCEPTION_CLASS = "22";
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
-  private record Expected(QueryOutcome.Succeeded outcome, double seconds, ReferencePlan plan) {}
+  private record Expected(QueryOutcome outcome, double seconds, ReferencePlan plan) {}
 
   private final RooflineModel rooflineModel;
   private final JdbcClient client;
@@ -58,14 +59,16 @@ final class ReferenceChecker implements AutoCloseable {
     if (!(outcome instanceof QueryOutcome.Failed failed && failed.isRefusal())) {
       Expected expected = getExpected(sql);
       referenceSeconds = expected.seconds();
-      roofline =
-          rooflineModel.computeRoofline(
-              arrival.query(), expected.outcome().answer(), referenceSeconds, expected.plan());
+      if (expected.outcome() instanceof QueryOutcome.Succeeded succeeded) {
+        roofline =
+            rooflineModel.computeRoofline(
+                arrival.query(), succeeded.answer(), referenceSeconds, expected.plan());
+      }
       problem = comparator.findDifference(sql, expected.outcome(), outcome).orElse(null);
-      if (outcome instanceof QueryOutcome.Failed) {
-        status = Status.FAILED;
+      if (problem == null) {
+        status = Status.CORRECT;
       } else {
-        status = problem == null ? Status.CORRECT : Status.WRONG;
+        status = outcome instanceof QueryOutcome.Failed ? Status.FAILED : Status.WRONG;
       }
     }
     return new QueryRecord(
@@ -97,7 +100,10 @@ final class ReferenceChecker implements AutoCloseable {
   }
 
   private ReferencePlan explainOnReference(String sql) {
-    Answer answer = executeOnReference("EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) " + sql).answer();
+    if (!(client.executeQuery("EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) " + sql)
+        instanceof QueryOutcome.Succeeded(Answer answer, _))) {
+      return new ReferencePlan(Map.of(), Map.of());
+    }
     try {
       return ReferencePlan.parsePlan(JSON.readTree(answer.rows().getFirst().getFirst()));
     } catch (JsonProcessingException e) {
@@ -107,16 +113,18 @@ final class ReferenceChecker implements AutoCloseable {
 
   private Expected timeOnReference(String sql, ReferencePlan plan) {
     long startNanos = System.nanoTime();
-    QueryOutcome.Succeeded outcome = executeOnReference(sql);
+    QueryOutcome outcome = executeOnReference(sql);
     return new Expected(outcome, (System.nanoTime() - startNanos) / 1e9, plan);
   }
 
-  private QueryOutcome.Succeeded executeOnReference(String sql) {
+  /** A data exception, such as a division by zero, is the query's correct outcome. */
+  private QueryOutcome executeOnReference(String sql) {
     QueryOutcome outcome = client.executeQuery(sql);
-    if (!(outcome instanceof QueryOutcome.Succeeded succeeded)) {
+    if (outcome instanceof QueryOutcome.Failed failed
+        && !failed.sqlState().startsWith(DATA_EXCEPTION_CLASS)) {
       throw new TestbedException("the reference failed with %s on %s".formatted(outcome, sql));
     }
-    return succeeded;
+    return outcome;
   }
 
   static Connection openConnection(Deployment deployment) throws SQLException {

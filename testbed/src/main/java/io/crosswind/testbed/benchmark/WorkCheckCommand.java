@@ -44,6 +44,9 @@ public final class WorkCheckCommand implements Callable<Integer> {
   private static final double MAX_REFERENCE_GROWTH = 1.35;
   private static final double MAX_GROWTH = 1.5;
 
+  /** One more level in an index, or a larger sample of one, stays below this. */
+  private static final double MIN_SCAN_GROWTH = 3;
+
   /** A reference that needs longer has read a whole table. */
   private static final Duration REFERENCE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -75,6 +78,7 @@ public final class WorkCheckCommand implements Callable<Integer> {
   private final Multiset<String> growingTemplates = TreeMultiset.create();
   private int skippedCount;
   private int wrongCount;
+  private int scanningCount;
 
   private record Measurement(QueryOutcome outcome, Work work) {}
 
@@ -179,6 +183,7 @@ public final class WorkCheckCommand implements Callable<Integer> {
       wrongCount++;
     } else {
       growingTemplates.add(query.templateName());
+      scanningCount += actual.isWithinGrowth(MIN_SCAN_GROWTH) ? 0 : 1;
     }
     String line =
         "-- %s: pages %d to %d (one PostgreSQL: %d to %d), rows fetched %d to %d%.300s"
@@ -204,12 +209,14 @@ public final class WorkCheckCommand implements Callable<Integer> {
     }
     System.out.printf(
         "Their SQL is in %s. Skipped %d queries that grow on one PostgreSQL.%n"
-            + "%d wrong; %d of %d queries grow or fail; %.2f%% grow under %.1fx%n",
+            + "%d wrong; %d of %d queries grow or fail, %d of them by %.0fx or more; %.2f%% grow under %.1fx%n",
         outputDirectory.resolve("growing.sql"),
         skippedCount,
         wrongCount,
         growingTemplates.size(),
         checkedTemplates.size(),
+        scanningCount,
+        MIN_SCAN_GROWTH,
         100 - 100.0 * growingTemplates.size() / checkedTemplates.size(),
         MAX_GROWTH);
   }
