@@ -1,4 +1,6 @@
 package io.crosswind.planner.plan;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.schema.VectorType;
 
 import io.crosswind.planner.algebra.Scalar;
 import java.util.ArrayList;
@@ -8,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the elements of arrays whose value is known before execution. */
 public final class ConstantArrays {
-  private ConstantArrays() {}
+  private static final int MAX_FLOAT_DIGIT_COUNT = 300;
+
+private ConstantArrays() {}
 
   /** Returns the text of each element, null for NULL, unless the array is NULL or not constant. */
   public static Optional<List<@Nullable String>> listElements(Scalar array) {
@@ -22,12 +26,29 @@ public final class ConstantArrays {
     }
     List<@Nullable String> texts = new ArrayList<>();
     for (Scalar element : constructor.elements()) {
-      if (!(element instanceof Scalar.Constant constant)) {
+      if (!(removeWidening(element) instanceof Scalar.Constant constant)) {
         return Optional.empty();
       }
       texts.add(constant.text());
     }
     return Optional.of(texts);
+  }
+
+  /** Returns the operand of a cast to a number type that parses the operand's text to the cast's result. */
+  static Scalar removeWidening(Scalar scalar) {
+    if (!(scalar instanceof Scalar.Call call) || call.routine().syntax() != Routine.Syntax.CAST) {
+      return scalar;
+    }
+    Scalar operand = call.arguments().getFirst();
+    boolean isInteger = VectorType.of(operand.type()) == VectorType.INTEGER;
+    boolean isWidening =
+        switch (call.type().name()) {
+          case "bigint", "numeric" -> isInteger;
+          // A longer decimal may be beyond the range of a float.
+          case "double precision" -> isInteger || (VectorType.of(operand.type()) == VectorType.DECIMAL && operand instanceof Scalar.Constant(String text, _) && text != null && text.length() < MAX_FLOAT_DIGIT_COUNT);
+          default -> false;
+        };
+    return isWidening ? operand : scalar;
   }
 
   /** Parses PostgreSQL's output of an array of any dimensions, whose delimiter is a comma. */

@@ -1,4 +1,8 @@
 package io.crosswind.server.engine;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import io.crosswind.planner.error.QueryError;
+import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -292,6 +296,22 @@ class OperatorEquivalenceTest {
       ArrayLiterals.encodeColumns(batches, 2).forEach(sort::withParameter);
       connection.executePipeline(List.of(sort));
     }
+  }
+
+  @Test
+  void shortStageRunsBesideEndlessJoinsWhichStopWhenCancelled() {
+    loadInputs(1 << 30, 1, 20_000, 0, 0);
+    List<Relation> copies = Stream.of(1, 2, 3).<Relation>map(id -> new Relation.Input(0, List.of(new Variable(id, ValueType.of("integer"))))).toList();
+    Relation triples = copies.stream().reduce((left, right) -> new Relation.Join(Relation.JoinKind.INNER, left, right, Scalar.Constant.TRUE)).orElseThrow();
+    var request = new Engine.Request(new Operation.Evaluate(triples), List.of(), inputs, settings, new PostgresCollations(createSupport()), "user");
+    var cancellation = new CancellationToken();
+    Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
+    List<CompletableFuture<Void>> joins =
+        Stream.generate(() -> CompletableFuture.runAsync(() -> engine.runStage(request, _ -> busyThreads.add(Thread.currentThread()), _ -> {}, cancellation), Thread::startVirtualThread)).limit(2).toList();
+    TestPostgres.waitUntil(() -> busyThreads.stream().filter(thread -> !thread.isVirtual()).count() == 4);
+    checkRelation(new Relation.Aggregate(createInput(0), createInput(0).columns().subList(1, 3), List.of(), List.of()), false, "beside joins");
+    cancellation.cancel(QueryError.ofCancellation("cancelled"));
+    joins.forEach(join -> assertThatThrownBy(join::join).hasRootCauseMessage("cancelled"));
   }
 
   private void checkRandomTree(int seed, boolean isLarge, int depth) {

@@ -1,4 +1,5 @@
 package io.crosswind.server.engine.runtime;
+import java.util.Comparator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
@@ -14,12 +15,12 @@ public final class MorselPool implements AutoCloseable {
   /** Bounds the stack of tasks that a thread has suspended in {@link #runEarlierTask}. */
   private static final int MAX_SUSPENDED_TASK_COUNT = 4;
 
-  private final PriorityBlockingQueue<Task> tasks =
-      new PriorityBlockingQueue<>(
-          64, (first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos()));
+  private static final Comparator<Task> DEADLINE_ORDER = (first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos());
+
+  private final PriorityBlockingQueue<Task> tasks = new PriorityBlockingQueue<>(64, DEADLINE_ORDER);
   private final List<PoolThread> threads;
 
-  private record Task(long deadlineNanos, @Nullable Runnable action) {}
+  private record Task(long deadlineNanos, Object owner, @Nullable Runnable action) {}
 
   private final class PoolThread extends Thread {
     private int suspendedTaskCount;
@@ -45,7 +46,7 @@ public final class MorselPool implements AutoCloseable {
   /** Ends the threads after the tasks that are queued. */
   @Override
   public void close() {
-    threads.forEach(_ -> tasks.add(new Task(System.nanoTime() + Long.MAX_VALUE / 4, null)));
+    threads.forEach(_ -> tasks.add(new Task(System.nanoTime() + Long.MAX_VALUE / 4, this, null)));
   }
 
   int getThreadCount() {
@@ -53,19 +54,17 @@ public final class MorselPool implements AutoCloseable {
   }
 
   /** {@code action} must not throw. */
-  void submitTask(long deadlineNanos, Runnable action) {
-    tasks.add(new Task(deadlineNanos, action));
+  void submitTask(long deadlineNanos, Object owner, Runnable action) {
+    tasks.add(new Task(deadlineNanos, owner, action));
   }
 
-  /** Lets a long task give way: runs one task that is due before {@code deadlineNanos}, if any. */
-  void runEarlierTask(long deadlineNanos) {
-    Task task = tasks.peek();
-    if (task != null
-        && task.action() != null
-        && task.deadlineNanos() - deadlineNanos < 0
-        && Thread.currentThread() instanceof PoolThread thread
-        && thread.suspendedTaskCount < MAX_SUSPENDED_TASK_COUNT
-        && tasks.remove(task)) {
+  /** Lets a long task give way to one task of another owner that is due before {@code deadlineNanos}. */
+  void runEarlierTask(long deadlineNanos, Object owner) {
+    if (!(Thread.currentThread() instanceof PoolThread thread) || thread.suspendedTaskCount == MAX_SUSPENDED_TASK_COUNT) {
+      return;
+    }
+    Task task = tasks.stream().filter(queued -> !queued.owner().equals(owner)).min(DEADLINE_ORDER).orElse(null);
+    if (task != null && task.action() != null && task.deadlineNanos() - deadlineNanos < 0 && tasks.remove(task)) {
       thread.suspendedTaskCount++;
       task.action().run();
       thread.suspendedTaskCount--;

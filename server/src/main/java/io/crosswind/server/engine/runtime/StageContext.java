@@ -96,8 +96,8 @@ public final class StageContext implements TaskRunner {
         // Virtual threads are not preempted.
         Thread.yield();
       } else {
-        pool.runEarlierTask(
-            nowNanos + (getDeferralNanos() == MAX_DEFERRAL_NANOS ? MAX_DEFERRAL_NANOS / 2 : 0));
+        // Only a stage that has had much less time, or has waited long, may interrupt.
+pool.runEarlierTask(nowNanos + getDeferralNanos() / 2, this);
       }
       sliceStartNanos[0] = System.nanoTime();
     }
@@ -128,7 +128,7 @@ public final class StageContext implements TaskRunner {
     if (isInline) {
       timedAction.run();
     } else {
-      pool.submitTask(System.nanoTime() + getDeferralNanos(), timedAction);
+      pool.submitTask(System.nanoTime() + getDeferralNanos(), this, timedAction);
     }
   }
 
