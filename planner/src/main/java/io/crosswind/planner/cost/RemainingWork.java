@@ -118,8 +118,8 @@ public final class RemainingWork {
         rowCount, rowCount * (double) progress.byteCount() / producedRowCount, remainingSeconds);
   }
 
-  /** These read an input, or both if they spill, before their first row. */
+  /** Most Java stages read a whole input before their first row. */
   private static boolean startsOutputLate(Operation operation) {
-    return operation instanceof Operation.HashJoin || operation instanceof Operation.Aggregate;
+    return operation instanceof Operation.Evaluate;
   }
 }

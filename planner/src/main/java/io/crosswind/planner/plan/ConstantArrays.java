@@ -1,8 +1,8 @@
 package io.crosswind.planner.plan;
-import io.crosswind.planner.algebra.Routine;
-import io.crosswind.planner.schema.VectorType;
 
+import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.schema.VectorType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConstantArrays {
   private static final int MAX_FLOAT_DIGIT_COUNT = 300;
 
-private ConstantArrays() {}
+  private ConstantArrays() {}
 
   /** Returns the text of each element, null for NULL, unless the array is NULL or not constant. */
   public static Optional<List<@Nullable String>> listElements(Scalar array) {
@@ -34,7 +34,10 @@ private ConstantArrays() {}
     return Optional.of(texts);
   }
 
-  /** Returns the operand of a cast to a number type that parses the operand's text to the cast's result. */
+  /**
+   * Returns the operand of a cast to a number type that parses the operand's text to the cast's
+   * result.
+   */
   static Scalar removeWidening(Scalar scalar) {
     if (!(scalar instanceof Scalar.Call call) || call.routine().syntax() != Routine.Syntax.CAST) {
       return scalar;
@@ -45,7 +48,12 @@ private ConstantArrays() {}
         switch (call.type().name()) {
           case "bigint", "numeric" -> isInteger;
           // A longer decimal may be beyond the range of a float.
-          case "double precision" -> isInteger || (VectorType.of(operand.type()) == VectorType.DECIMAL && operand instanceof Scalar.Constant(String text, _) && text != null && text.length() < MAX_FLOAT_DIGIT_COUNT);
+          case "double precision" ->
+              isInteger
+                  || (VectorType.of(operand.type()) == VectorType.DECIMAL
+                      && operand instanceof Scalar.Constant(String text, _)
+                      && text != null
+                      && text.length() < MAX_FLOAT_DIGIT_COUNT);
           default -> false;
         };
     return isWidening ? operand : scalar;

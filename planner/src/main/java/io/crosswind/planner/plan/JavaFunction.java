@@ -116,7 +116,8 @@ public enum JavaFunction {
 
   /** Returns the text of a constant in lower case, or the empty string for any other scalar. */
   public static String getConstantText(Scalar scalar) {
-    return ConstantArrays.removeWidening(scalar) instanceof Scalar.Constant constant && constant.text() != null
+    return ConstantArrays.removeWidening(scalar) instanceof Scalar.Constant constant
+            && constant.text() != null
         ? constant.text().toLowerCase(Locale.ROOT)
         : "";
   }

@@ -5,10 +5,7 @@ import io.crosswind.planner.schema.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a stage computes. Java operators compare keys as bytes, so the optimizer uses them only for
- * types whose equality is equality of their text. A null key equals nothing, except in grouping.
- */
+/** What a stage computes. */
 public sealed interface Operation {
   /**
    * A SELECT at a source server, under {@code search_path = pg_catalog}. Each column of each input,
@@ -104,28 +101,6 @@ public sealed interface Operation {
   }
 
   /**
-   * An equijoin that streams input 0 against a hash table of input 1.
-   *
-   * @param outputColumns indexes into the columns of input 0 followed by those of input 1
-   * @param inequalities further conditions of a match
-   */
-  record HashJoin(
-      JoinType type,
-      List<Integer> probeKeys,
-      List<Integer> buildKeys,
-      List<Integer> outputColumns,
-      List<Inequality> inequalities)
-      implements Operation {
-    public HashJoin(
-        JoinType type,
-        List<Integer> probeKeys,
-        List<Integer> buildKeys,
-        List<Integer> outputColumns) {
-      this(type, probeKeys, buildKeys, outputColumns, List.of());
-    }
-  }
-
-  /**
    * The rows of those inputs from 1 on whose values include a key of input 0. The stage does not
    * wait for the other inputs.
    *
@@ -133,27 +108,6 @@ public sealed interface Operation {
    *     can have any value
    */
   record PartitionUnion(List<List<String>> valuesByInput) implements Operation {}
-
-  /** Groups input 0. The output has the group columns, then one column for each call. */
-  record Aggregate(List<Integer> groupColumns, List<AggregateCall> calls) implements Operation {}
-
-  /**
-   * A Bloom filter of the rows of input 0 that have no NULL, as one opaque value. There is no row
-   * if there is no key.
-   */
-  record BloomBuild() implements Operation {}
-
-  /** The rows of input 0 whose {@code keyColumns} may be in one of the Bloom filters of input 1. */
-  record BloomProbe(List<Integer> keyColumns) implements Operation {}
-
-  /** The value of each of {@code outputs} for each row of input 0. */
-  record Compute(List<Scalar> outputs) implements Operation {}
-
-  /**
-   * The rows of input 0, less most of those that are outside one of the {@code bounds}. The
-   * consumer applies the exact condition.
-   */
-  record RangeFilter(List<Bound> bounds) implements Operation {}
 
   /**
    * Evaluates operators that {@link JavaSupport} accepts. The {@link Relation.Input} leaves are the
@@ -172,32 +126,6 @@ public sealed interface Operation {
    * its other rows if {@code isNegated}. {@link JavaSupport#canHashAlike} must hold for the keys.
    */
   record KeySummaryProbe(List<Integer> keyColumns, boolean isNegated) implements Operation {}
-
-  /** An inclusive bound of an integer or numeric column. */
-  record Bound(int column, boolean isLower, String decimal) {}
-
-  /** Holds if neither value is NULL and their bytes differ. */
-  record Inequality(int probeColumn, int buildColumn) {}
-
-  /** All but {@code INNER} preserve input 0. {@code ANTI} is NOT EXISTS. */
-  enum JoinType {
-    INNER,
-    LEFT,
-    SEMI,
-    ANTI
-  }
-
-  /** {@code SUM}, {@code MIN} and {@code MAX} take integer and numeric columns and are exact. */
-  enum AggregateFunction {
-    COUNT_ROWS,
-    COUNT,
-    SUM,
-    MIN,
-    MAX
-  }
-
-  /** {@code column} is ignored by {@code COUNT_ROWS}. */
-  record AggregateCall(AggregateFunction function, int column) {}
 
   /**
    * Passes on the rows of input 0 if a plan's assumption held, and otherwise fails with {@link

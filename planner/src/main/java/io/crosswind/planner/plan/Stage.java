@@ -30,11 +30,6 @@ public record Stage(
   /** Returns whether the output is empty if the input at {@code index} is. */
   public boolean isInputRequired(int index) {
     return switch (operation) {
-      case Operation.HashJoin join ->
-          index == 0
-              || join.type() == Operation.JoinType.INNER
-              || join.type() == Operation.JoinType.SEMI;
-      case Operation.BloomProbe _ -> index == 0;
       case Operation.KeySummaryProbe probe -> index == 0 || !probe.isNegated();
       case Operation.SourceSql _, Operation.LocalSql _, Operation.Evaluate _ ->
           inputs.get(index).isRequired();

@@ -4,6 +4,7 @@ import static io.crosswind.planner.plan.ExecutionProgress.NOT_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
@@ -234,8 +235,13 @@ class PlanSimulatorTest {
     Stage join =
         Stage.create(
             new Site.Node("us", 0),
-            new Operation.HashJoin(Operation.JoinType.INNER, List.of(0), List.of(0), List.of(0)),
-            List.of(createInput(probe), createInput(build)),
+            new Operation.Evaluate(new Relation.Input(0, List.of())),
+            Stream.of(probe, build)
+                .map(PlanSimulatorTest::createInput)
+                .map(input ->
+                    new Input(
+                        input.producerIds(), input.projection(), input.types(), true, List.of()))
+                .toList(),
             1,
             new WorkEstimate(2, 2, work, work));
     var running = new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 0, 0);

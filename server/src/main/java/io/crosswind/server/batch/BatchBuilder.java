@@ -15,7 +15,7 @@ public final class BatchBuilder {
   private static final int INITIAL_ROW_CAPACITY = 16;
 
   private final Consumer<Batch> output;
-  private final boolean isLimited;
+
   private final byte[][] bytes;
   private final int[][] offsets;
   private final BitSet[] nulls;
@@ -23,21 +23,11 @@ public final class BatchBuilder {
   private int byteCount;
 
   public BatchBuilder(int columnCount, Consumer<Batch> output) {
-    this(columnCount, output, true);
-  }
-
-  private BatchBuilder(int columnCount, Consumer<Batch> output, boolean isLimited) {
-    this.isLimited = isLimited;
     this.output = output;
     bytes = new byte[columnCount][INITIAL_ROW_CAPACITY * 8];
     offsets = new int[columnCount][INITIAL_ROW_CAPACITY + 1];
     nulls = new BitSet[columnCount];
     Arrays.setAll(nulls, _ -> new BitSet());
-  }
-
-  /** Returns a builder that passes on a batch only at {@link #flush}. */
-  public static BatchBuilder createUnlimited(int columnCount, Consumer<Batch> output) {
-    return new BatchBuilder(columnCount, output, false);
   }
 
   /** Returns the batches that hold {@code rows}. */
@@ -88,17 +78,9 @@ public final class BatchBuilder {
     }
   }
 
-  /** Appends and finishes a row of a batch that has the same columns, as text. */
-  public void copyRow(Batch source, int sourceRow) {
-    for (int column = 0; column < bytes.length; column++) {
-      copyValue(column, source.vectors().get(column).toText(), sourceRow);
-    }
-    finishRow();
-  }
-
   public void finishRow() {
     rowCount++;
-    if (isLimited && (rowCount == MAX_ROW_COUNT || byteCount >= MAX_BYTE_COUNT)) {
+    if (rowCount == MAX_ROW_COUNT || byteCount >= MAX_BYTE_COUNT) {
       flush();
     } else if (offsets.length > 0 && rowCount + 1 == offsets[0].length) {
       Arrays.setAll(offsets, column -> Arrays.copyOf(offsets[column], 2 * rowCount + 1));

@@ -1,20 +1,15 @@
 package io.crosswind.server.batch;
 
-import io.crosswind.server.value.Decimals;
-
-/** Parses and prints decimals of up to 18 digits without allocation. Not thread-safe. */
-public final class DecimalText {
-  /** A sign, 19 digits, a leading zero and a decimal point. */
-  private static final int MAX_LENGTH = 22;
+/** Recognizes decimals of up to 18 digits without allocation. Not thread-safe. */
+final class DecimalText {
 
   private static final int MAX_DIGIT_COUNT = 18;
 
-  private final byte[] buffer = new byte[MAX_LENGTH];
   private long unscaledValue;
   private int scale;
 
   /** Returns whether the value is a short decimal that prints back as exactly the same bytes. */
-  public boolean parseValue(TextColumn column, int row) {
+  boolean parseValue(TextColumn column, int row) {
     byte[] bytes = column.getBytes();
     int start = column.getOffset(row);
     int end = column.getOffset(row + 1);
@@ -43,20 +38,11 @@ public final class DecimalText {
         && !(isNegative && value == 0);
   }
 
-  public long getUnscaledValue() {
+  long getUnscaledValue() {
     return unscaledValue;
   }
 
-  public int getScale() {
+  int getScale() {
     return scale;
-  }
-
-  /** Returns {@code value * 10^digitCount}, and throws ArithmeticException on overflow. */
-  public static long addDigits(long value, int digitCount) {
-    return Math.multiplyExact(value, Decimals.getPowerOfTen(digitCount));
-  }
-
-  public void writeValue(long value, int valueScale, BatchBuilder output, int column) {
-    output.setValue(column, buffer, 0, Decimals.print(value, valueScale, buffer, 0));
   }
 }

@@ -12,6 +12,7 @@ import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.engine.Engine;
 import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.execution.coordinator.Coordinator;
 import io.crosswind.server.execution.coordinator.CoordinatorServices;
@@ -21,7 +22,6 @@ import io.crosswind.server.execution.worker.Worker;
 import io.crosswind.server.execution.worker.WorkerServices;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.ServerWatchdog;
-import io.crosswind.server.operator.Operators;
 import io.crosswind.server.results.ReplicatedResultStore;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.postgresql.PostgresDriver;
@@ -104,6 +104,8 @@ public final class Node implements AutoCloseable {
     closer.register(telemetry::close);
 
     var spoolFactory = new SpoolFactory(dataDirectory.resolve("spill"), spoolBytes, scratchBytes);
+    var engine = new Engine(spoolFactory, Runtime.getRuntime().availableProcessors());
+    closer.register(engine::close);
     var balancer = new ReplicaBalancer(() -> config, exchange, gateway, telemetry);
     closer.register(balancer::close);
     worker =
@@ -114,7 +116,7 @@ public final class Node implements AutoCloseable {
                 gateway,
                 localDatabase,
                 localSlots,
-                new Operators(spoolFactory),
+                engine,
                 spoolFactory,
                 telemetry,
                 balancer),

@@ -1,8 +1,4 @@
 package io.crosswind.server.engine;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import io.crosswind.planner.error.QueryError;
-import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +13,7 @@ import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.dialect.PostgresDialect;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.JavaSupport;
@@ -42,6 +39,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -301,15 +301,45 @@ class OperatorEquivalenceTest {
   @Test
   void shortStageRunsBesideEndlessJoinsWhichStopWhenCancelled() {
     loadInputs(1 << 30, 1, 20_000, 0, 0);
-    List<Relation> copies = Stream.of(1, 2, 3).<Relation>map(id -> new Relation.Input(0, List.of(new Variable(id, ValueType.of("integer"))))).toList();
-    Relation triples = copies.stream().reduce((left, right) -> new Relation.Join(Relation.JoinKind.INNER, left, right, Scalar.Constant.TRUE)).orElseThrow();
-    var request = new Engine.Request(new Operation.Evaluate(triples), List.of(), inputs, settings, new PostgresCollations(createSupport()), "user");
+    List<Relation> copies =
+        Stream.of(1, 2, 3)
+            .<Relation>map(
+                id -> new Relation.Input(0, List.of(new Variable(id, ValueType.of("integer")))))
+            .toList();
+    Relation triples =
+        copies.stream()
+            .reduce((left, right) ->
+                new Relation.Join(Relation.JoinKind.INNER, left, right, Scalar.Constant.TRUE))
+            .orElseThrow();
+    var request =
+        new Engine.Request(
+            new Operation.Evaluate(triples),
+            List.of(),
+            inputs,
+            settings,
+            new PostgresCollations(createSupport()),
+            "user");
     var cancellation = new CancellationToken();
     Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<Void>> joins =
-        Stream.generate(() -> CompletableFuture.runAsync(() -> engine.runStage(request, _ -> busyThreads.add(Thread.currentThread()), _ -> {}, cancellation), Thread::startVirtualThread)).limit(2).toList();
-    TestPostgres.waitUntil(() -> busyThreads.stream().filter(thread -> !thread.isVirtual()).count() == 4);
-    checkRelation(new Relation.Aggregate(createInput(0), createInput(0).columns().subList(1, 3), List.of(), List.of()), false, "beside joins");
+        Stream.generate(() ->
+                CompletableFuture.runAsync(
+                    () ->
+                        engine.runStage(
+                            request,
+                            _ -> busyThreads.add(Thread.currentThread()),
+                            _ -> {},
+                            cancellation),
+                    Thread::startVirtualThread))
+            .limit(2)
+            .toList();
+    TestPostgres.waitUntil(
+        () -> busyThreads.stream().filter(thread -> !thread.isVirtual()).count() == 4);
+    checkRelation(
+        new Relation.Aggregate(
+            createInput(0), createInput(0).columns().subList(1, 3), List.of(), List.of()),
+        false,
+        "beside joins");
     cancellation.cancel(QueryError.ofCancellation("cancelled"));
     joins.forEach(join -> assertThatThrownBy(join::join).hasRootCauseMessage("cancelled"));
   }

@@ -185,7 +185,10 @@ final class RandomRelations {
         allocator.createVariable(argument.type()),
         Routine.ofFunction(isContinuous ? "percentile_cont" : "percentile_disc"),
         List.of(
-            Scalars.createCast(new Scalar.Constant(values.pickElement(List.of("0", "0.5", "0.95", "1")), ValueType.of("numeric")), ValueType.of("double precision"))),
+            Scalars.createCast(
+                new Scalar.Constant(
+                    values.pickElement(List.of("0", "0.5", "0.95", "1")), ValueType.of("numeric")),
+                ValueType.of("double precision"))),
         false,
         List.of(new SortKey(argument, random.nextBoolean(), random.nextBoolean())),
         true,

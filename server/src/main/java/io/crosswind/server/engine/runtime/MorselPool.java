@@ -1,7 +1,7 @@
 package io.crosswind.server.engine.runtime;
-import java.util.Comparator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.stream.IntStream;
@@ -15,7 +15,8 @@ public final class MorselPool implements AutoCloseable {
   /** Bounds the stack of tasks that a thread has suspended in {@link #runEarlierTask}. */
   private static final int MAX_SUSPENDED_TASK_COUNT = 4;
 
-  private static final Comparator<Task> DEADLINE_ORDER = (first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos());
+  private static final Comparator<Task> DEADLINE_ORDER =
+      (first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos());
 
   private final PriorityBlockingQueue<Task> tasks = new PriorityBlockingQueue<>(64, DEADLINE_ORDER);
   private final List<PoolThread> threads;
@@ -58,13 +59,24 @@ public final class MorselPool implements AutoCloseable {
     tasks.add(new Task(deadlineNanos, owner, action));
   }
 
-  /** Lets a long task give way to one task of another owner that is due before {@code deadlineNanos}. */
+  /**
+   * Lets a long task give way to one task of another owner that is due before {@code
+   * deadlineNanos}.
+   */
   void runEarlierTask(long deadlineNanos, Object owner) {
-    if (!(Thread.currentThread() instanceof PoolThread thread) || thread.suspendedTaskCount == MAX_SUSPENDED_TASK_COUNT) {
+    if (!(Thread.currentThread() instanceof PoolThread thread)
+        || thread.suspendedTaskCount == MAX_SUSPENDED_TASK_COUNT) {
       return;
     }
-    Task task = tasks.stream().filter(queued -> !queued.owner().equals(owner)).min(DEADLINE_ORDER).orElse(null);
-    if (task != null && task.action() != null && task.deadlineNanos() - deadlineNanos < 0 && tasks.remove(task)) {
+    Task task =
+        tasks.stream()
+            .filter(queued -> !queued.owner().equals(owner))
+            .min(DEADLINE_ORDER)
+            .orElse(null);
+    if (task != null
+        && task.action() != null
+        && task.deadlineNanos() - deadlineNanos < 0
+        && tasks.remove(task)) {
       thread.suspendedTaskCount++;
       task.action().run();
       thread.suspendedTaskCount--;

@@ -97,7 +97,7 @@ public final class StageContext implements TaskRunner {
         Thread.yield();
       } else {
         // Only a stage that has had much less time, or has waited long, may interrupt.
-pool.runEarlierTask(nowNanos + getDeferralNanos() / 2, this);
+        pool.runEarlierTask(nowNanos + getDeferralNanos() / 2, this);
       }
       sliceStartNanos[0] = System.nanoTime();
     }

@@ -2,8 +2,6 @@ package io.crosswind.server.execution.worker;
 
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.StageProgress.State;
-import io.crosswind.server.batch.Batch;
-import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.source.SourceTiming;
 import io.crosswind.server.source.StatementListener;
@@ -79,16 +77,6 @@ final class StageClock implements StatementListener {
     nanosByState.merge(State.QUEUED, waitNanos, Long::sum);
     networkSeconds = timing.networkSeconds();
     storageSeconds = timing.storageSeconds();
-  }
-
-  /** Returns {@code input} with the time blocked in it counted as input wait. */
-  BatchSource excludeInputWait(BatchSource input) {
-    return () -> {
-      enterState(State.WAITING);
-      Batch batch = input.readBatch();
-      enterState(State.RUNNING);
-      return batch == null ? null : batch.toText();
-    };
   }
 
   synchronized long getReadyNanos() {

@@ -10,7 +10,6 @@ import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
-import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
@@ -183,7 +182,8 @@ final class StageRun {
       }
       case Operation.Evaluate evaluation -> evaluateRelation(evaluation, inputs);
       case Operation.Guard guard -> executeGuard(guard, inputs);
-      default -> executeStreamingOperator(inputs);
+      case Operation.PartitionUnion _, Operation.KeySummaryBuild _, Operation.KeySummaryProbe _ ->
+          executeInEngine(inputs);
     }
   }
 
@@ -244,7 +244,7 @@ final class StageRun {
   /** PostgreSQL can spill the few states that the engine cannot, such as one window partition. */
   private void evaluateRelation(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
     try {
-      executeStreamingOperator(inputs);
+      executeInEngine(inputs);
     } catch (QueryException failure) {
       String sqlState = failure.getError().sqlState();
       boolean isTooLarge =
@@ -287,10 +287,10 @@ final class StageRun {
   }
 
   /**
-   * An operator starts before its inputs are complete; time spent waiting for them is not work. It
+   * A Java stage starts before its inputs are complete; time spent waiting for them is not work. It
    * ends without rows as soon as a required input does.
    */
-  private void executeStreamingOperator(List<List<Spool>> inputs) {
+  private void executeInEngine(List<List<Spool>> inputs) {
     var operatorCancellation = new CancellationToken();
     try (var _ = cancellation.onCancel(() -> operatorCancellation.cancel(NOT_NEEDED))) {
       if (IntStream.range(0, inputs.size()).anyMatch(stage::isInputRequired)) {
@@ -302,35 +302,19 @@ final class StageRun {
                   }
                 });
       }
-      if (stage.operation() instanceof Operation.Evaluate
-          || stage.operation() instanceof Operation.PartitionUnion
-          || stage.operation() instanceof Operation.KeySummaryBuild
-          || stage.operation() instanceof Operation.KeySummaryProbe) {
-        clock.markRunning();
-        services
-            .engine()
-            .runStage(
-                new Engine.Request(
-                    stage.operation(),
-                    stage.inputs(),
-                    inputs,
-                    context.settings(),
-                    new LocalCollations(services, context, operatorCancellation),
-                    context.user()),
-                this::appendBatch,
-                clock::setWaiting,
-                operatorCancellation);
-        return;
-      }
-      List<BatchSource> sources =
-          inputs.stream()
-              .map(spools ->
-                  clock.excludeInputWait(SpoolUnion.openUnion(spools, operatorCancellation)))
-              .toList();
+      var collations = new LocalCollations(services, context, operatorCancellation);
+      var request =
+          new Engine.Request(
+              stage.operation(),
+              stage.inputs(),
+              inputs,
+              context.settings(),
+              collations,
+              context.user());
+      clock.markRunning();
       services
-          .operators()
-          .runOperator(
-              stage.operation(), sources, stage.inputs(), this::appendBatch, operatorCancellation);
+          .engine()
+          .runStage(request, this::appendBatch, clock::setWaiting, operatorCancellation);
     } catch (QueryException failure) {
       if (cancellation.isCancelled() || !operatorCancellation.isCancelled()) {
         throw failure;

@@ -6,7 +6,6 @@ import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.local.LocalDatabase;
-import io.crosswind.server.operator.Operators;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.telemetry.Telemetry;
 
@@ -17,12 +16,7 @@ public record WorkerServices(
     SourceGateway gateway,
     LocalDatabase localDatabase,
     LocalSlots localSlots,
-    Operators operators,
+    Engine engine,
     SpoolFactory spoolFactory,
     Telemetry telemetry,
-    ReplicaBalancer balancer) {
-
-  Engine engine() {
-    return operators.getEngine();
-  }
-}
+    ReplicaBalancer balancer) {}
