@@ -18,7 +18,16 @@ constraints; a statement that reads the partition thereby verifies it. A skipped
 
 Without a proof, each scan has a guard. As a column expression it would have run only if the column was used, and hidden the
 column's index. It is therefore a WHERE condition, wrapped in `IS NOT NULL`, which PostgreSQL estimates at 99.5% instead of the
-50% of a bare CASE. Its cost was not measured; it rules out index-only scans that lack the partition column.
+50% of a bare CASE. It adds 50 to 75 ns a row (`sum` over 3 million rows: 219 to 293 ms without it, 412 to 469 ms with it, three
+alternate runs), and rules out index-only scans that lack the partition column.
+
+## Keys of partitioned tables
+**Problem.** `SELECT id, name ... GROUP BY id` failed with 42803 although every partition has the primary key `id`.
+
+Treating that key as unique would let a planner drop a DISTINCT or a join, which is wrong if two regions use the same IDs. Plans
+therefore get the key only if it includes the partition column, with proven and disjoint values. The private PostgreSQL gets it
+always. Where a query relies on it, the dependent columns are grouped too, and a window count over the groups fails the query if one
+key has two of them. Checking the table itself would have read all of it.
 
 ## Which table a name stands for
 **Problem.** `public` won whenever a name was in several schemas, so creating a copy there silently replaced a partition.

@@ -43,6 +43,8 @@ only finds the `pg_class` row takes 0.09 to 0.10 ms:
 | Only the `xmin` of the catalog rows (a GRANT would then force an import) | 0.14 to 0.16 |
 
 The executor starts every subplan, even under a CASE that skips it. A view costs 0.42 ms, from 0.22.
+The walk over partitions scanned `pg_inherits` for each leaf; without that, checking 500 partitions takes 15 to 20 ms instead of
+26 to 29, on a loaded machine. With 4,000 tables the digest rose from 0.12 to 0.44 s, and the import from 0.7 to about 3 s.
 
 ## Not covered
 Tables that a view reads only through a function, and the remote side of a foreign table.

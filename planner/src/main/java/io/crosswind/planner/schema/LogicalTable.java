@@ -1,6 +1,7 @@
 package io.crosswind.planner.schema;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,22 @@ public record LogicalTable(
    *     the configuration has {@code trust_values}; otherwise empty. A plan may rely on them.
    */
   public record Partition(SourceTable table, List<String> values) {}
+
+  /**
+   * Returns {@link #primaryKey}, or else the primary key that each partition has. Clients see it as
+   * the table's key, but a plan may not assume that it is unique.
+   */
+  public List<String> findCommonKey() {
+    List<String> key =
+        partitions.isEmpty() ? List.of() : partitions.getFirst().table().primaryKey();
+    boolean isCommon =
+        copies.isEmpty()
+            && partitions.size() > 1
+            && partitions.stream()
+                .allMatch(partition ->
+                    Set.copyOf(partition.table().primaryKey()).equals(Set.copyOf(key)));
+    return primaryKey.isEmpty() && isCommon ? key : primaryKey;
+  }
 
   /** Returns this table as read from {@code copy}, which is one of {@link #copies}. */
   public LogicalTable withCopy(SourceTable copy) {

@@ -18,6 +18,8 @@ import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,7 +29,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Translates GROUP BY, and makes the expressions above it read its keys. */
 final class GroupingTranslator {
@@ -37,12 +41,17 @@ final class GroupingTranslator {
   private static final int ROLLUP = 2;
   private static final int CUBE = 3;
 
+  private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+
   private final TreeTranslator translator;
   private final Scope scope;
   private final Map<Scalar, Variable> keysByValue = new HashMap<>();
 
   /** The columns that a grouped primary key determines, with their values above the grouping. */
   private final Map<Variable, Scalar> dependentColumns = new LinkedHashMap<>();
+
+  /** The text of each dependent column that is no key, where the primary key is not proven. */
+  private final List<Variable> textKeys = new ArrayList<>();
 
   private Relation input = Values.SINGLE_ROW;
   private Set<Variable> ungroupedColumns = Set.of();
@@ -113,6 +122,11 @@ final class GroupingTranslator {
     if (Types.isOrderedScalar(Types.getElementType(type))) {
       return column;
     }
+    if (PartitionKeyCheck.findUnprovenTable(translator, scope).isPresent()) {
+      scope.aggregateInputs.add(
+          translator.createAssignment(Scalars.createCast(column, ValueType.of("text"))));
+      textKeys.add(scope.aggregateInputs.getLast().variable());
+    }
     // array_agg refuses empty and NULL arrays, so an array is wrapped in a record.
     Scalar element =
         Types.isArray(type)
@@ -130,8 +144,10 @@ final class GroupingTranslator {
 
   Relation createAggregate() {
     List<Variable> dependentKeys =
-        dependentColumns.keySet().stream()
-            .filter(column -> column.equals(dependentColumns.get(column)))
+        Stream.concat(
+                dependentColumns.keySet().stream()
+                    .filter(column -> column.equals(dependentColumns.get(column))),
+                textKeys.stream())
             .toList();
     Collection<Set<Variable>> sets = List.of(Set.of());
     for (TreeNode node : scope.query.getNodes("groupingSets")) {
@@ -144,16 +160,37 @@ final class GroupingTranslator {
         sets.size() > 1
             || scope.aggregateCalls.stream()
                 .anyMatch(call -> call.routine().equals(Routine.GROUPING));
-    return new Aggregate(
-        Relations.extend(input, scope.aggregateInputs),
-        ImmutableList.copyOf(Iterables.concat(scope.groupKeys.values(), dependentKeys)),
-        hasSets
-            ? sets.stream()
-                .<List<Variable>>map(
-                    set -> ImmutableList.copyOf(Iterables.concat(set, dependentKeys)))
-                .toList()
-            : List.of(),
-        scope.aggregateCalls);
+    Optional<TableName> unprovenTable =
+        PartitionKeyCheck.findUnprovenTable(translator, scope)
+            .filter(_ -> !dependentKeys.isEmpty());
+    List<Variable> checkedKeys = new ArrayList<>(scope.groupKeys.values());
+    if (unprovenTable.isPresent() && hasSets) {
+      if (Set.copyOf(sets).size() < sets.size()
+          || checkedKeys.size() > MAX_GROUPING_ARGUMENT_COUNT) {
+        throw new QueryException(
+            "42803",
+            "the primary key of %s is unique only within each partition; add the other columns to GROUP BY"
+                .formatted(unprovenTable.get().name()));
+      }
+      Variable setId = translator.allocator.createVariable(ValueType.of("integer"));
+      scope.aggregateCalls.add(
+          AggregateCall.of(setId, Routine.GROUPING, checkedKeys.toArray(Scalar[]::new)));
+      checkedKeys.add(setId);
+    }
+    Relation groups =
+        new Aggregate(
+            Relations.extend(input, scope.aggregateInputs),
+            ImmutableList.copyOf(Iterables.concat(scope.groupKeys.values(), dependentKeys)),
+            hasSets
+                ? sets.stream()
+                    .<List<Variable>>map(
+                        set -> ImmutableList.copyOf(Iterables.concat(set, dependentKeys)))
+                    .toList()
+                : List.of(),
+            scope.aggregateCalls);
+    return unprovenTable
+        .map(table -> PartitionKeyCheck.checkGroups(translator, groups, checkedKeys, table))
+        .orElse(groups);
   }
 
   private List<Set<Variable>> expandSets(TreeNode node) {

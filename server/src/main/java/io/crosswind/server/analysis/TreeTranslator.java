@@ -69,6 +69,11 @@ public final class TreeTranslator {
     /** Returns null for a table. */
     @Nullable Relation findViewDefinition(TableName name);
 
+    /**
+     * Returns whether the table's primary key here is known to be unique only in each partition.
+     */
+    boolean hasUnprovenKey(TableName name);
+
     /** Throws if analysts may not call the function. */
     void checkFunction(long oid);
   }

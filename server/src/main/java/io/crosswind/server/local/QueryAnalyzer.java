@@ -4,6 +4,7 @@ import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
@@ -170,6 +171,12 @@ final class QueryAnalyzer {
     public @Nullable Relation findViewDefinition(TableName name) {
       AnalyzedQuery view = schema.views().get(name);
       return view == null ? null : view.relation();
+    }
+
+    @Override
+    public boolean hasUnprovenKey(TableName name) {
+      LogicalTable table = schema.catalog().tables().get(name);
+      return table != null && table.primaryKey().isEmpty() && !table.findCommonKey().isEmpty();
     }
 
     @Override

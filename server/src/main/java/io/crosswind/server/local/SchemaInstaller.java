@@ -235,11 +235,10 @@ final class SchemaInstaller {
                   collation == null ? "" : " COLLATE " + collation,
                   column.isNotNull() ? " NOT NULL" : ""));
     }
-    if (!table.primaryKey().isEmpty()) {
+    List<String> key = table.findCommonKey();
+    if (!key.isEmpty()) {
       elements.add(
-          table.primaryKey().stream()
-              .map(SqlText::quoteIdentifier)
-              .collect(joining(", ", "PRIMARY KEY (", ")")));
+          key.stream().map(SqlText::quoteIdentifier).collect(joining(", ", "PRIMARY KEY (", ")")));
     }
     return elements + formatComments(table);
   }

@@ -212,6 +212,9 @@ class SourceSemanticsTest {
     expectRows("SELECT id FROM a.emails WHERE nullif(e, f) IS NULL", "1");
     expectRows("SELECT CASE e WHEN 'BOB' THEN 1 END FROM a.emails WHERE id = 2", "1");
     expectRows("TABLE same", "1");
+    assertions
+        .assertThat(node.query("EXPLAIN SELECT id FROM b.emails WHERE e = 'ANN'"))
+        .contains("OPERATOR(ext.=)");
     expectRows("SELECT lower(e), count(*) FROM emails GROUP BY e ORDER BY e", "ann|2; bob|1");
     expectRows("SELECT count(DISTINCT e), max(e) FROM emails", "2|bob");
     expectRows("SELECT x.id, y.id FROM a.emails x JOIN b.emails y USING (e)", "1|3");
@@ -311,6 +314,31 @@ class SourceSemanticsTest {
   }
 
   @Test
+  void keyOfEachPartitionGroupsUnlessTwoPartitionsShareIt() throws IOException {
+    String script =
+        "CREATE TABLE members (id int PRIMARY KEY, name text, doc json); INSERT INTO members VALUES (%1$d, 'n%1$d', '[%1$d]')";
+    server.executeScript("a", script.formatted(1));
+    server.executeScript("b", script.formatted(2));
+    node.configure(
+        "members", "tables: [{name: members, partitions: [{source: a}, {source: b}]}]\n");
+    String joined =
+        "SELECT name, count(*) FROM members m, c.other o GROUP BY m.id, ROLLUP (nullif(o.id / 2, 0)) HAVING m.id = 1 ORDER BY 2";
+    expectRows("SELECT id, name, doc FROM members GROUP BY id ORDER BY id", "1|n1|[1]; 2|n2|[2]");
+    expectRows(joined, "n1|1; n1|2; n1|3");
+    server.executeScript("b", "INSERT INTO members VALUES (1, 'other', '[]')");
+    expectRows("SELECT id, count(*) FROM members GROUP BY id ORDER BY id", "1|2; 2|1");
+    expectRows("SELECT count(*) FROM (SELECT DISTINCT id FROM members) d", "2");
+    for (String sql :
+        List.of(
+            "SELECT name FROM members GROUP BY id",
+            "SELECT doc FROM members GROUP BY id",
+            "SELECT id FROM members GROUP BY id HAVING name = 'n1'",
+            joined)) {
+      expectError(sql, "22P02", "two partitions of members have the same primary key");
+    }
+  }
+
+  @Test
   void migrationGoesRegionByRegion() throws IOException, SQLException {
     String script =
         """
@@ -399,6 +427,9 @@ class SourceSemanticsTest {
     expectRows(
         "SELECT p FROM parcels p JOIN c.other o ON p.id = -o.id WHERE o.id = 2", "(-2,0.5,l,,,de)");
     expectRows("SELECT count(*) FROM parcels TABLESAMPLE SYSTEM (100) WHERE size = 'l'", "30000");
+    assertions
+        .assertThat(node.query("EXPLAIN SELECT kg FROM parcels WHERE id = -5"))
+        .containsPattern("stored#0\"? (OPERATOR|=)");
     assertions
         .assertThat(node.query("EXPLAIN SELECT id FROM parcels WHERE region = 'de'"))
         .contains("pakete")

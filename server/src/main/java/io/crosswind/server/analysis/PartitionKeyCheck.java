@@ -1,0 +1,60 @@
+package io.crosswind.server.analysis;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.WindowCall;
+import io.crosswind.planner.algebra.WindowFrame;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Guards a GROUP BY that relies on a key which is known to be unique in each partition only. The
+ * columns that the key should determine are grouped too, and a key with two groups is an error.
+ */
+final class PartitionKeyCheck {
+  private static final long RELATION = 0;
+
+  private PartitionKeyCheck() {}
+
+  /** Returns a table of the query that has such a key, if the query relies on any key. */
+  static Optional<TableName> findUnprovenTable(TreeTranslator translator, Scope scope) {
+    if (!scope.query.hasField("constraintDeps")) {
+      return Optional.empty();
+    }
+    return scope.query.getNodes("rtable").stream()
+        .filter(entry -> entry.getInt("rtekind") == RELATION)
+        .flatMap(
+            entry -> Stream.ofNullable(translator.schema.findRelationName(entry.getOid("relid"))))
+        .filter(translator.schema::hasUnprovenKey)
+        .findFirst();
+  }
+
+  /** Returns the rows of {@code groups}, or fails if two of them have the same {@code keys}. */
+  static Relation checkGroups(
+      TreeTranslator translator, Relation groups, List<Variable> keys, TableName table) {
+    Variable groupCount = translator.allocator.createVariable(ValueType.of("bigint"));
+    var count = new WindowCall(groupCount, Routine.ofFunction("count"), List.of(), null);
+    String message =
+        "two partitions of %s have the same primary key; add the other columns to GROUP BY"
+            .formatted(table.name());
+    // Plain SQL raises an error only through an invalid cast.
+    Scalar condition =
+        new TemplateBuilder("(CASE WHEN ")
+            .addOperand(groupCount)
+            .addText(" = 1 THEN 'true' ELSE ")
+            .addOperand(new Scalar.Constant(message, ValueType.of("text")))
+            .addText(" END)::boolean")
+            .addRoutine(TreeTranslator.PRIVATE_SYNTAX)
+            .build(ValueType.of("boolean"));
+    return Relations.filter(
+        new Window(groups, keys, List.of(), WindowFrame.DEFAULT, List.of(count)),
+        List.of(condition));
+  }
+}
