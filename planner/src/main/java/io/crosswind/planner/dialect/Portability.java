@@ -189,6 +189,8 @@ final class Portability {
       case Call call -> addRoutine(call.routine(), call.arguments(), call.type());
       case Template template -> addTemplate(template);
       case Subquery subquery -> addSubtree(subquery.relation());
+      case Case _, Coalesce _ when Types.isUserDefined(node.type()) ->
+          requirements.add(new NamedType(node.type()));
       case Variable _, And _, Or _, Not _, NullTest _, Case _, Coalesce _ -> {}
     }
   }
@@ -250,6 +252,10 @@ final class Portability {
     String collation = type.collation();
     if (Types.isUserDefined(type)) {
       requirements.add(new NamedType(type));
+    }
+    // citext folds case in the default collation, whatever its own.
+    if (type.name().startsWith("public.citext")) {
+      requirements.add(new Collation(null));
     }
     boolean isCustom =
         Types.isUserDefined(type) || (collation != null && !collation.startsWith("pg_catalog."));

@@ -77,29 +77,26 @@ final class TypeDefinitions {
   }
 
   /**
-   * An opaque type passes its text through. Concatenation with text would apply to it as to any
-   * type, in place of the source's own operator, so it is defined to fail.
+   * An opaque type passes its text through, and has no binary format, which only its source knows.
+   * Concatenation with text would apply to it as to any type, in place of the source's own
+   * operator, so it is defined to fail.
    */
   private static String defineOpaqueType(String schema, String name) {
     return """
     CREATE TYPE %1$s;
     CREATE FUNCTION %2$s(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT AS 'textin';
     CREATE FUNCTION %3$s(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'textout';
-    CREATE FUNCTION %4$s(internal) RETURNS %1$s LANGUAGE internal STABLE STRICT AS 'textrecv';
-    CREATE FUNCTION %5$s(%1$s) RETURNS bytea LANGUAGE internal STABLE STRICT AS 'textsend';
-    CREATE TYPE %1$s (INPUT = %2$s, OUTPUT = %3$s, RECEIVE = %4$s, SEND = %5$s, LIKE = text, COLLATABLE = true);
+    CREATE TYPE %1$s (INPUT = %2$s, OUTPUT = %3$s, LIKE = text, COLLATABLE = true);
     SET LOCAL check_function_bodies = off;
-    CREATE FUNCTION %6$s(%1$s, text) RETURNS text LANGUAGE sql STABLE AS 'SELECT "|| without a cast to text"($1)';
-    CREATE FUNCTION %6$s(text, %1$s) RETURNS text LANGUAGE sql STABLE AS 'SELECT "|| without a cast to text"($2)';
-    CREATE OPERATOR public.|| (FUNCTION = %6$s, LEFTARG = %1$s, RIGHTARG = text);
-    CREATE OPERATOR public.|| (FUNCTION = %6$s, LEFTARG = text, RIGHTARG = %1$s);
+    CREATE FUNCTION %4$s(%1$s, text) RETURNS text LANGUAGE sql STABLE AS 'SELECT "|| without a cast to text"($1)';
+    CREATE FUNCTION %4$s(text, %1$s) RETURNS text LANGUAGE sql STABLE AS 'SELECT "|| without a cast to text"($2)';
+    CREATE OPERATOR public.|| (FUNCTION = %4$s, LEFTARG = %1$s, RIGHTARG = text);
+    CREATE OPERATOR public.|| (FUNCTION = %4$s, LEFTARG = text, RIGHTARG = %1$s);
     """
         .formatted(
             name,
             nameHelper(schema, name, "input"),
             nameHelper(schema, name, "output"),
-            nameHelper(schema, name, "receive"),
-            nameHelper(schema, name, "send"),
             nameHelper(schema, name, "concatenate"));
   }
 

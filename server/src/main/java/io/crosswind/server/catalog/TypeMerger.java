@@ -164,7 +164,10 @@ final class TypeMerger {
       String name = PUBLIC_SCHEMA + "." + type.unquotedName().name();
       String definition = TypeDefinitions.defineExtension(extension);
       types.putIfAbsent(
-          name, new UserType(name, definition, Map.of(), List.of(), extension, false));
+          name, new UserType(name, definition, new TreeMap<>(), List.of(), extension, false));
+      if (schema.environment().extensionSchemas().containsKey(extension)) {
+        requireNonNull(types.get(name)).sourceNames().put(source, type.name());
+      }
       return name;
     }
 

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Queries one node in front of sources that differ and change. Each test has its own tables. */
 class SourceSemanticsTest {
+  private static final int PLAN_COUNT = 3;
+
   private static TestPostgres server;
   private static TestNode node;
   private final SoftAssertions assertions = new SoftAssertions();
@@ -426,6 +428,7 @@ class SourceSemanticsTest {
         "de|15000.0|0|l; us|45000.0|30000|s");
     expectRows(
         "SELECT p FROM parcels p JOIN c.other o ON p.id = -o.id WHERE o.id = 2", "(-2,0.5,l,,,de)");
+    expectRows("SELECT count(*) FROM parcels WHERE size = 'l'", "30000");
     expectRows("SELECT count(*) FROM parcels TABLESAMPLE SYSTEM (100) WHERE size = 'l'", "30000");
     assertions
         .assertThat(node.query("EXPLAIN SELECT kg FROM parcels WHERE id = -5"))
@@ -455,10 +458,21 @@ class SourceSemanticsTest {
   }
 
   private void expectRows(String sql, String expectedRows) {
-    assertions.assertThat(node.query(sql)).as(sql).isEqualTo(expectedRows);
+    for (int seed = 0; seed < PLAN_COUNT; seed++) {
+      assertions
+          .assertThat(node.query(sql, seed))
+          .as("%s, seed %d", sql, seed)
+          .isEqualTo(expectedRows);
+    }
   }
 
   private void expectError(String sql, String expectedState, String expectedText) {
-    assertions.assertThat(node.query(sql)).as(sql).startsWith(expectedState).contains(expectedText);
+    for (int seed = 0; seed < PLAN_COUNT; seed++) {
+      assertions
+          .assertThat(node.query(sql, seed))
+          .as("%s, seed %d", sql, seed)
+          .startsWith(expectedState)
+          .contains(expectedText);
+    }
   }
 }

@@ -68,7 +68,13 @@ final class TestNode implements AutoCloseable {
 
   /** Returns the rows, separated by semicolons, or the SQLSTATE and message of the error. */
   String query(String sql) {
-    try (Connection connection = connect("preferQueryMode=simple")) {
+    return query(sql, 0);
+  }
+
+  /** Runs a random plan unless {@code planSeed} is 0. */
+  String query(String sql, int planSeed) {
+    try (Connection connection =
+        connect("preferQueryMode=simple&options=-c%20crosswind.random_plan_seed%3D" + planSeed)) {
       return String.join("; ", TestCluster.queryRows(connection, sql));
     } catch (SQLException failure) {
       return failure.getSQLState() + " " + failure.getMessage();
