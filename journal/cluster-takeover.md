@@ -58,7 +58,7 @@ One entry now holds up to 600.
 
 On the same saturated cores at 10 queries a second, p99 was 25 s before the lock changes and 12.4 s after them, one run each with
 different kinds of fault; the slowest remaining case was the leader that receives nothing. On 8 cores p99 was already 3.5 and 4.4 s
-before them, so these changes matter for busy nodes and not for the figure in [the testbed's page](../docs/testbed.md#results).
+before them, so these changes matter for busy nodes and not for the figure in the fault checker's runs.
 Telemetry's locks still block its own threads for up to 2.7 s there, and a send window its acknowledgements for 5 s.
 
 ## Adopting stages
