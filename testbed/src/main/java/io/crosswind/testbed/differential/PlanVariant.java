@@ -28,7 +28,8 @@ enum PlanVariant {
           "java_operators",
           "chunking",
           "gateway_filter",
-          "late_fetch");
+          "late_fetch",
+          "fallible_pushdown");
 
   Map<String, String> createSettings(Choices choices) {
     String seed = Integer.toString(choices.drawInt(1, 1_000_000));

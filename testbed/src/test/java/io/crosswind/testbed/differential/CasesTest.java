@@ -27,7 +27,7 @@ import org.junit.jupiter.api.TestFactory;
  */
 class CasesTest {
   private static final int CONNECTION_COUNT = 4;
-  private static final String CASE_FILE = System.getProperty("caseFile", "queries.sql");
+
   private static final List<PlanVariant> VARIANTS =
       List.of(
           PlanVariant.CHOSEN,
@@ -51,7 +51,7 @@ class CasesTest {
         versions.isInstalled(), "PostgreSQL 18 is not installed; run 'scripts/setup --tests'");
     Fleet fleet = CaseFleet.startFleet(versions);
     Stream<DynamicTest> scripts =
-        CaseFleet.readBlocks(CASE_FILE).stream()
+        CaseFleet.readBlocks("queries.sql").stream()
             .map(script ->
                 DynamicTest.dynamicTest(
                     script.lines().findFirst().orElseThrow(), () -> compareScript(fleet, script)));

@@ -23,7 +23,7 @@ final class HostileStrings {
           "(",
           ")]",
           "x\ny",
-          "é€",
+          "é€😀",
           "*",
           "<>",
           "public.people_view",
@@ -66,6 +66,8 @@ final class HostileStrings {
           "SELECT r.{I} FROM {T}, jsonb_to_record(jsonb_build_object({L}, id)) r ({I} text)",
           "SELECT r.* FROM {T}, ROWS FROM (jsonb_to_record(jsonb_build_object({L}, id)) AS ({I} int)) WITH ORDINALITY r",
           "SELECT xmlelement(NAME {I}, xmlattributes(id AS {I}), {L}), xmlforest(id AS {I}) FROM {T}",
+          "SELECT (s.r).{I} FROM (SELECT x AS r FROM (SELECT id AS {I} FROM {T}) x) s",
+          "SELECT to_json(x), {L} FROM (SELECT 1 AS {I}) x",
           "SELECT xmlpi(NAME {I}, name) FROM {T}",
           "SELECT x.* FROM {T}, XMLTABLE(XMLNAMESPACES('u' AS {I}), '/a' PASSING xmlelement(NAME a, id)"
               + " COLUMNS {I} text PATH 'b' DEFAULT {L}) x",
