@@ -27,7 +27,7 @@ record XmlTranslator(TreeTranslator translator, Scope scope) {
     IS_DOCUMENT
   }
 
-  private static final Pattern ESCAPED_CHARACTER = Pattern.compile("_x(\\p{XDigit}{4})_");
+  private static final Pattern ESCAPED_CHARACTER = Pattern.compile("_x(\\p{XDigit}{4,6})_");
   private static final List<String> STANDALONE_CLAUSES =
       List.of(", STANDALONE YES", ", STANDALONE NO", ", STANDALONE NO VALUE", "");
 

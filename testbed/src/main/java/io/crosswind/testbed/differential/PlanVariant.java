@@ -28,7 +28,6 @@ enum PlanVariant {
           "java_operators",
           "chunking",
           "gateway_filter",
-          "late_fetch",
           "fallible_pushdown");
 
   Map<String, String> createSettings(Choices choices) {
