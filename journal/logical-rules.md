@@ -11,6 +11,10 @@ shape of correlated aggregate was unnested, and a chain of `WITH` queries that e
 | A fixed order of passes, each of which walks the tree once | Chosen. The order is in `Normalizer`. |
 | Unnest every subquery by joining it with the distinct outer values (Neumann and Kemper) | Left to physical planning. That join is worth its round trip only for few outer values, which is a matter of cost. The rules do the cases that need no such join. |
 
+At first every correlated `LIMIT`, and every `EXISTS` under `OR`, stayed a subquery. That works if one source can evaluate it. Over a join of
+sources only the first table got the outer keys, and the benchmark fetched 2.5 million rows for 38 keys. Such subqueries now become a
+rank or an aggregate for each key, through which keys reach every table. Over one table they stay, because the source can stop early.
+
 Predicates move twice. The first pass copies only uncorrelated conditions, because a copy of `t.k = outer.k` on the null side of an outer
 join cannot be pulled up again. The second pass, after decorrelation, copies all.
 

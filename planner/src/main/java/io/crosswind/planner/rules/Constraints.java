@@ -105,6 +105,24 @@ record Constraints(Catalog catalog) {
     return variables;
   }
 
+  /** Returns whether the subtree has several scans, which no one source can serve. */
+  boolean joinsSources(Relation relation) {
+    List<Scan> scans = new ArrayList<>();
+    Relations.visit(
+        relation,
+        operator -> {
+          if (operator instanceof Scan scan) {
+            scans.add(scan);
+          }
+        });
+    Set<String> sources = new HashSet<>();
+    for (Scan scan : scans) {
+      scan.partitionIndexes()
+          .forEach(index -> sources.add(getTable(scan).partitions().get(index).table().source()));
+    }
+    return scans.size() > 1 && sources.size() > 1;
+  }
+
   private LogicalTable getTable(Scan scan) {
     return requireNonNull(catalog.tables().get(scan.table()));
   }

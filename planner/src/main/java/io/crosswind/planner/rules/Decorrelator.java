@@ -14,6 +14,7 @@ import io.crosswind.planner.algebra.Relation.DistinctOn;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.Window;
@@ -30,6 +31,8 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.algebra.WindowCall;
+import io.crosswind.planner.algebra.WindowFrame;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -54,6 +57,7 @@ final class Decorrelator {
       Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
 
   private final Join join;
+  private final Constraints constraints;
   private final VariableAllocator allocator;
   private final Set<Variable> outerColumns;
 
@@ -65,7 +69,8 @@ final class Decorrelator {
   /** The input of a grouping operator, with the keys that its {@code conditions} read. */
   private record Regrouped(Relation input, List<Variable> keys, List<Scalar> conditions) {}
 
-  Decorrelator(Join join, VariableAllocator allocator) {
+  Decorrelator(Join join, Constraints constraints, VariableAllocator allocator) {
+    this.constraints = constraints;
     this.join = join;
     this.allocator = allocator;
     outerColumns = new HashSet<>(join.left().columns());
@@ -162,6 +167,8 @@ final class Decorrelator {
           when aggregate.keys().isEmpty() || !aggregate.groupingSets().isEmpty() ->
           null;
       case Aggregate _, Window _, DistinctOn _ -> pullThroughGroups(relation);
+      // One source stops early under a LIMIT, but would rank all the rows of a key.
+      case Limit limit when constraints.joinsSources(limit) -> pullThroughLimit(limit);
       case SetOperation operation -> pullThroughSetOperation(operation);
       default -> null;
     };
@@ -220,6 +227,40 @@ final class Decorrelator {
             new Join(JoinKind.INNER, left.relation(), right.relation(), Constant.TRUE),
             ImmutableList.copyOf(Iterables.concat(left.conditions(), right.conditions()))),
         nested.condition());
+  }
+
+  /** Keeps the first rows of each key by their rank. */
+  private @Nullable Pulled pullThroughLimit(Limit limit) {
+    Long offset = parseRowCount(limit.offset());
+    Long count = parseRowCount(limit.count());
+    if (offset == null || count == null || (limit.hasTies() && offset > 0)) {
+      return null;
+    }
+    Variable rank = allocator.createVariable(Types.BIGINT);
+    var call =
+        new WindowCall(
+            rank, Routine.ofFunction(limit.hasTies() ? "rank" : "row_number"), List.of(), null);
+    Pulled ranked =
+        pullThroughGroups(
+            new Window(
+                limit.input(), List.of(), limit.order(), WindowFrame.DEFAULT, List.of(call)));
+    if (ranked == null) {
+      return null;
+    }
+    List<Scalar> bounds = new ArrayList<>();
+    bounds.add(new Comparison(Comparator.LESS_OR_EQUAL, rank, Constant.ofBigint(offset + count)));
+    if (offset > 0) {
+      bounds.add(new Comparison(Comparator.GREATER, rank, Constant.ofBigint(offset)));
+    }
+    return new Pulled(Relations.filter(ranked.relation(), bounds), ranked.conditions());
+  }
+
+  private static @Nullable Long parseRowCount(Scalar count) {
+    return count instanceof Constant(String text, var _)
+            && text != null
+            && text.matches("\\d{1,18}")
+        ? Long.valueOf(text)
+        : null;
   }
 
   private @Nullable Pulled pullThroughGroups(Relation operator) {

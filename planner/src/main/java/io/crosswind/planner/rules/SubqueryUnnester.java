@@ -79,7 +79,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
         : Relations.withInputs(result, List.of(joined));
   }
 
-  private static boolean isOrdered(Relation relation) {
+  static boolean isOrdered(Relation relation) {
     return switch (relation) {
       case Sort _ -> true;
       case Limit limit -> !limit.order().isEmpty() || isOrdered(limit.input());
@@ -92,7 +92,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
 
   private Optional<Relation> decorrelate(Join join) {
     return Relations.isDependent(join)
-        ? new Decorrelator(join, allocator).decorrelate()
+        ? new Decorrelator(join, constraints, allocator).decorrelate()
         : Optional.empty();
   }
 
@@ -166,6 +166,22 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
               });
     }
 
+    /** No source can evaluate this subquery for each outer row, so any join is better. */
+    private Scalar unnestDistributed(Subquery subquery) {
+      LateralForm form = LateralForm.create(subquery, allocator);
+      Relation joined =
+          form == null
+              ? null
+              : decorrelate(new Join(form.kind(), relation, form.right(), Constant.TRUE))
+                  .orElse(null);
+      if (form == null || joined == null) {
+        return subquery;
+      }
+      relation = joined;
+      hasJoined = true;
+      return form.value();
+    }
+
     /** Replaces each subquery that is one aggregation with the columns of a join. */
     Scalar unnestScalars(Scalar scalar, boolean joinsUncorrelated) {
       if (!(scalar instanceof Subquery subquery)) {
@@ -175,6 +191,11 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
             scalar, each -> unnestScalars(each, joinsUncorrelated && !isConditional));
       }
       Relation right = subquery.relation();
+      if (!Constraints.hasOneRow(right)
+          && !Relations.listFreeVariables(right).isEmpty()
+          && constraints.joinsSources(right)) {
+        return unnestDistributed(subquery);
+      }
       if (subquery.kind() != SubqueryKind.SCALAR
           || !Constraints.hasOneRow(right)
           || Relations.isVolatile(right)) {
@@ -201,7 +222,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
   }
 
   /** Removes the top operators that do not decide whether there is a row. */
-  private static Relation removeRowCountOperators(Relation relation) {
+  static Relation removeRowCountOperators(Relation relation) {
     boolean isRemovable =
         switch (relation) {
           case Project project -> !project.returnsSets();

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -39,6 +40,10 @@ import java.util.stream.Collectors;
  */
 final class AlgebraFixture implements AutoCloseable {
   static final String SOURCE = "only";
+
+  /** The rules see these tables at a second source. */
+  private static final Pattern FAR_TABLE = Pattern.compile("far|t\\d*[13579]");
+
   private static final SessionSettings SETTINGS = SessionSettings.createDefault("UTC");
   private static final String COLUMNS_SQL =
       """
@@ -65,6 +70,7 @@ final class AlgebraFixture implements AutoCloseable {
   private final PostgresConnection connection;
   private final LocalDatabase database;
   private final Catalog catalog;
+  private final Catalog plannedCatalog;
 
   /** The rows of a statement, or the SQLSTATE and message of its error. */
   record Outcome(List<List<String>> rows, String sqlState, String message) {}
@@ -77,13 +83,14 @@ final class AlgebraFixture implements AutoCloseable {
     server.executeScript("postgres", schemaScript);
     connection = server.openConnection("postgres");
     connection.executeScript("SET search_path = pg_catalog; SET TimeZone = 'UTC'; SET jit = off");
-    Map<TableName, LogicalTable> tables = readTables();
+    Map<TableName, LogicalTable> tables = readTables(false);
     List<UserType> types =
         connection.execute(TYPES_SQL).getRows().stream()
             .map(row ->
                 new UserType(row.getString(0), row.getString(1), Map.of(SOURCE, row.getString(0))))
             .toList();
     catalog = createCatalog(tables, types);
+    plannedCatalog = createCatalog(readTables(true), types);
     database =
         LocalDatabase.start(
             new LocalDatabase.Options(directory.resolve("local"), null, 2, 1L << 30, "UTC"));
@@ -114,7 +121,7 @@ final class AlgebraFixture implements AutoCloseable {
         SETTINGS,
         Instant.now(),
         new PlannerOptions(disabledRewrites, 0, false),
-        catalog,
+        plannedCatalog,
         TimeZoneAgreement.ALWAYS);
   }
 
@@ -148,15 +155,22 @@ final class AlgebraFixture implements AutoCloseable {
     server.close();
   }
 
-  private Map<TableName, LogicalTable> readTables() {
+  private Map<TableName, LogicalTable> readTables(boolean hasFarSource) {
     Map<TableName, LogicalTable> tables = new HashMap<>();
     connection.execute(COLUMNS_SQL).getRows().stream()
         .collect(Collectors.groupingBy(row -> new TableName("public", row.getString(0))))
-        .forEach((name, rows) -> tables.put(name, createTable(name, rows)));
+        .forEach((name, rows) ->
+            tables.put(
+                name,
+                createTable(
+                    name,
+                    rows,
+                    hasFarSource && FAR_TABLE.matcher(name.name()).matches() ? "far" : SOURCE)));
     return tables;
   }
 
-  private static LogicalTable createTable(TableName name, List<CommandResult.Row> rows) {
+  private static LogicalTable createTable(
+      TableName name, List<CommandResult.Row> rows, String source) {
     List<Column> columns =
         rows.stream()
             .map(row ->
@@ -170,7 +184,7 @@ final class AlgebraFixture implements AutoCloseable {
     Function<String, SourceTable> createPartition =
         suffix ->
             new SourceTable(
-                SOURCE,
+                source,
                 new TableName(name.schema(), name.name() + suffix),
                 columns,
                 key,

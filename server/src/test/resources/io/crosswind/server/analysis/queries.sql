@@ -30,7 +30,7 @@ SELECT a.id, s.one, b.id FROM a LEFT JOIN (SELECT 1 AS one, id FROM b WHERE k = 
 SELECT a.id, s.* FROM a LEFT JOIN LATERAL (SELECT a.id AS x, b.id FROM b WHERE b.k = a.k ORDER BY b.id, r LIMIT 2) s ON s.id > 4;
 SELECT a.id, u.*, e.*, d FROM a, unnest(arr, ARRAY['p']) WITH ORDINALITY u, json_each_text(j) e, coalesce(k, 0) d;
 SELECT r.*, p.id, x.n FROM a, json_to_record(j) r(i int, z text COLLATE "C"), json_populate_record(NULL::empty, '{"id": 4}') p, information_schema._pg_expandarray(ARRAY[1]) x WHERE false;
-SELECT count(*) FROM a TABLESAMPLE bernoulli ((SELECT 100 FROM b LIMIT 1)) REPEATABLE (1), current_date;
+SELECT count(*) FROM a TABLESAMPLE bernoulli ((SELECT 100 FROM b LIMIT 1)), b TABLESAMPLE system (100) REPEATABLE (1), current_date;
 SELECT t.typname, t.typlen FROM pg_type t JOIN a ON t.oid = a.id + 15;
 SELECT FROM a;
 SELECT count(*) FROM (SELECT) x, (SELECT FROM a UNION SELECT FROM b) y, (VALUES (1), (2)) z;
@@ -130,3 +130,12 @@ SELECT a.id, b.id FROM a LEFT JOIN b ON b.id = ANY (a.arr) WHERE a.k > 0;
 SELECT id FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.id = ANY (a.arr));
 SELECT id FROM b WHERE EXISTS (SELECT FROM a WHERE b.id = ANY (a.arr)) AND k = ANY ((SELECT array_agg(k) FROM a)::int[]);
 SELECT id, k = ANY (ARRAY(SELECT k FROM b WHERE k > 1 OR k IS NULL)), k <> ALL (ARRAY(SELECT k FROM empty)) FROM a;
+
+-- Correlated subqueries over several sources.
+SELECT id, (SELECT far.k + 1 FROM b JOIN far USING (id) WHERE b.k = a.k ORDER BY far.id DESC, far.k LIMIT 1) FROM a ORDER BY id DESC LIMIT 8;
+SELECT a.id, s.* FROM a LEFT JOIN LATERAL (SELECT b.id, r FROM b JOIN far USING (id) WHERE b.k = a.k ORDER BY r LIMIT 2 OFFSET 1) s ON s.id > 4;
+SELECT a.id, s.* FROM a, LATERAL (SELECT far.k FROM b JOIN far USING (id) WHERE b.k = a.k ORDER BY 1 FETCH FIRST 1 ROW WITH TIES) s;
+SELECT id FROM a WHERE id = 1 OR EXISTS (SELECT FROM b JOIN far USING (id) WHERE b.k = a.k AND far.k = 2);
+SELECT id, (SELECT 'x' FROM a x JOIN far USING (id) WHERE x.id = a.id + 3), CASE WHEN id < 0 THEN (SELECT r FROM b JOIN far USING (id) WHERE b.k = a.k) END FROM a;
+/* fails */ SELECT (SELECT r FROM b JOIN far USING (id) WHERE b.k = a.k) FROM a;
+SELECT id, ARRAY(SELECT r + 1 FROM b JOIN far USING (id) WHERE b.k = a.k ORDER BY r DESC), ARRAY(SELECT r FROM b JOIN far USING (id) WHERE b.k = a.k ORDER BY r LIMIT 2) FROM a;

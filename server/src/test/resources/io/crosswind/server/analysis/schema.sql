@@ -18,3 +18,4 @@ INSERT INTO parts_0 SELECT i, 1 + i % 2, i % 3 FROM generate_series(1, 6) i;
 INSERT INTO parts_1 SELECT i, 3, nullif(i % 3, 0) FROM generate_series(5, 9) i;
 CREATE TABLE "Odd ""name"" {x}" ("<>" int, "a b" text, ":location" int);
 INSERT INTO "Odd ""name"" {x}" VALUES (1, E'it''s \\ }', 2);
+CREATE TABLE far AS SELECT i AS id, nullif(i % 4, 0) AS k FROM generate_series(2, 10) i;
