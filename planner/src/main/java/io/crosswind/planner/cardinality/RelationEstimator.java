@@ -57,6 +57,7 @@ public final class RelationEstimator {
   private final VariableStatistics statistics = new VariableStatistics();
   private final IdentityHashMap<Relation, ScanModel> scanModels = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, JoinGraph> joinGraphs = new IdentityHashMap<>();
+  private final IdentityHashMap<Relation, Boolean> dependentJoins = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, Estimate> unfilteredEstimates = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, Double> rowFactors = new IdentityHashMap<>();
   private final Map<Integer, Estimate> commonTables = new HashMap<>();
@@ -256,7 +257,7 @@ public final class RelationEstimator {
     List<KeyFilter> rightFilters = graph.listInheritedFilters(1, filters);
     Estimate left = estimateRows(join.left(), leftFilters);
     Estimate right = estimateRows(join.right(), rightFilters);
-    if (Relations.isDependent(join)) {
+    if (dependentJoins.computeIfAbsent(join, _ -> Relations.isDependent(join))) {
       Estimate joined =
           OperatorEstimator.estimateJoin(
               join.kind(),

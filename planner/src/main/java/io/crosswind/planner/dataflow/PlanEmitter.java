@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -279,7 +280,7 @@ public final class PlanEmitter {
       case Task.Evaluation task -> {
         Relation relation = requireNonNull(bound.relation());
         if (task.engine() == Engine.SOURCE) {
-          return site -> createStatement(fragment, task, bound, ((Site.Server) site).source());
+          return createStatements(fragment, task, bound);
         }
         operation =
             task.engine() == Engine.JAVA
@@ -291,47 +292,62 @@ public final class PlanEmitter {
     return _ -> operation;
   }
 
-  private Operation createStatement(
-      Fragment fragment, Task.Evaluation task, BoundFragment bound, String source) {
+  /** Computes once what the statements of all sources have in common. */
+  private Function<Site, Operation> createStatements(
+      Fragment fragment, Task.Evaluation task, BoundFragment bound) {
     Relation relation = requireNonNull(bound.relation());
-    List<TableName> tables = new ArrayList<>();
+    List<Scan> scans = new ArrayList<>();
     Relations.visit(
         relation,
         operator -> {
           if (operator instanceof Scan scan) {
-            stageWork.listTables(scan, source).forEach(table -> tables.add(table.name()));
+            scans.add(scan);
           }
         });
     List<Integer> columnCounts = bound.feeds().stream().map(feed -> feed.columns().size()).toList();
-    Operation.Chunking chunking = null;
     StatementDivider.ChunkedScan chunked =
         findChunkedScan(fragment, task)
             .filter(each -> StatementDivider.isScannedOnce(task.relation(), each.scan()))
             .orElse(null);
-    List<SourceTable> own =
-        chunked == null ? List.of() : stageWork.listTables(chunked.scan(), source);
-    if (chunked != null && own.size() == 1 && own.getFirst().isHeap()) {
-      chunking =
-          new Operation.Chunking(
-              own.getFirst().name(),
-              own.getFirst().pageCount(),
-              chunked.maxChunkCount(),
-              chunkingPolicy == ChunkingPolicy.ALWAYS ? List.of("(0,2)", "(0,9)") : List.of());
-      relation =
-          StatementDivider.addPageRange(
-              relation,
-              chunked.scan(),
-              columnCounts.stream().mapToInt(Integer::intValue).sum(),
-              StatementDivider.createAddress(allocator));
-    }
-    var statement =
-        new Operation.SourceSql(
-            dialect.printSourceSql(relation, source, columnCounts) + formatSalt(fragment, relation),
-            tables.stream().distinct().toList(),
-            StatementDivider.findSplittableFeed(fragment, task)
-                .map(fragment.feeds()::indexOf)
-                .orElse(-1));
-    return chunking == null ? statement : statement.withChunking(chunking);
+    Relation ranged =
+        chunked == null
+            ? relation
+            : StatementDivider.addPageRange(
+                relation,
+                chunked.scan(),
+                columnCounts.stream().mapToInt(Integer::intValue).sum(),
+                StatementDivider.createAddress(allocator));
+    String salt = formatSalt(fragment, relation);
+    int splittableInput =
+        StatementDivider.findSplittableFeed(fragment, task)
+            .map(fragment.feeds()::indexOf)
+            .orElse(-1);
+    return site -> {
+      String source = ((Site.Server) site).source();
+      Set<TableName> tables = new LinkedHashSet<>();
+      scans.forEach(
+          scan -> stageWork.listTables(scan, source).forEach(table -> tables.add(table.name())));
+      Operation.Chunking chunking = chunked == null ? null : createChunking(chunked, source);
+      var statement =
+          new Operation.SourceSql(
+              dialect.printSourceSql(chunking == null ? relation : ranged, source, columnCounts)
+                  + salt,
+              List.copyOf(tables),
+              splittableInput);
+      return chunking == null ? statement : statement.withChunking(chunking);
+    };
+  }
+
+  private Operation.@Nullable Chunking createChunking(
+      StatementDivider.ChunkedScan chunked, String source) {
+    List<SourceTable> tables = stageWork.listTables(chunked.scan(), source);
+    return tables.size() == 1 && tables.getFirst().isHeap()
+        ? new Operation.Chunking(
+            tables.getFirst().name(),
+            tables.getFirst().pageCount(),
+            chunked.maxChunkCount(),
+            chunkingPolicy == ChunkingPolicy.ALWAYS ? List.of("(0,2)", "(0,9)") : List.of())
+        : null;
   }
 
   private Optional<StatementDivider.ChunkedScan> findChunkedScan(

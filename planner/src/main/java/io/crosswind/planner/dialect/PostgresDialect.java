@@ -18,6 +18,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL 14 and later. */
 public final class PostgresDialect implements Dialect {
@@ -28,6 +29,19 @@ public final class PostgresDialect implements Dialect {
   /** By expression or operator, so that each further source costs only a look at its profile. */
   private final Map<Object, Set<Requirement>> requirements =
       Collections.synchronizedMap(new IdentityHashMap<>());
+
+  /** The partitions of a table mostly get one text, and are printed one after another. */
+  private volatile @Nullable Statement lastStatement;
+
+  private record Statement(
+      Relation relation, List<Integer> inputColumnCounts, SourceTarget target, String sql) {
+    @SuppressWarnings("ReferenceEquality")
+    boolean isTextOf(Relation other, String source, List<Integer> otherCounts) {
+      return relation == other
+          && inputColumnCounts.equals(otherCounts)
+          && target.printsAlike(source);
+    }
+  }
 
   public PostgresDialect(PlanningRequest request) {
     this(request.catalog(), request.settings(), request.timeZones());
@@ -51,12 +65,18 @@ public final class PostgresDialect implements Dialect {
 
   @Override
   public String printSourceSql(Relation relation, String source, List<Integer> inputColumnCounts) {
+    Statement last = lastStatement;
+    if (last != null && last.isTextOf(relation, source, inputColumnCounts)) {
+      return last.sql();
+    }
     var target = new SourceTarget(catalog, source, inputColumnCounts);
     String sql = new RelationPrinter(target).printStatement(relation);
-    // The second pass qualifies the names that were printed before the view was reached.
-    return target.hasUnknownSearchPath()
-        ? new RelationPrinter(target).printStatement(relation)
-        : sql;
+    if (target.hasUnknownSearchPath()) {
+      // The second pass qualifies the names that were printed before the view was reached.
+      sql = new RelationPrinter(target).printStatement(relation);
+    }
+    lastStatement = new Statement(relation, inputColumnCounts, target, sql);
+    return sql;
   }
 
   @Override

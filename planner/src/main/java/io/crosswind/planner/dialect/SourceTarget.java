@@ -13,9 +13,12 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableMapping;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +28,9 @@ final class SourceTarget implements SqlTarget {
   private final Catalog catalog;
   private final String source;
   private final List<Integer> inputColumnCounts;
+  private final IdentityHashMap<Scan, List<SourceTable>> printedTables = new IdentityHashMap<>();
   private boolean readsView;
+  private boolean hasPrintedOwnName;
 
   SourceTarget(Catalog catalog, String source, List<Integer> inputColumnCounts) {
     this.catalog = catalog;
@@ -43,8 +48,38 @@ final class SourceTarget implements SqlTarget {
         .map(name -> Types.isArray(type) ? name + "[]" : name);
   }
 
+  /** Returns whether what was printed for this source is also the text for {@code otherSource}. */
+  boolean printsAlike(String otherSource) {
+    if (hasPrintedOwnName) {
+      return false;
+    }
+    for (Map.Entry<Scan, List<SourceTable>> printed : printedTables.entrySet()) {
+      List<SourceTable> others = findTables(printed.getKey(), otherSource);
+      if (printed.getValue().size() > 1
+          || others.size() > 1
+          || !hasSameFromItem(printed.getValue().getFirst(), others.getFirst())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasSameFromItem(SourceTable first, SourceTable second) {
+    return first.name().equals(second.name())
+        && first.traits().equals(second.traits())
+        && first.mapping().equals(TableMapping.IDENTITY)
+        && second.mapping().equals(TableMapping.IDENTITY);
+  }
+
   @Override
   public List<SourceTable> listTables(Scan scan) {
+    List<SourceTable> tables = findTables(scan, source);
+    printedTables.put(scan, tables);
+    readsView |= tables.stream().anyMatch(each -> each.traits().isView());
+    return tables;
+  }
+
+  private List<SourceTable> findTables(Scan scan, String source) {
     LogicalTable table = requireNonNull(catalog.tables().get(scan.table()));
     List<SourceTable> tables = new ArrayList<>();
     for (int index : scan.partitionIndexes()) {
@@ -61,7 +96,6 @@ final class SourceTarget implements SqlTarget {
               .orElseThrow(
                   () -> new IllegalArgumentException(source + " has no rows of " + scan.table())));
     }
-    readsView |= tables.stream().anyMatch(each -> each.traits().isView());
     return tables;
   }
 
@@ -104,6 +138,7 @@ final class SourceTarget implements SqlTarget {
 
   @Override
   public String formatType(ValueType type) {
+    hasPrintedOwnName |= Types.isUserDefined(type);
     return Types.isUserDefined(type)
         ? findTypeName(catalog, source, type).orElseThrow()
         : type.name();
@@ -114,6 +149,7 @@ final class SourceTarget implements SqlTarget {
     if (routine.extension() == null) {
       return readsView && routine.schema() == null ? "pg_catalog" : routine.schema();
     }
+    hasPrintedOwnName = true;
     SourceProfile profile = requireNonNull(catalog.sources().get(source));
     return requireNonNull(profile.environment().extensionSchemas().get(routine.extension()));
   }

@@ -1,5 +1,7 @@
 package io.crosswind.planner.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.schema.ValueType;
@@ -43,12 +45,12 @@ public record Stage(
     Hasher hasher =
         Hashing.sipHash24()
             .newHasher()
-            .putUnencodedChars(site.toString())
-            .putUnencodedChars(operation.toString());
+            .putString(site.toString(), UTF_8)
+            .putString(operation.toString(), UTF_8);
     for (Input input : inputs) {
       hasher.putInt(input.producerIds().size());
       input.producerIds().forEach(hasher::putLong);
-      hasher.putUnencodedChars(input.projection().toString());
+      hasher.putString(input.projection().toString(), UTF_8);
     }
     return new Stage(hasher.hash().asLong(), site, operation, inputs, columnCount, work, List.of());
   }

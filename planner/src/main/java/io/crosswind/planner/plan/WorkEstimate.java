@@ -38,9 +38,12 @@ public record WorkEstimate(long shape, long logicalKey, Work prior, Work expecte
     }
 
     public Optional<PageReads> findChunkedScan() {
-      return pageReads.stream()
-          .filter(reads -> reads.access() == PageReads.Access.CHUNKED_SCAN)
-          .findFirst();
+      for (PageReads reads : pageReads) {
+        if (reads.access() == PageReads.Access.CHUNKED_SCAN) {
+          return Optional.of(reads);
+        }
+      }
+      return Optional.empty();
     }
   }
 }

@@ -71,7 +71,9 @@ final class ExpressionTranslator {
 
   List<Scalar> translateAll(List<TreeNode> nodes, Scope scope) {
     List<Scalar> scalars = new ArrayList<>(nodes.size());
-    nodes.forEach(node -> scalars.add(translate(node, scope)));
+    for (TreeNode node : nodes) {
+      scalars.add(translate(node, scope));
+    }
     return scalars;
   }
 

@@ -107,7 +107,13 @@ public final class TreeTranslator {
       query = list.getFirst();
     }
     var translator = new TreeTranslator(catalog, schema, reader, clockLiterals);
-    Relation relation = translator.translateQuery((TreeNode) requireNonNull(query), null);
+    Relation relation;
+    try {
+      relation = translator.translateQuery((TreeNode) requireNonNull(query), null);
+    } catch (StackOverflowError _) {
+      // Only the threads that analyze clients' queries have a stack for the full depth.
+      throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+    }
     return new Result(
         relation, translator.allocator.getNextId(), ImmutableSet.copyOf(translator.tables));
   }

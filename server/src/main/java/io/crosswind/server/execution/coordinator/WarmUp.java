@@ -10,7 +10,6 @@ import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.WorkerReport;
@@ -19,7 +18,6 @@ import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryRequest;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -35,15 +33,13 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final String USER = "crosswind";
-  private static final int ROUND_COUNT = 60;
-  private static final int ROUNDS_PER_EXECUTION = 4;
-  private static final Duration MAX_DURATION = Duration.ofSeconds(5);
-  private static final List<String> TEMPLATES =
-      List.of(
-          "SELECT a.*, c.%6$s FROM %1$s a JOIN %3$s b ON b.%4$s::text = a.%2$s::text LEFT JOIN %5$s c ON c.%6$s::text = b.%4$s::text WHERE a.%2$s IS NULL ORDER BY 1 LIMIT 10",
-          "SELECT b.%4$s, count(*), sum(length(a.%2$s::text)) FROM %1$s a, %3$s b WHERE a.%2$s = b.%4$s AND a.%2$s > '1' AND EXISTS (SELECT FROM %5$s c WHERE c.%6$s = a.%2$s) GROUP BY 1",
-          "WITH t AS (SELECT %2$s AS k, count(*) AS n FROM %1$s WHERE %2$s = '1' GROUP BY 1) SELECT t.n, rank() OVER (ORDER BY t.n) FROM t JOIN %3$s b ON b.%4$s = t.k LEFT JOIN %5$s c ON c.%6$s = t.k");
+  private static final int ROUND_COUNT = 120;
 
+  /** Planning needs more rounds than analysis, which is mostly PostgreSQL's time. */
+  private static final int PLANS_PER_ROUND = 3;
+
+  private static final int ROUNDS_PER_EXECUTION = 5;
+  private static final Duration MAX_DURATION = Duration.ofSeconds(5);
   private final CoordinatorServices services;
   private final ReportRouter reportRouter;
   private final SessionSettings settings = SessionSettings.createDefault("UTC");
@@ -58,10 +54,14 @@ final class WarmUp {
    */
   void runRounds(BooleanSupplier isIdle) {
     long deadlineNanos = System.nanoTime() + MAX_DURATION.toNanos();
-    List<LogicalTable> tables =
+    List<LogicalTable> allTables =
         services.catalogService().getCatalog().tables().values().stream()
             .filter(table -> !table.columns().isEmpty())
             .toList();
+    // Each partition is also a table of its source, but most queries read the configured tables.
+    List<LogicalTable> configuredTables =
+        allTables.stream().filter(table -> table.name().schema().equals("public")).toList();
+    List<LogicalTable> tables = configuredTables.isEmpty() ? allTables : configuredTables;
     RandomGenerator random = new SplittableRandom(1);
     for (int round = 0;
         round < ROUND_COUNT
@@ -70,8 +70,7 @@ final class WarmUp {
             && System.nanoTime() - deadlineNanos < 0;
         round++) {
       try {
-        PlannedQuery query =
-            planQuery(formatQuery(TEMPLATES.get(round % TEMPLATES.size()), tables, random));
+        PlannedQuery query = planQuery(WarmUpQueries.formatQuery(round, tables, random));
         if (round % ROUNDS_PER_EXECUTION == 0) {
           executeGeneratedRows(query);
           reviewPlan(query);
@@ -83,20 +82,9 @@ final class WarmUp {
     }
   }
 
-  private static String formatQuery(
-      String template, List<LogicalTable> tables, RandomGenerator random) {
-    List<Object> names = new ArrayList<>();
-    for (int index = 0; index < 3; index++) {
-      LogicalTable table = tables.get(random.nextInt(tables.size()));
-      names.add(SqlText.quoteTableName(table.name()));
-      names.add(SqlText.quoteIdentifier(table.columns().getFirst().name()));
-    }
-    return template.formatted(names.toArray());
-  }
-
   private PlannedQuery planQuery(String sql) {
     AnalyzedQuery analyzed = services.localDatabase().analyzeQuery(sql, List.of(), settings, USER);
-    return PlannedQuery.planQuery(
+    var request =
         new QueryRequest(
             new ClientQuery(
                 USER,
@@ -109,9 +97,11 @@ final class WarmUp {
                 List.of(),
                 System.nanoTime()),
             analyzed,
-            List.of()),
-        Instant.now(),
-        services);
+            List.of());
+    for (int count = 1; count < PLANS_PER_ROUND; count++) {
+      var _ = PlannedQuery.planQuery(request, Instant.now(), services);
+    }
+    return PlannedQuery.planQuery(request, Instant.now(), services);
   }
 
   /** Reviews the plan as if each of its stages had run late and returned too many rows. */
