@@ -136,3 +136,106 @@ cheap scans, which merge well, had no refusal with it; without it, one of three 
 
 Refusing on the user's own backlog times the node count held the median wait to 0.4 to 1.8 s in three bursts. It was rejected
 because it accepted only 15 to 26 queries when all of them came through one coordinator.
+
+## Figures of the previous release
+
+Each is `bin/crosswind-testbed experiment` with the arguments given. Unless stated, the workload is
+`dashboard`: five nodes in five regions, and two templates with random constants that scan 400,000 rows
+on a source with one core. The machine has 32 AMD EPYC cores, of which the nodes shared 5 to 7.
+"Three cores" marks runs in which five nodes, the clients and the simulated WAN shared three, with
+`JAVA_OPTS=-XX:TieredStopAtLevel=1`.
+
+### Herding
+
+`herding --replicas --duration-s 90 --policy GREEDY,LIVE_BACKLOG,UNMERGED,ALL` (`d27e8a2`, one run each) keeps 200
+queries in flight, and slows the primary four times at the dashed line.
+
+![Each server's share of the queries over time, under four policies](admission-herding.svg)
+
+The table counts the intervals in which the primary's share was within 10 points of its median. At 47
+queries a second, chance alone moves one second's share by 7 points.
+
+| Policy | Seconds before the slowdown | Seconds from 3 s after it | Intervals of 3 s from then | Queries/s | p99 | Not answered |
+|---|---|---|---|---|---|---|
+| Greedy, on a view up to 2 s old | 5 of 37 | 7 of 42 | 3 of 14 | 42 | 7.8 s | 416 |
+| `live_backlog`, `random_ties` | 33 of 37 | 26 of 42 | 13 of 14 | 45 | 6.7 s | 0 |
+| All but `merged_scans` | 34 of 37 | 37 of 42 | 14 of 14 | 47 | 5.6 s | 0 |
+| All | 38 of 41 | 28 of 42 | 13 of 14 | 194 | 2.3 s | 0 |
+
+With merged scans the shares take about 10 s to settle, against a goal of 3 s.
+
+The [simulator](../docs/cost-model.md) (`HerdingSimulationTest.main`) runs the same experiment on three copies. The error is the mean
+distance of the slowed copy's share from its ideal one, in points.
+
+| Policy | Error before the slowdown | After it | p99 |
+|---|---|---|---|
+| Greedy, on reports every 2 s | 26 | 29 | 4.6 s |
+| The same with random ties | 26 | 35 | 4.5 s |
+| The same with planned stages charged at once | 19 | 29 | 5.3 s |
+| Reports on each change | 2.0 | 2.4 | 1.5 s |
+| All three | 1.6 | 1.2 | 1.4 s |
+
+### Bursts
+
+`burst` submits 200 queries within 1 s, five times. The bound is 1.3 times the source's work divided
+by its cores, plus one query's time. No query was refused, failed or wrong.
+
+| | Bound | Last answer without `merged_scans` (`bf699f1`) | With it |
+|---|---|---|---|
+| One server | 12.7 to 13.1 s | 7.1 to 10.8 s | 3.5 to 5.6 s on three cores |
+| With a replica | 6.6 to 7.7 s | 4.5 to 5.9 s | 2.1 to 2.4 s (`bf699f1`) |
+| With a replica, three central nodes on two cores (`fd7beec`) | 4.75 s | | 1.7 to 4.7 s |
+
+Shared snapshots made no measurable difference to bursts of the `freight` workload: the sources used 1.9
+to 3.1 CPU seconds with them and 2.1 to 3.6 without. Its joins spread evenly, 76 to 105 on each of three
+central nodes.
+
+`node_loss --replicas` (`bf699f1`) kills a node as a burst's last query arrives over HTTP. In eight kills no
+query was lost or wrong. The p99 was at most 3.6 s worse than in the burst before, when the victim was the
+source's gateway. With three central nodes on two cores (`fd7beec`), three kills lost nothing and cost at most 4.1 s.
+
+### Overload
+
+`overload` measures the capacity with 100 clients, then offers multiples of it for 20 to 24 s. Each cell is
+goodput relative to that capacity, and the p99 of refusals. One run each.
+
+| Bottleneck | Capacity | 2x | 5x | 10x |
+|---|---|---|---|---|
+| The source, without `merged_scans` (`bf699f1`) | 25.5/s | 87%, 13 ms | 100%, 9 ms | 132%, 6 ms |
+| The source (`bf699f1`) | 150/s | 117%, 7 ms | 111%, 9 ms | 93%, 8 ms |
+| The nodes' CPU: `--workload freight --layout central --sources 5 --scale 0.005` (`d27e8a2` with today's delay target) | 300/s | 134%, 213 ms | 125%, 198 ms | 137%, 215 ms |
+
+No accepted query failed, and each ended within `max_queue_ms` plus twice its estimate. All 180 clients that
+honored the hint were answered within three attempts, and latency was normal 10 s after the last arrival.
+Goodput varies with the speed of the virtual cores, by 20% between runs, and rises while the JVM is still compiling.
+The goals are 90% and 50 ms. A node whose CPU is the bottleneck misses the second: its refusals, with a median of 16 ms, wait in the
+same run queue as its queries. A single node on two cores also missed the first, with 76% at 2x and 90% at 5x.
+
+### One user against the others
+
+`fairness --duration-s 10`, on three cores, times 20 dashboard queries of a second user:
+
+| The first user | p50 | p99 | Refused |
+|---|---|---|---|
+| Idle | 0.15 s | 0.17 s | 0 |
+| Submits 500 queries at once | 0.18 s | 1.25 s | 0 |
+| Runs 8 endless cross joins at the source | 0.28 s | 0.39 s | 0 |
+| Runs 8 endless cross joins on nodes | 0.44 s | 1.42 s | 0 |
+| The same, and reads no rows | 0.23 s | 0.65 s | 0 |
+| Starts 20 exports and reads no rows | 0.69 s | 2.10 s | 0 |
+
+While one user saturated the source (`--policy UNMERGED`, 1,538 of 2,000 refused), none of that user's own lookups was refused:
+their p99 was 0.35 s at that source and 0.28 s at another.
+
+### The sources
+
+| Experiment | Result |
+|---|---|
+| `source_impact --workload freight --sources 6 --scale 0.06 --rate 900 --duration-s 35` (`d27e8a2`): 50 local transactions a second on each one-core source, beside three times the queries per source of 3,000 an hour over 60 | p99 of 1.62, 1.29 and 1.30 ms with Crosswind, and 1.50, 1.43 and 1.23 ms with its nodes paused |
+| `cleanup`: the last statement or transaction after a cancel, a timeout, a disconnect or a killed node | Within 0.61 s; none was seen after 80 ends within 160 ms of submission |
+| `cleanup`: the same after a node is paused | 2.6 to 2.8 s for the coordinator, and 3.0 to 3.1 s if it is the gateway too |
+| `protection`: an exclusive lock on a table that a long query reads | Granted after 61 to 269 ms |
+| `protection`: connections while the gateway is cut off in three ways, and after healing | At most 20, which is `max_connections` |
+
+The last four ran twice on three cores, the second time at `e7bfd48`.
+

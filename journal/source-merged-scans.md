@@ -44,3 +44,11 @@ query against 0.27.
 Ten bursts of 200 `freight` queries each way, in alternating groups of five, used 1.9 to 3.1 CPU seconds at the sources with shared
 snapshots and 2.1 to 3.6 without. The difference is below the noise, as the 0.33 ms per export in
 [source-snapshots.md](source-snapshots.md) predicts. Sharing stays because it needs no timer and adds no delay.
+
+## Removal
+
+Merging was removed; `35b1905` has its code. It recognized statements by tokenizing the planner's printed SQL, hid backlog from
+admission, and made replicas' shares settle in 10 s instead of 3. Its only known gain was on the two templates of `dashboard`, whose
+key has no index: with a replica, 194 queries a second against 47 (44.5 after the removal). It was not timed on the analyst workloads.
+[Shared scans](source-scan-schedule.md) share the reading of pages, not the CPU time of a filter, so they do not recover that gain.
+Bringing it back needs stages that state their key condition.

@@ -1,5 +1,6 @@
 package io.crosswind.planner.cost;
 
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.TableName;
@@ -7,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What reading pages costs at one server, as its gateway has measured it.
@@ -97,7 +99,17 @@ public record DiskState(
   }
 
   /**
-   * Returns what the device adds to the CPU time of {@code work}, apart from a chunked scan.
+   * Returns the scan of {@code work} that the gateway will schedule. One that would be a single
+   * chunk runs, queues and is priced as an ordinary statement.
+   */
+  public Optional<PageReads> findScheduledScan(WorkEstimate.Work work) {
+    return work.findChunkedScan()
+        .filter(scan ->
+            work.idleSeconds() + predictReadSeconds(scan) > Operation.Chunking.CHUNK_SECONDS);
+  }
+
+  /**
+   * Returns what the device adds to the CPU time of {@code work}, apart from a scheduled scan.
    * Readahead overlaps a scan with the computation.
    */
   public double predictWaitSeconds(WorkEstimate.Work work) {
@@ -107,7 +119,8 @@ public record DiskState(
       switch (reads.access()) {
         case INDEX -> indexSeconds += predictReadSeconds(reads);
         case SCAN -> scanSeconds += predictReadSeconds(reads);
-        case CHUNKED_SCAN -> {}
+        case CHUNKED_SCAN ->
+            scanSeconds += findScheduledScan(work).isPresent() ? 0 : predictReadSeconds(reads);
       }
     }
     return indexSeconds + Math.max(0, scanSeconds - work.idleSeconds());

@@ -1,7 +1,9 @@
 package io.crosswind.planner.cost;
 
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.WorkEstimate;
+import java.util.Optional;
 
 /**
  * The load of a source server or a node, as a processor-sharing queue: {@code n} runnable processes
@@ -108,6 +110,20 @@ public record LoadState(
         + Math.max(1, stageCount / slotCount) * (forecast.laterSlowdown() - computeSlowdown(1));
   }
 
+  /** See {@link DiskState#findScheduledScan}. */
+  public Optional<PageReads> findScheduledScan(WorkEstimate.Work work) {
+    return storage.disk().findScheduledScan(work);
+  }
+
+  /**
+   * Returns how long other scans would delay the first {@code startSeconds} of a scheduled scan.
+   */
+  public double predictScanDelaySeconds(WorkEstimate.Work work, double startSeconds) {
+    return findScheduledScan(work)
+        .map(scan -> ScanCost.estimate(this, work, scan, false).predictDelaySeconds(startSeconds))
+        .orElse(0.0);
+  }
+
   LoadState withoutScans() {
     DiskState disk = storage.disk();
     return disk.scans().runningChunkCount() == 0
@@ -130,7 +146,7 @@ public record LoadState(
    * Returns the time for which {@code work} takes a slot at once: for a chunked scan, a chunk's.
    */
   public double computeSlotSeconds(WorkEstimate.Work work) {
-    return work.findChunkedScan().isPresent()
+    return findScheduledScan(work).isPresent()
         ? Math.min(Operation.Chunking.CHUNK_SECONDS, work.idleSeconds())
         : computeIdleSeconds(work);
   }
@@ -151,7 +167,7 @@ public record LoadState(
 
   /** Returns the time of a stage that is ready now and shares the site with all other work. */
   public double predictSeconds(WorkEstimate.Work work) {
-    return work.findChunkedScan()
+    return findScheduledScan(work)
         .map(scan -> ScanCost.estimate(this, work, scan, false).predictSeconds())
         .orElseGet(() -> predictSeconds(computeTypicalSeconds(work)));
   }

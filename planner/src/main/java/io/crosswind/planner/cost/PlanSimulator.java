@@ -279,7 +279,7 @@ final class PlanSimulator {
         simulated.progress.state() == StageProgress.State.RUNNING,
         () -> {
           double seconds = events.getNowSeconds() - executionStartSeconds;
-          if (simulated.work.findChunkedScan().isEmpty()) {
+          if (load.findScheduledScan(simulated.work).isEmpty()) {
             double idleSeconds = load.computeTypicalSeconds(simulated.work);
             simulated.queueSeconds =
                 Math.max(

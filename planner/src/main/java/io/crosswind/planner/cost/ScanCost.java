@@ -60,6 +60,19 @@ record ScanCost(
         shareResource(cpuSeconds, competingCpuSeconds));
   }
 
+  /** Returns what the other scans add to the part that would take {@code startSeconds} alone. */
+  double predictDelaySeconds(double startSeconds) {
+    double aloneSeconds = Math.max(readSeconds, cpuSeconds);
+    double fraction = Math.min(1, startSeconds / aloneSeconds);
+    return new ScanCost(
+                fraction * readSeconds,
+                fraction * cpuSeconds,
+                competingReadSeconds,
+                competingCpuSeconds)
+            .predictSeconds()
+        - fraction * aloneSeconds;
+  }
+
   private static double shareResource(double seconds, List<Double> competingSeconds) {
     return seconds + competingSeconds.stream().mapToDouble(other -> Math.min(seconds, other)).sum();
   }

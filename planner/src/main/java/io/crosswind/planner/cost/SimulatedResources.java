@@ -47,7 +47,7 @@ final class SimulatedResources {
   void runStage(Site site, WorkEstimate.Work work, boolean isRunning, Runnable onFinish) {
     SiteResource resource = getSite(site);
     LoadState load = resource.load();
-    PageReads scan = work.findChunkedScan().orElse(null);
+    PageReads scan = load.findScheduledScan(work).orElse(null);
     if (scan != null) {
       runScan(site, ScanCost.estimate(load, work, scan, isRunning), onFinish);
       imposedDelaySeconds +=
@@ -157,7 +157,7 @@ final class SimulatedResources {
       WorkEstimate.Work work = dispatched.stage().work().expected();
       if (dispatched.stage().site().equals(site)
           && !stage.state().isFinal()
-          && work.findChunkedScan().isEmpty()) {
+          && load.findScheduledScan(work).isEmpty()) {
         backlog = backlog.removeStage(load.computeIdleSeconds(work));
         waitedSeconds = Math.max(waitedSeconds, stage.queueSeconds());
         hasRunningStage |= stage.state() == StageProgress.State.RUNNING;

@@ -73,7 +73,7 @@ public final class SiteMonitor {
       this.dispatchLoad = dispatchLoad;
       this.dispatchActivityChangeCount = dispatchActivityChangeCount;
       this.work = work;
-      isChunked = work.expected().findChunkedScan().isPresent();
+      isChunked = dispatchLoad.findScheduledScan(work.expected()).isPresent();
       idleSeconds = dispatchLoad.computeIdleSeconds(work.expected());
       storageFraction = idleSeconds == 0 ? 0 : 1 - work.expected().idleSeconds() / idleSeconds;
     }

@@ -8,12 +8,14 @@ import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.Route;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Predicts how long one user's new query would wait behind other queries at each resource. */
 record WaitPredictor(
@@ -39,10 +41,35 @@ record WaitPredictor(
     for (Demand demand : Demand.listDemands(plan, model)) {
       amounts.merge(demand.resource(), demand.amount(), Math::max);
     }
-    return amounts.entrySet().stream()
-        .map(entry -> new Wait(entry.getKey(), predictWait(entry.getKey(), entry.getValue())))
+    return Stream.concat(
+            amounts.entrySet().stream()
+                .map(entry ->
+                    new Wait(entry.getKey(), predictWait(entry.getKey(), entry.getValue()))),
+            plan.stages().stream().map(this::predictScanWait).filter(wait -> wait.seconds() > 0))
         .sorted(Comparator.comparingDouble(Wait::seconds).reversed())
         .toList();
+  }
+
+  /**
+   * Scans are no backlog to other statements, but share the device and cores, with users in turn.
+   */
+  private Wait predictScanWait(Stage stage) {
+    var resource = new Resource.SiteResource(stage.site().withGeneration(0));
+    LoadState load = model.getLoad(stage.site());
+    double delaySeconds =
+        load.predictScanDelaySeconds(stage.work().expected(), START_FRACTION * maxQueueSeconds);
+    if (delaySeconds == 0) {
+      return new Wait(resource, 0);
+    }
+    UserLedger.Usage usage = ledger.getUsage(user, resource, 1);
+    double turnCount =
+        (usage.ownBacklog().countStages() + 1)
+            * (usage.otherUserCount() + 1)
+            * model.listNodes().size();
+    return new Wait(
+        resource,
+        delaySeconds
+            * Math.min(1, turnCount / Math.max(1, load.storage().disk().scans().running().size())));
   }
 
   private double predictWait(Resource resource, double amount) {

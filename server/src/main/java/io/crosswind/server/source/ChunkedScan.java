@@ -15,6 +15,8 @@ final class ChunkedScan {
   /** Greater than the address of every row. */
   private static final String END_ADDRESS = "(4294967295,65535)";
 
+  static final List<String> WHOLE_RANGE = List.of(FIRST_ADDRESS, END_ADDRESS);
+
   private final OwnedServer server;
   private final SourceStatement statement;
   private final Operation.Chunking chunking;

@@ -72,16 +72,23 @@ final class ServerDisk {
   /** Returns the time of {@code statement} on the idle server, with its wait for the device. */
   double predictIdleSeconds(SourceStatement statement) {
     return statement.expectedIdleSeconds()
-        + schedule
-            .getDisk()
-            .predictWaitSeconds(
-                new WorkEstimate.Work(
-                    0, 0, statement.expectedIdleSeconds(), statement.pageReads()));
+        + schedule.getDisk().predictWaitSeconds(toWork(statement));
+  }
+
+  /** Returns whether a chunked statement is too short to be worth more than one chunk. */
+  boolean isSingleChunk(SourceStatement statement) {
+    WorkEstimate.Work work = toWork(statement);
+    return work.findChunkedScan().isPresent()
+        && schedule.getDisk().findScheduledScan(work).isEmpty();
+  }
+
+  private static WorkEstimate.Work toWork(SourceStatement statement) {
+    return new WorkEstimate.Work(0, 0, statement.expectedIdleSeconds(), statement.pageReads());
   }
 
   /** Gives a statement priority over scans, for twice its time if none of its pages is cached. */
   ScanSchedule.Registration registerStatement(SourceStatement statement) {
-    if (!statement.range().isEmpty()) {
+    if (statement.isChunk()) {
       return () -> {};
     }
     DiskState disk = schedule.getDisk();

@@ -65,6 +65,11 @@ public final class SnapshotLease implements AutoCloseable {
       CancellationToken cancellation) {
     OwnedServer server = serverFinder.get();
     Operation.Chunking chunking = statement.chunking();
+    if (chunking != null
+        && chunking.fixedBoundaries().isEmpty()
+        && server.getDisk().isSingleChunk(statement)) {
+      return execute(statement.withWholeRange(), listener, output, cancellation);
+    }
     addQueuedWork(
         statement,
         chunking == null

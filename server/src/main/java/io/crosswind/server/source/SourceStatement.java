@@ -90,6 +90,30 @@ public record SourceStatement(
         newColumnTypes);
   }
 
+  /** Returns whether this is one of a scan's several ranges. */
+  public boolean isChunk() {
+    return !range.isEmpty() && !range.equals(ChunkedScan.WHOLE_RANGE);
+  }
+
+  /** Returns this chunked statement as an ordinary one over all rows. */
+  SourceStatement withWholeRange() {
+    return new SourceStatement(
+        sql,
+        tables,
+        inputs,
+        -1,
+        settings,
+        user,
+        queryId,
+        expectedIdleSeconds,
+        expectedByteCount,
+        timeoutMillis,
+        pageReads,
+        null,
+        ChunkedScan.WHOLE_RANGE,
+        columnTypes);
+  }
+
   /** Returns one of {@code partCount} statements, which gets {@code partInputs}. */
   SourceStatement createPart(List<Input> partInputs, int partCount) {
     return new SourceStatement(

@@ -2,8 +2,11 @@ package io.crosswind.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.LoadForecast;
 import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.StorageState;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Input;
@@ -19,7 +22,9 @@ import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.LimitsConfig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +33,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionControllerTest {
   private static final Site.Server ORDERS = new Site.Server("orders", "orders", "eu", 0);
@@ -106,15 +113,31 @@ class AdmissionControllerTest {
     assertThat(hints).hasSizeGreaterThan(10).allMatch(hint -> hint >= 5_000 && hint <= 16_000);
   }
 
-  @Test
-  void admitsChunkedScansThatWouldOnlyShareTheServer() {
-    var reads =
-        new PageReads(
-            new TableName("public", "t"), 1 << 22, PageReads.Access.CHUNKED_SCAN, 1 << 22, 0);
-    Plan plan = createPlan(ORDERS, new WorkEstimate.Work(10, 100, 20, List.of(reads)));
-    for (int index = 0; index < 20; index++) {
-      assertThat(findRefusal("ann", plan)).isNull();
+  @ParameterizedTest
+  @CsvSource({"0, 2, 30, true", "1, 2, 3, true", "1, 2, 30, false", "1, 0.4, 60, false"})
+  void refusesAScanOnlyIfOthersWouldDelayIt(
+      float cachedShare, float cpuSeconds, int runningCount, boolean isAdmitted) {
+    var table = new TableName("public", "t");
+    var reads = new PageReads(table, 1 << 22, PageReads.Access.CHUNKED_SCAN, 1 << 22, 0);
+    Plan plan = createPlan(ORDERS, new WorkEstimate.Work(10, 100, cpuSeconds, List.of(reads)));
+    var scans =
+        new DiskState.Scans(
+            Collections.nCopies(runningCount, new DiskState.RunningScan(table, 100, cpuSeconds)),
+            1,
+            2,
+            1);
+    var disk = new DiskState(3e-5, 1e-4, Map.of(), new DiskState.TableCache(cachedShare), scans);
+    telemetry.cluster.addServer(
+        ORDERS,
+        "eu",
+        IDLE.withStorageAndForecast(new StorageState(0, 1, 0, disk), LoadForecast.CONSTANT),
+        LinkState.of(0.002, 1e9));
+    for (int index = 0; index < runningCount; index++) {
+      reservations.add(admission.reserveQuery("ann", plan));
     }
+    telemetry.reservedStages.clear();
+    assertThat(findRefusal("ann", plan) == null).isEqualTo(isAdmitted);
+    assertThat(findRefusal("bob", createPlan(ORDERS, 0.001, 100))).isNull();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
@@ -88,6 +89,18 @@ class ChunkedScanTest {
       assertThat(fractions).isSorted().hasSizeGreaterThan(2).endsWith(1.0);
       assertThat(sumRows(lease, createScan("count(*)", 0, List.of("(0,1)", "(0,2)", "(9,1)"))))
           .isEqualTo(ROW_COUNT);
+    }
+  }
+
+  @Test
+  void runsAShortScanAsOneStatement() {
+    SourceStatement scan = createScan("count(*)", ROW_COUNT, List.of());
+    var reads = new PageReads(scan.chunking().table(), 1, PageReads.Access.CHUNKED_SCAN, 1, 0);
+    try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
+      assertThat(
+              TestGateway.executeStatement(
+                  lease, scan.withPages(List.of(reads), scan.chunking()), new CancellationToken()))
+          .containsExactly(List.of(Integer.toString(ROW_COUNT)));
     }
   }
 

@@ -221,7 +221,7 @@ final class PostgresSession implements ServerSession {
             .mapToLong(Batch::getByteCount)
             .sum();
     return roundTripSeconds > FAR_ROUND_TRIP_SECONDS
-        && statement.range().isEmpty()
+        && !statement.isChunk()
         && statement.expectedIdleSeconds() < roundTripSeconds / Worker.MAX_PIPELINE_DEPTH
         && inputByteCount + statement.sql().length() < MAX_SHARING_BYTE_COUNT;
   }

@@ -1,0 +1,36 @@
+# One delay controller in place of the throttles
+
+## Problem
+
+Six classes throttled queries: a load tracker, a concurrency limit, two planning queues, a cache of refusals and an overload tracker.
+They had 61 constants with the slot scheduler, two of them fitted to the tested bursts. Refusals took 200 ms at p99 when a node's CPU
+was the bottleneck, and merged scans hid backlog, so that accepted queries waited twice `max_queue_ms`.
+
+## Choice
+
+Each resource has a fair queue: slots at a server, turns for planning, the scan schedule. Before it stands a `DelayController`, which
+compares a predicted wait with one limit: `max_queue_ms` for a burst, and at most half of that while refusals go on. For a node, the
+wait is its unfinished queries over its drain rate, and the limit then follows the scheduling delay. Excess queries are refused before
+analysis instead of being parked.
+
+Dropping by probability, as PIE does, was not built: at ten times the capacity, one point of error in the probability is a tenth of the goodput.
+
+## Numbers
+
+`experiment overload`, one run each, on lent machines of 8 cores. Each cell is the p99 of refusals at 2x, 5x and 10x.
+
+| Variant | Bottleneck | p99 |
+|---|---|---|
+| Previous release, on another machine | Three nodes' CPU | 213, 198, 215 ms |
+| An assumed drain rate of 16 queries a second and core | Three nodes on three cores | 10.3, 10.7, 10.6 s |
+| Measured rate, if that is lower | The same | 10.2 s, 10.2 s, 290 ms |
+| The same, counting analysis and planning both | The same | 162, 732, 546 ms |
+| Delay target of 15 ms | One node on four cores | 53, 56, 223 ms |
+| Delay target of 10 ms | The same | 46 ms, 59 ms, 8.8 s |
+| Previous release, with its cache of refusals | A source | 13, 9, 6 ms |
+| Without the cache | A source | 24, 31, 34 ms |
+
+The refusals after 10 s came from the planning queue's timeout: the node had accepted three times what it could drain. The 8.8 s
+were at 3,600 arrivals a second, against 2,900 in the run before it, with the clients on the same machine; whether the node or the
+clients fell behind was not examined. The cache of refusals saved 20 ms that the goal of 50 ms does not need, and refused by the text
+of a statement, so it went.

@@ -1,0 +1,60 @@
+# One scan schedule for each server
+
+## Problem
+
+With sources of 20 GB on volumes of 250 MiB/s, the previous release split a scan into 32 stages and ran about eight at once. One
+reader already saturates such a volume, and `ctid` ranges bypass PostgreSQL's synchronized scans. Three scans 20 s apart took 189 to
+243 s, against 74 to 78 s without chunks. One scan tripled day queries, got month queries refused, and took the source's own lookups
+from 1 to 46 ms. Every page was priced as cached, so whole-table estimates were 48% off.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| No chunks; rely on synchronized scans | Shares pages, but cannot pause, use several cores or report progress. The source's lookups took 26 ms beside it. |
+| Chunks stay stages, and the gateway orders them | Not built. The planner would fix their number, and a scan of 200 GB needs thousands. |
+| One stage; the foremost scan's chunks read the device | Not built. A chunk's time mixes device, CPU and network, and a scan that is blocked on its socket would hold the device. |
+| One stage; a separate statement reads ahead | Chosen. |
+
+The read is a TID scan for offset 65535 of each page, which fetches the page and looks at no row. Its time is therefore the device's,
+and a chunk's time is CPU and network. The same statement on 32 scattered pages measures a table's cached share: cached pages took 11
+to 37 µs on these machines, and the others 88 µs or more.
+
+The cost of one stage is that a plan switch which drops the scan also drops its finished ranges. The switch from a scan's remaining
+chunks to lookups, which this gives up, had never happened outside forced plans.
+
+## What each part gains
+
+One run each on the machines of [sizing.md](../docs/sizing.md), unless "one machine" (2 GB, 100 MB/s) is named.
+
+| Part | Without | With |
+|---|---|---|
+| Joining the running pass: three scans | 189 to 243 s (previous release, similar machines) | 75 to 81 s, and 76 s alone |
+| Yielding: the source's lookups, p50 | 26 ms beside a plain scan | 0.75 ms beside three scans, which then took 126 s |
+| Several cores: a CPU-bound filter | 6.4 s in one process | 1.7 s on four cores, from the fourth run on, while the core count was being learned |
+| `effective_io_concurrency = 0` for dense reads: a bitmap scan of a million rows, directly at a source | 3.4 and 4.0 s | 0.8 and 1.1 s |
+| Priority for at least 2 s: day queries beside a scan, p99, one machine | 2.5 s | 0.5 s |
+
+Pausing for index reads was not timed against a build without it. `seq_page_cost = 10` for dense keys arrived together with the
+algebraic planner, so its own gain is unknown. Before both, 5 of 14 month queries in a mix took 70 to 88 s instead of 10; in the one
+slow query that was examined, the statement with the keys waited 36 s for I/O.
+
+## What failed
+
+- **Priority for twice the predicted time.** A day query of 20 ms first waited behind the read in flight and 16 MB of kernel
+  readahead. Its priority expired meanwhile, the scan resumed, and each of its remaining reads waited 160 ms.
+- **A calibration of 1 s.** A volume with a rate limit has a burst allowance of about that long, so it measured 14 to 25 µs a page
+  instead of 29. It now reads for 3 s and ignores the first half. Just after loading, writeback made it measure 52 to 84 µs.
+- **The median of nine windows as the idle rate.** A partly cached stretch of the table halved it. It now takes 128.
+- **One miss factor for each table.** The planner priced a day's adjacent keys as 47,000 random pages. The factor fell to 0.01, and every
+  truly random lookup was then priced as cached. Factors are now kept by size and kind of read, and a statement cannot teach more than
+  the device could have taken.
+- **The chunk limit as part of the stage's ID.** It depends on estimates, so a plan switch restarted an unchanged scan.
+- **Correcting an estimate by the median error of others of its length.** Overestimated month queries turned a prediction of 67 s for a scan into 21 s.
+- **A wrong guess.** Month queries of 45 to 60 s were first blamed on slow volumes. `dd` read all of them at 262 MB/s.
+
+## Left
+
+- Starting a new scan where the previous one left pages in the cache would save up to a third of it.
+- Views and partitioned parents are not chunked.
+- Without `pg_read_all_stats`, a session that is always busy counts as delayed, whatever it does.
