@@ -130,7 +130,7 @@ public final class Dataflow {
   }
 
   /**
-   * Returns the same rows without the datasets that they derive from, whose variables may recur.
+   * Returns the same rows without the datasets that they derive from.
    */
   public Dataset forgetOrigins(Dataset dataset) {
     Dataset.Properties properties = dataset.getProperties();

@@ -1,5 +1,8 @@
 package io.crosswind.planner.dataflow;
 
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -30,9 +33,27 @@ import java.util.Set;
  * @param feedIndex the position of the keys among the statement's feeds
  * @param valuesByStage the values of each stage's partitions as text; empty if unknown
  */
-record PartitionSelection(int feedIndex, List<List<String>> valuesByStage) {
+public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage) {
   /** With more keys than this for each partition, nearly all partitions are selected. */
   private static final double MAX_KEYS_PER_PARTITION = 2;
+
+  /** Returns how much sooner than the farthest partition of {@code dataset} the selected ones answer. */
+  public static double predictSavedSeconds(Dataset dataset, Catalog catalog, CostModel costModel) {
+    return find(dataset, catalog)
+        .map(selection -> {
+          Feed keys = dataset.getFragments().getFirst().feeds().get(selection.feedIndex());
+          double[] seconds =
+              dataset.listPlacements().stream()
+                  .mapToDouble(each ->
+                      2 * costModel.predictTransferSeconds(costModel.getCoordinatorNode(), each.node(), 0)
+                          + costModel.predictStageSeconds(each.site(), new Work(0, 0, 0), 0))
+                  .sorted()
+                  .toArray();
+          double keyCount = Math.max(1, keys.producer().getEstimate().countGroups(keys.columns(), 1));
+          return seconds[seconds.length - 1] - seconds[(int) ((seconds.length - 1) * keyCount / (keyCount + 1))];
+        })
+        .orElse(0.0);
+  }
 
   static Optional<PartitionSelection> find(Dataset dataset, Catalog catalog) {
     Fragment fragment = dataset.getFragments().getFirst();

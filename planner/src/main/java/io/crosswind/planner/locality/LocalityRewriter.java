@@ -69,6 +69,12 @@ public final class LocalityRewriter {
     if (locator.isLocal(relation)) {
       return relation;
     }
+    if (relation instanceof Join join && !Relations.listFreeVariables(join).isEmpty() && !Relations.isVolatile(join)) {
+      Optional<Filter> lifted = CorrelationLifter.liftCorrelation(join);
+      if (lifted.isPresent()) {
+        return Relations.mapChildren(lifted.get(), this::rewrite);
+      }
+    }
     if (relation instanceof Join join && JoinGraph.isReorderable(join)) {
       return clusterJoins(JoinGraph.ofInnerJoins(join, _ -> false));
     }

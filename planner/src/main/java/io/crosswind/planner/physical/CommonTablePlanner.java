@@ -68,7 +68,7 @@ final class CommonTablePlanner {
   }
 
   private Dataset defineTable(int tableId, Dataset rows) {
-    Dataset table = dataflow.forgetOrigins(rows).share();
+    Dataset table = rows.share();
     tables.put(tableId, table);
     builder.estimator.defineCommonTable(tableId, table.getEstimate());
     return table;
@@ -92,8 +92,7 @@ final class CommonTablePlanner {
     Dataset table = requireNonNull(tables.get(scan.tableId()));
     return table.columns().equals(scan.columns())
         ? table
-        : dataflow.applyAtNodes(
-            table, Renaming.renameColumns(Dataflow.createPlaceholder(table), scan.columns()));
+        : builder.applyRowwise(table, Renaming.renameColumns(Dataflow.createPlaceholder(table), scan.columns()));
   }
 
   /**
@@ -122,8 +121,11 @@ final class CommonTablePlanner {
     }
     List<Dataset> iterations = new ArrayList<>();
     for (int index = 0; index <= iterationCount; index++) {
-      Dataset rows =
-          planIteration(recursion, index == 0 ? recursion.base() : recursion.step(), iterations);
+      Relation relation =
+          index == 0
+              ? recursion.base()
+              : query.derive(recursion, index, () -> Relations.copyWithNewVariables(recursion.step(), query.allocator));
+      Dataset rows = planIteration(recursion, relation, iterations);
       if (index > 0) {
         double maxRowCount = MAX_ITERATION_GROWTH * Math.max(1, iterations.getFirst().rowCount());
         rows =

@@ -1,5 +1,8 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation.Project;
+
 import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Comparator;
@@ -21,7 +24,7 @@ import java.util.stream.Stream;
  * them need not wait for the joins in between.
  */
 final class KeyLineage {
-  /** For a column of a join's result, the columns of its other input that have all its values. */
+  /** For a column, the columns below a join or projection that have all its values. */
   private final Map<Variable, Set<Variable>> supersets = new HashMap<>();
 
   void recordJoin(JoinKind kind, Dataset left, Dataset right, List<Scalar> conditions) {
@@ -64,5 +67,13 @@ final class KeyLineage {
     return source.getProperties().origins().stream()
         .flatMap(origin ->
             KeyFilter.deriveFilters(conditions, targetColumns, origin, false).stream().limit(1));
+  }
+
+  void recordProjection(Project project) {
+    for (Assignment assignment : project.assignments()) {
+      if (assignment.value() instanceof Variable original && !original.equals(assignment.variable())) {
+        supersets.computeIfAbsent(assignment.variable(), _ -> new LinkedHashSet<>()).add(original);
+      }
+    }
   }
 }

@@ -136,6 +136,9 @@ public final class PlanBuilder {
   }
 
   Dataset applyRowwise(Dataset input, Relation operator) {
+    if (operator instanceof Project project) {
+      lineage.recordProjection(project);
+    }
     return dataflow.applyRowwise(input, operator);
   }
 

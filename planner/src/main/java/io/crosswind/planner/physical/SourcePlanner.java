@@ -1,5 +1,7 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.dataflow.PartitionSelection;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
@@ -86,7 +88,8 @@ final class SourcePlanner {
     ToDoubleFunction<Dataset> scorer =
         dataset -> {
           Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
-          return Math.max(0, delivery.seconds() - horizonSeconds)
+          double savedSeconds = PartitionSelection.predictSavedSeconds(dataset, query.request.catalog(), builder.costModel);
+return Math.max(0, delivery.seconds() - savedSeconds - horizonSeconds)
               + Timeline.WORK_WEIGHT * delivery.workSeconds()
               + SECONDS_PER_HALVING
                   * DoubleMath.log2(1 + delivery.workSeconds() / WorkFormulas.STATEMENT_SECONDS);
@@ -116,8 +119,7 @@ final class SourcePlanner {
           builder.chooseDataset(
               query.getKey(relation, "reduction") + round,
               options,
-              index ->
-                  isReduced(
+              index -> location.partitionKeys().containsAll(reductions.get(index - 1).getFirst().listTargetVariables()) || isReduced(
                       builder.estimator.estimateRows(
                           relation, concat(applied, reductions.get(index - 1))),
                       currentEstimate),

@@ -17,13 +17,13 @@ import java.sql.SQLException;
 import java.util.List;
 
 /** One node in this JVM. Each source is a database of the same name on one server. */
-final class TestNode implements AutoCloseable {
+public final class TestNode implements AutoCloseable {
   private final Path file;
   private final String baseConfiguration;
   private final Node node;
   private final int sqlPort;
 
-  TestNode(Path directory, TestPostgres server, List<String> sources, String sections)
+  public TestNode(Path directory, TestPostgres server, List<String> sources, String sections)
       throws IOException {
     file = Files.createDirectories(directory).resolve("crosswind.yaml");
     ClusterConfig config =
@@ -35,7 +35,7 @@ final class TestNode implements AutoCloseable {
   }
 
   /** Returns a directory that PostgreSQL's own user can enter. */
-  static Path openDirectory(Path directory) {
+  public static Path openDirectory(Path directory) {
     directory.toFile().setExecutable(true, false);
     return directory;
   }
@@ -56,7 +56,7 @@ final class TestNode implements AutoCloseable {
   }
 
   /** Waits until the catalog has the table, or a reason why it cannot be used. */
-  void awaitTable(String table) {
+  public void awaitTable(String table) {
     TestPostgres.waitUntil(
         () -> !query("EXPLAIN TABLE " + table).matches("(?s)(42P01|57P03|53000) .*"));
   }
@@ -67,12 +67,12 @@ final class TestNode implements AutoCloseable {
   }
 
   /** Returns the rows, separated by semicolons, or the SQLSTATE and message of the error. */
-  String query(String sql) {
+  public String query(String sql) {
     return query(sql, 0);
   }
 
   /** Runs a random plan unless {@code planSeed} is 0. */
-  String query(String sql, int planSeed) {
+  public String query(String sql, int planSeed) {
     try (Connection connection =
         connect("preferQueryMode=simple&options=-c%20crosswind.random_plan_seed%3D" + planSeed)) {
       return String.join("; ", TestCluster.queryRows(connection, sql));

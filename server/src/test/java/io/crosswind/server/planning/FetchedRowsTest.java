@@ -1,0 +1,80 @@
+package io.crosswind.server.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.local.LocalDatabase;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Bounds the rows that plans fetch from the sources. The cases are in the {@code .plan} files. */
+class FetchedRowsTest {
+  private static final Catalog CATALOG = PlanFixtures.createCatalog();
+  private static LocalDatabase database;
+
+  @BeforeAll
+  static void startDatabase(@TempDir Path directory) {
+    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    database.installCatalog(CATALOG, Map.of());
+  }
+
+  @AfterAll
+  static void stopDatabase() {
+    database.close();
+  }
+
+  static List<Arguments> listCases() throws IOException {
+    List<Arguments> cases = new ArrayList<>();
+    for (String name : List.of("key_transfer", "row_goals", "partial_results")) {
+      List<String> lines =
+          Resources.readLines(FetchedRowsTest.class.getResource(name + ".plan"), StandardCharsets.UTF_8).stream()
+              .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+              .toList();
+      for (int index = 0; index < lines.size(); index += 2) {
+        cases.add(
+            Arguments.of(lines.get(index + 1), Splitter.on(' ').withKeyValueSeparator('=').split(lines.get(index))));
+      }
+    }
+    return cases;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void fetchesBoundedRows(String sql, Map<String, String> directives) {
+    double maxRowCount = Double.parseDouble(directives.getOrDefault("max_rows", "Infinity"));
+    double minRowCount = Double.parseDouble(directives.getOrDefault("min_rows", "0"));
+    assertThat(estimateFetchedRows(sql, Set.of())).as(sql).isBetween(minRowCount - 1, maxRowCount + 1);
+    if (directives.containsKey("rewrite")) {
+      assertThat(estimateFetchedRows(sql, Set.copyOf(Splitter.on(',').splitToList(directives.get("rewrite")))))
+          .as("without %s: %s", directives.get("rewrite"), sql)
+          .isGreaterThan(maxRowCount + 1);
+    }
+  }
+
+  private static double estimateFetchedRows(String sql, Set<String> disabledRewrites) {
+    return PlanFixtures.createPlanSpace(database, CATALOG, SessionSettings.createDefault("UTC"), sql, disabledRewrites)
+        .choosePlan(PlanFixtures.createCostModel(1), ExecutionProgress.NOT_STARTED, new SplittableRandom(1))
+        .stages()
+        .stream()
+        .filter(stage -> stage.site() instanceof Site.Server)
+        .mapToDouble(stage -> stage.work().expected().rowCount())
+        .sum();
+  }
+}

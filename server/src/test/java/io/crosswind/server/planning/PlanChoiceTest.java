@@ -1,0 +1,122 @@
+package io.crosswind.server.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.local.LocalDatabase;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks where plans run and how they divide their work. Other tests check the rows. */
+class PlanChoiceTest {
+  private static final Catalog CATALOG = PlanFixtures.createCatalog();
+  private static LocalDatabase database;
+
+  @BeforeAll
+  static void startDatabase(@TempDir Path directory) {
+    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    database.installCatalog(CATALOG, Map.of());
+  }
+
+  @AfterAll
+  static void stopDatabase() {
+    database.close();
+  }
+
+  @Test
+  void readsALongScanInPageRangesUnlessAnIndexFindsItsRows() {
+    String sql = "SELECT page, count(*) FROM visits WHERE %s GROUP BY 1";
+    assertThat(listStatements(createPlan(sql.formatted("page < 5")))).allMatch(each -> each.chunking() != null);
+    assertThat(listStatements(createPlan(sql.formatted("page < 5"), "chunking"))).allMatch(each -> each.chunking() == null);
+    assertThat(listStatements(createPlan(sql.formatted("entry_id = 1")))).allMatch(each -> each.chunking() == null);
+  }
+
+  @Test
+  void findsAnIndexedMaximumWithoutAScan() {
+    assertThat(listStatements(createPlan("SELECT max(entry_id) FROM visits")))
+        .allMatch(each -> each.chunking() == null && each.sql().contains("max"));
+  }
+
+  @Test
+  void skipsPartitionsThatConstantsExclude() {
+    assertThat(listServers(createPlan("SELECT id FROM sales WHERE shop IN ('near', 'far2')"))).containsExactly("near", "far2");
+  }
+
+  @Test
+  void waitsOnlyForPartitionsThatKeysSelect() {
+    assertThat(createPlan("SELECT s.id FROM users u JOIN sales s ON s.shop = u.home WHERE u.id = 7").stages())
+        .filteredOn(stage -> stage.operation() instanceof Operation.PartitionUnion)
+        .isNotEmpty()
+        .as("an empty partition must not end the union")
+        .allMatch(stage -> IntStream.range(0, stage.inputs().size()).noneMatch(stage::isInputRequired));
+  }
+
+  @Test
+  void mergesPartialAggregatesBeforeTheLink() {
+    assertThat(createPlan("SELECT user_id, sum(price) FROM sales GROUP BY 1 ORDER BY 2 LIMIT 5").stages())
+        .anyMatch(stage -> stage.site().equals(new Site.Node("far", 0)) && evaluates(stage, Relation.Aggregate.class));
+  }
+
+  @Test
+  void spreadsALargeJoinOverTheNodes() {
+    String sql = "SELECT sum(s.price * l.quantity) FROM sales s JOIN lines l ON l.sale_id = s.id";
+    assertThat(createPlan(sql).stages())
+        .filteredOn(stage -> evaluates(stage, Relation.Join.class))
+        .extracting(stage -> stage.site().node())
+        .contains("far");
+    assertThat(createPlan(sql, "java_operators").stages()).noneMatch(stage -> stage.operation() instanceof Operation.Evaluate);
+  }
+
+  @Test
+  void givesEachVolatileBranchItsOwnStages() {
+    Plan plan = createPlan("SELECT random() FROM users UNION ALL SELECT random() FROM users");
+    assertThat(plan.result().producerIds()).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void choosesNearReplicaUnlessItIsBusy() {
+    String sql = "SELECT sum(amount) FROM bills";
+    assertThat(listServers(createPlan(sql, 1, Set.of()))).containsExactly("replica");
+    assertThat(listServers(createPlan(sql, 8, Set.of()))).containsExactly("billing");
+  }
+
+  private static Plan createPlan(String sql, String... disabledRewrites) {
+    return createPlan(sql, 1, Set.of(disabledRewrites));
+  }
+
+  private static Plan createPlan(String sql, double replicaSlowdown, Set<String> disabledRewrites) {
+    return PlanFixtures.createPlanSpace(database, CATALOG, SessionSettings.createDefault("UTC"), sql, disabledRewrites)
+        .choosePlan(PlanFixtures.createCostModel(replicaSlowdown), ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
+  }
+
+  private static boolean evaluates(Stage stage, Class<? extends Relation> operator) {
+    return stage.operation() instanceof Operation.Evaluate evaluation && Relations.contains(evaluation.relation(), operator::isInstance);
+  }
+
+  private static List<String> listServers(Plan plan) {
+    return plan.listServers().stream().map(Site::getName).toList();
+  }
+
+  private static List<Operation.SourceSql> listStatements(Plan plan) {
+    List<Operation.SourceSql> statements =
+        plan.stages().stream().map(Stage::operation).filter(Operation.SourceSql.class::isInstance).map(Operation.SourceSql.class::cast).toList();
+    assertThat(statements).isNotEmpty();
+    return statements;
+  }
+}
