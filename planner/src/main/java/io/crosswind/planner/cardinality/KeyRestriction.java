@@ -63,7 +63,7 @@ record KeyRestriction(
     double rowCount = Math.max(1, filter.source().rowCount());
     double fraction =
         oppositeKeys.isEmpty()
-            ? SelectivityEstimator.estimateUnknownBound(filter.target())
+            ? estimateOneSidedBound(filter)
             : SelectivityEstimator.estimateUnknownRange(
                 statistics
                     .findOrigin(filter.target())
@@ -74,5 +74,16 @@ record KeyRestriction(
     double selectivity = 1 - Math.pow(1 - fraction, rowCount);
 
     return new KeyRestriction(filter.target(), filter.source(), selectivity, 0, selectivity);
+  }
+
+  /**
+   * One computed bound on a time usually selects the latest rows. If it does not, their count shows
+   * that early, whereas a plan that expects many rows has started its scans by then.
+   */
+  private static double estimateOneSidedBound(KeyFilter filter) {
+    return filter.source().rowCount() <= 1
+            && ValueScale.ofType(filter.target().type().name()) == ValueScale.TIME
+        ? SelectivityEstimator.DEFAULT_RANGE
+        : SelectivityEstimator.DEFAULT_INEQUALITY;
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Columns are assumed to be independent.
  */
 final class SelectivityEstimator {
-  private static final double DEFAULT_INEQUALITY = 1 / 3.0;
+  static final double DEFAULT_INEQUALITY = 1 / 3.0;
 
   /** PostgreSQL's guess for a range whose bounds are unknown. */
   static final double DEFAULT_RANGE = 0.005;
@@ -81,7 +81,7 @@ final class SelectivityEstimator {
             estimateUnknownRange(
                 findDistribution(entry.getKey()), range.unknownLower, range.unknownUpper);
       } else if (range.unknownLower != null || range.unknownUpper != null) {
-        unknownFraction = estimateUnknownBound(entry.getKey());
+        unknownFraction = DEFAULT_INEQUALITY;
       }
 
       // Rows added since the last ANALYZE lie beyond the histogram, so no range counts as empty.
@@ -91,16 +91,6 @@ final class SelectivityEstimator {
               Math.min(1e-3, estimateEquality(entry.getKey(), null)));
     }
     return selectivity;
-  }
-
-  /**
-   * A computed bound on a time usually selects the latest rows. If it does not, their count shows
-   * that early, whereas a plan that expects many rows has started its scans by then.
-   */
-  static double estimateUnknownBound(Scalar operand) {
-    return ValueScale.ofType(operand.type().name()) == ValueScale.TIME
-        ? DEFAULT_RANGE
-        : DEFAULT_INEQUALITY;
   }
 
   /** The width of a range is known if its bounds differ by a constant. */

@@ -129,9 +129,7 @@ public final class Dataflow {
             listOrigins(List.of(dataset))));
   }
 
-  /**
-   * Returns the same rows without the datasets that they derive from.
-   */
+  /** Returns the same rows without the datasets that they derive from. */
   public Dataset forgetOrigins(Dataset dataset) {
     Dataset.Properties properties = dataset.getProperties();
     if (properties.origins().isEmpty()) {

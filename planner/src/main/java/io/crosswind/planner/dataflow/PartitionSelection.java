@@ -1,8 +1,5 @@
 package io.crosswind.planner.dataflow;
 
-import io.crosswind.planner.cost.CostModel;
-import io.crosswind.planner.plan.WorkEstimate.Work;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -16,6 +13,8 @@ import io.crosswind.planner.algebra.Scalar.InputArray;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.LogicalTable.Partition;
@@ -37,7 +36,10 @@ public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage
   /** With more keys than this for each partition, nearly all partitions are selected. */
   private static final double MAX_KEYS_PER_PARTITION = 2;
 
-  /** Returns how much sooner than the farthest partition of {@code dataset} the selected ones answer. */
+  /**
+   * Returns how much sooner than the farthest partition of {@code dataset} the selected ones
+   * answer.
+   */
   public static double predictSavedSeconds(Dataset dataset, Catalog catalog, CostModel costModel) {
     return find(dataset, catalog)
         .map(selection -> {
@@ -45,12 +47,16 @@ public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage
           double[] seconds =
               dataset.listPlacements().stream()
                   .mapToDouble(each ->
-                      2 * costModel.predictTransferSeconds(costModel.getCoordinatorNode(), each.node(), 0)
+                      2
+                              * costModel.predictTransferSeconds(
+                                  costModel.getCoordinatorNode(), each.node(), 0)
                           + costModel.predictStageSeconds(each.site(), new Work(0, 0, 0), 0))
                   .sorted()
                   .toArray();
-          double keyCount = Math.max(1, keys.producer().getEstimate().countGroups(keys.columns(), 1));
-          return seconds[seconds.length - 1] - seconds[(int) ((seconds.length - 1) * keyCount / (keyCount + 1))];
+          double keyCount =
+              Math.max(1, keys.producer().getEstimate().countGroups(keys.columns(), 1));
+          return seconds[seconds.length - 1]
+              - seconds[(int) ((seconds.length - 1) * keyCount / (keyCount + 1))];
         })
         .orElse(0.0);
   }

@@ -1,21 +1,21 @@
 package io.crosswind.planner.locality;
 
-import java.util.ArrayList;
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
-import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.transfer.JoinGraph;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import io.crosswind.planner.algebra.Relation.Project;
-import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Scalar;
-import io.crosswind.planner.algebra.Scalars;
 import java.util.Set;
-import io.crosswind.planner.algebra.Scalar.Variable;
 
 /**
  * Rewrites a correlated join to a filter on an independent one. The join then runs once, reduced by
@@ -26,7 +26,9 @@ final class CorrelationLifter {
 
   private CorrelationLifter() {}
 
-  /** Returns empty unless {@code join} has outer variables, and only in conditions that can move. */
+  /**
+   * Returns empty unless {@code join} has outer variables, and only in conditions that can move.
+   */
   static Optional<Filter> liftCorrelation(Join join) {
     var lifter = new CorrelationLifter();
     Relation independent = lifter.removeCorrelation(join);
@@ -54,7 +56,8 @@ final class CorrelationLifter {
         Relation input = removeCorrelation(project.input());
         Set<Variable> needed =
             new LinkedHashSet<>(
-                Scalars.listVariables(Scalars.conjoin(liftedConjuncts.subList(firstIndex, liftedConjuncts.size()))));
+                Scalars.listVariables(
+                    Scalars.conjoin(liftedConjuncts.subList(firstIndex, liftedConjuncts.size()))));
         needed.retainAll(input.columns());
         needed.removeAll(project.columns());
         List<Assignment> assignments = new ArrayList<>(project.assignments());
@@ -69,7 +72,8 @@ final class CorrelationLifter {
   private List<Scalar> liftConjuncts(Scalar condition, List<Variable> columns) {
     List<Scalar> remaining = new ArrayList<>();
     for (Scalar conjunct : Scalars.listConjuncts(condition)) {
-      boolean stays = columns.containsAll(Scalars.listVariables(conjunct)) || Scalars.isVolatile(conjunct);
+      boolean stays =
+          columns.containsAll(Scalars.listVariables(conjunct)) || Scalars.isVolatile(conjunct);
       (stays ? remaining : liftedConjuncts).add(conjunct);
     }
     return remaining;

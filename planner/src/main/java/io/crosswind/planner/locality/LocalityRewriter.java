@@ -69,7 +69,9 @@ public final class LocalityRewriter {
     if (locator.isLocal(relation)) {
       return relation;
     }
-    if (relation instanceof Join join && !Relations.listFreeVariables(join).isEmpty() && !Relations.isVolatile(join)) {
+    if (relation instanceof Join join
+        && !Relations.listFreeVariables(join).isEmpty()
+        && !Relations.isVolatile(join)) {
       Optional<Filter> lifted = CorrelationLifter.liftCorrelation(join);
       if (lifted.isPresent()) {
         return Relations.mapChildren(lifted.get(), this::rewrite);

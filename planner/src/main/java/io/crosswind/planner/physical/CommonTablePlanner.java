@@ -92,7 +92,8 @@ final class CommonTablePlanner {
     Dataset table = requireNonNull(tables.get(scan.tableId()));
     return table.columns().equals(scan.columns())
         ? table
-        : builder.applyRowwise(table, Renaming.renameColumns(Dataflow.createPlaceholder(table), scan.columns()));
+        : builder.applyRowwise(
+            table, Renaming.renameColumns(Dataflow.createPlaceholder(table), scan.columns()));
   }
 
   /**
@@ -124,7 +125,10 @@ final class CommonTablePlanner {
       Relation relation =
           index == 0
               ? recursion.base()
-              : query.derive(recursion, index, () -> Relations.copyWithNewVariables(recursion.step(), query.allocator));
+              : query.derive(
+                  recursion,
+                  index,
+                  () -> Relations.copyWithNewVariables(recursion.step(), query.allocator));
       Dataset rows = planIteration(recursion, relation, iterations);
       if (index > 0) {
         double maxRowCount = MAX_ITERATION_GROWTH * Math.max(1, iterations.getFirst().rowCount());

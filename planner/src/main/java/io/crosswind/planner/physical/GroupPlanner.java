@@ -173,7 +173,9 @@ final class GroupPlanner {
       return moveAndApply(operator, input, destination);
     }
     if (steps == null
-        || (input.countParts() == 1 && !input.isOpenAtSources() && destination != Destination.ALL_NODES)
+        || (input.countParts() == 1
+            && !input.isOpenAtSources()
+            && destination != Destination.ALL_NODES)
         || (reduction != Reduction.IN_EACH_NODE
             && !dataflow.canApplyAtSources(input, steps.partial()))) {
       return null;

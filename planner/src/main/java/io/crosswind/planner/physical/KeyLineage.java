@@ -1,9 +1,8 @@
 package io.crosswind.planner.physical;
 
 import io.crosswind.planner.algebra.Assignment;
-import io.crosswind.planner.algebra.Relation.Project;
-
 import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Comparison;
@@ -71,7 +70,8 @@ final class KeyLineage {
 
   void recordProjection(Project project) {
     for (Assignment assignment : project.assignments()) {
-      if (assignment.value() instanceof Variable original && !original.equals(assignment.variable())) {
+      if (assignment.value() instanceof Variable original
+          && !original.equals(assignment.variable())) {
         supersets.computeIfAbsent(assignment.variable(), _ -> new LinkedHashSet<>()).add(original);
       }
     }

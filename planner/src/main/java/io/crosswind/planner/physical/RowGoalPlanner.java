@@ -21,6 +21,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.plan.Operation;
@@ -90,10 +91,18 @@ final class RowGoalPlanner {
     double[] costs = new double[alternatives.size() + 1];
     costs[0] = estimateSeconds(limit.input());
     for (int index = 1; index < costs.length; index++) {
+      With input = alternatives.get(index - 1).input();
+      // Without an index for its order, each further batch would scan its table again.
+      boolean repeatsScan =
+          failureCount > 0
+              && builder.estimator.estimateRows(input.definition()).cost().reads().stream()
+                  .anyMatch(Cost.TableRead::isFullScan);
       costs[index] =
-          (failureCount + 1)
-              * (BATCH_SECONDS + estimateSeconds(alternatives.get(index - 1).input()));
+          repeatsScan
+              ? Chooser.INVALID
+              : (failureCount + 1) * (BATCH_SECONDS + estimateSeconds(input));
     }
+
     int index = builder.choose(guardId + failureCount, costs);
     if (index == 0) {
       return builder.groupPlanner.planOperator(

@@ -1,7 +1,5 @@
 package io.crosswind.planner.physical;
 
-import io.crosswind.planner.dataflow.PartitionSelection;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
@@ -21,6 +19,7 @@ import io.crosswind.planner.dataflow.Engine;
 import io.crosswind.planner.dataflow.Feed;
 import io.crosswind.planner.dataflow.Fingerprints;
 import io.crosswind.planner.dataflow.Orderings;
+import io.crosswind.planner.dataflow.PartitionSelection;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.dataflow.Timeline;
@@ -88,8 +87,10 @@ final class SourcePlanner {
     ToDoubleFunction<Dataset> scorer =
         dataset -> {
           Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
-          double savedSeconds = PartitionSelection.predictSavedSeconds(dataset, query.request.catalog(), builder.costModel);
-return Math.max(0, delivery.seconds() - savedSeconds - horizonSeconds)
+          double savedSeconds =
+              PartitionSelection.predictSavedSeconds(
+                  dataset, query.request.catalog(), builder.costModel);
+          return Math.max(0, delivery.seconds() - savedSeconds - horizonSeconds)
               + Timeline.WORK_WEIGHT * delivery.workSeconds()
               + SECONDS_PER_HALVING
                   * DoubleMath.log2(1 + delivery.workSeconds() / WorkFormulas.STATEMENT_SECONDS);
@@ -119,10 +120,14 @@ return Math.max(0, delivery.seconds() - savedSeconds - horizonSeconds)
           builder.chooseDataset(
               query.getKey(relation, "reduction") + round,
               options,
-              index -> location.partitionKeys().containsAll(reductions.get(index - 1).getFirst().listTargetVariables()) || isReduced(
-                      builder.estimator.estimateRows(
-                          relation, concat(applied, reductions.get(index - 1))),
-                      currentEstimate),
+              index ->
+                  location
+                          .partitionKeys()
+                          .containsAll(reductions.get(index - 1).getFirst().listTargetVariables())
+                      || isReduced(
+                          builder.estimator.estimateRows(
+                              relation, concat(applied, reductions.get(index - 1))),
+                          currentEstimate),
               scorer);
       List<KeyFilter> chosen = reductionsByOption.get(best);
       if (chosen == null) {

@@ -44,12 +44,16 @@ class FetchedRowsTest {
     List<Arguments> cases = new ArrayList<>();
     for (String name : List.of("key_transfer", "row_goals", "partial_results")) {
       List<String> lines =
-          Resources.readLines(FetchedRowsTest.class.getResource(name + ".plan"), StandardCharsets.UTF_8).stream()
+          Resources.readLines(
+                  FetchedRowsTest.class.getResource(name + ".plan"), StandardCharsets.UTF_8)
+              .stream()
               .filter(line -> !line.isEmpty() && !line.startsWith("#"))
               .toList();
       for (int index = 0; index < lines.size(); index += 2) {
         cases.add(
-            Arguments.of(lines.get(index + 1), Splitter.on(' ').withKeyValueSeparator('=').split(lines.get(index))));
+            Arguments.of(
+                lines.get(index + 1),
+                Splitter.on(' ').withKeyValueSeparator('=').split(lines.get(index))));
       }
     }
     return cases;
@@ -60,17 +64,23 @@ class FetchedRowsTest {
   void fetchesBoundedRows(String sql, Map<String, String> directives) {
     double maxRowCount = Double.parseDouble(directives.getOrDefault("max_rows", "Infinity"));
     double minRowCount = Double.parseDouble(directives.getOrDefault("min_rows", "0"));
-    assertThat(estimateFetchedRows(sql, Set.of())).as(sql).isBetween(minRowCount - 1, maxRowCount + 1);
+    assertThat(estimateFetchedRows(sql, Set.of()))
+        .as(sql)
+        .isBetween(minRowCount - 1, maxRowCount + 1);
     if (directives.containsKey("rewrite")) {
-      assertThat(estimateFetchedRows(sql, Set.copyOf(Splitter.on(',').splitToList(directives.get("rewrite")))))
+      assertThat(
+              estimateFetchedRows(
+                  sql, Set.copyOf(Splitter.on(',').splitToList(directives.get("rewrite")))))
           .as("without %s: %s", directives.get("rewrite"), sql)
           .isGreaterThan(maxRowCount + 1);
     }
   }
 
   private static double estimateFetchedRows(String sql, Set<String> disabledRewrites) {
-    return PlanFixtures.createPlanSpace(database, CATALOG, SessionSettings.createDefault("UTC"), sql, disabledRewrites)
-        .choosePlan(PlanFixtures.createCostModel(1), ExecutionProgress.NOT_STARTED, new SplittableRandom(1))
+    return PlanFixtures.createPlanSpace(
+            database, CATALOG, SessionSettings.createDefault("UTC"), sql, disabledRewrites)
+        .choosePlan(
+            PlanFixtures.createCostModel(1), ExecutionProgress.NOT_STARTED, new SplittableRandom(1))
         .stages()
         .stream()
         .filter(stage -> stage.site() instanceof Site.Server)

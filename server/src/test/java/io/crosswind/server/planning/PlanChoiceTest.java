@@ -42,9 +42,12 @@ class PlanChoiceTest {
   @Test
   void readsALongScanInPageRangesUnlessAnIndexFindsItsRows() {
     String sql = "SELECT page, count(*) FROM visits WHERE %s GROUP BY 1";
-    assertThat(listStatements(createPlan(sql.formatted("page < 5")))).allMatch(each -> each.chunking() != null);
-    assertThat(listStatements(createPlan(sql.formatted("page < 5"), "chunking"))).allMatch(each -> each.chunking() == null);
-    assertThat(listStatements(createPlan(sql.formatted("entry_id = 1")))).allMatch(each -> each.chunking() == null);
+    assertThat(listStatements(createPlan(sql.formatted("page < 5"))))
+        .allMatch(each -> each.chunking() != null);
+    assertThat(listStatements(createPlan(sql.formatted("page < 5"), "chunking")))
+        .allMatch(each -> each.chunking() == null);
+    assertThat(listStatements(createPlan(sql.formatted("entry_id = 1"))))
+        .allMatch(each -> each.chunking() == null);
   }
 
   @Test
@@ -55,22 +58,31 @@ class PlanChoiceTest {
 
   @Test
   void skipsPartitionsThatConstantsExclude() {
-    assertThat(listServers(createPlan("SELECT id FROM sales WHERE shop IN ('near', 'far2')"))).containsExactly("near", "far2");
+    assertThat(listServers(createPlan("SELECT id FROM sales WHERE shop IN ('near', 'far2')")))
+        .containsExactly("near", "far2");
   }
 
   @Test
   void waitsOnlyForPartitionsThatKeysSelect() {
-    assertThat(createPlan("SELECT s.id FROM users u JOIN sales s ON s.shop = u.home WHERE u.id = 7").stages())
+    assertThat(
+            createPlan(
+                    "SELECT s.id FROM users u JOIN sales s ON s.user_id = u.id AND s.shop = u.home WHERE u.id = 7")
+                .stages())
         .filteredOn(stage -> stage.operation() instanceof Operation.PartitionUnion)
         .isNotEmpty()
         .as("an empty partition must not end the union")
-        .allMatch(stage -> IntStream.range(0, stage.inputs().size()).noneMatch(stage::isInputRequired));
+        .allMatch(
+            stage -> IntStream.range(0, stage.inputs().size()).noneMatch(stage::isInputRequired));
   }
 
   @Test
   void mergesPartialAggregatesBeforeTheLink() {
-    assertThat(createPlan("SELECT user_id, sum(price) FROM sales GROUP BY 1 ORDER BY 2 LIMIT 5").stages())
-        .anyMatch(stage -> stage.site().equals(new Site.Node("far", 0)) && evaluates(stage, Relation.Aggregate.class));
+    assertThat(
+            createPlan("SELECT user_id, sum(price) FROM sales GROUP BY 1 ORDER BY 2 LIMIT 5")
+                .stages())
+        .anyMatch(stage ->
+            stage.site().equals(new Site.Node("far", 0))
+                && evaluates(stage, Relation.Aggregate.class));
   }
 
   @Test
@@ -80,7 +92,8 @@ class PlanChoiceTest {
         .filteredOn(stage -> evaluates(stage, Relation.Join.class))
         .extracting(stage -> stage.site().node())
         .contains("far");
-    assertThat(createPlan(sql, "java_operators").stages()).noneMatch(stage -> stage.operation() instanceof Operation.Evaluate);
+    assertThat(createPlan(sql, "java_operators").stages())
+        .noneMatch(stage -> stage.operation() instanceof Operation.Evaluate);
   }
 
   @Test
@@ -101,12 +114,17 @@ class PlanChoiceTest {
   }
 
   private static Plan createPlan(String sql, double replicaSlowdown, Set<String> disabledRewrites) {
-    return PlanFixtures.createPlanSpace(database, CATALOG, SessionSettings.createDefault("UTC"), sql, disabledRewrites)
-        .choosePlan(PlanFixtures.createCostModel(replicaSlowdown), ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
+    return PlanFixtures.createPlanSpace(
+            database, CATALOG, SessionSettings.createDefault("UTC"), sql, disabledRewrites)
+        .choosePlan(
+            PlanFixtures.createCostModel(replicaSlowdown),
+            ExecutionProgress.NOT_STARTED,
+            new SplittableRandom(1));
   }
 
   private static boolean evaluates(Stage stage, Class<? extends Relation> operator) {
-    return stage.operation() instanceof Operation.Evaluate evaluation && Relations.contains(evaluation.relation(), operator::isInstance);
+    return stage.operation() instanceof Operation.Evaluate evaluation
+        && Relations.contains(evaluation.relation(), operator::isInstance);
   }
 
   private static List<String> listServers(Plan plan) {
@@ -115,7 +133,11 @@ class PlanChoiceTest {
 
   private static List<Operation.SourceSql> listStatements(Plan plan) {
     List<Operation.SourceSql> statements =
-        plan.stages().stream().map(Stage::operation).filter(Operation.SourceSql.class::isInstance).map(Operation.SourceSql.class::cast).toList();
+        plan.stages().stream()
+            .map(Stage::operation)
+            .filter(Operation.SourceSql.class::isInstance)
+            .map(Operation.SourceSql.class::cast)
+            .toList();
     assertThat(statements).isNotEmpty();
     return statements;
   }
