@@ -44,6 +44,8 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
   private static final String DATE_FORM = "-?infinity|\\d{4,}-\\d\\d-\\d\\d";
   private static final String TIMESTAMP_FORM = DATE_FORM + " \\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?";
   private static final String FLOAT_FORM = "NaN|-?Infinity|-?\\d+(\\.\\d+)?(e[-+]\\d+)?";
+  private static final Pattern UUID_FORM =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Map<VectorType, Pattern> OUTPUT_FORMS =
       Map.of(
           VectorType.BOOLEAN, Pattern.compile("[tf]"),
@@ -163,7 +165,7 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
 
   /** PostgreSQL accepts many spellings of a value, and Java parses only the one that it prints. */
   private static boolean isOutputText(@Nullable String text, ValueType type) {
-    Pattern form = OUTPUT_FORMS.get(VectorType.of(type));
+    Pattern form = type.name().equals("uuid") ? UUID_FORM : OUTPUT_FORMS.get(VectorType.of(type));
     return text == null || form == null || form.matcher(text).matches();
   }
 

@@ -46,8 +46,11 @@ public enum VectorType {
     };
   }
 
-  /** Returns {@code typeName} without its length, precision and scale. */
+  /** Returns {@code typeName} without its length, precision, scale or interval fields. */
   public static String removeModifier(String typeName) {
+    if (typeName.startsWith("interval ")) {
+      return typeName.endsWith("[]") ? "interval[]" : "interval";
+    }
     int start = typeName.indexOf('(');
     return start < 0
         ? typeName

@@ -36,7 +36,11 @@ public final class BatchCodec {
           new DecimalEncoding(),
           new TimestampEncoding(),
           new DictionaryEncoding(),
-          new PlainEncoding());
+          new PlainEncoding(),
+          new UuidEncoding());
+
+  /** Indexes into {@link #ENCODINGS}, in the order of preference. The last fits any values. */
+  private static final int[] PREFERRED_ENCODINGS = {0, 1, 2, 4, 3};
 
   /** With fewer values, an encoding's header outweighs its gain. */
   private static final int MIN_ENCODED_VALUE_COUNT = 4;
@@ -116,7 +120,8 @@ public final class BatchCodec {
     rows = valueCount == rowCount ? rows : Arrays.copyOf(rows, valueCount);
     writer.writeLong(column.getOffset(rowCount) - column.getOffset(0));
     boolean isPlain = level == 0 || valueCount < MIN_ENCODED_VALUE_COUNT;
-    for (int index = isPlain ? ENCODINGS.size() - 1 : 0; ; index++) {
+    for (int rank = isPlain ? PREFERRED_ENCODINGS.length - 1 : 0; ; rank++) {
+      int index = PREFERRED_ENCODINGS[rank];
       Consumer<SectionWriter> values = ENCODINGS.get(index).tryEncode(column, rows);
       if (values != null) {
         writer.writeLong(index);

@@ -8,6 +8,7 @@ import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.value.Interval;
+import io.crosswind.server.value.Uuids;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 
@@ -15,8 +16,6 @@ import java.util.Objects;
 public final class BinaryEncoder {
   /** The display scale that numeric_send writes for the infinities. */
   private static final short INFINITY_SCALE = 32;
-
-  private static final int UUID_BYTE_COUNT = 16;
 
   private BinaryEncoder() {}
 
@@ -63,15 +62,15 @@ public final class BinaryEncoder {
       case INTERVAL ->
           encodeInterval(Interval.parse(Objects.requireNonNull(text.getString(row))), output);
       default -> {
-        byte[] bytes = text.getBytes();
-        for (int count = 0, index = text.getOffset(row);
-            count < UUID_BYTE_COUNT;
-            count++, index += 2) {
-          index += bytes[index] == '-' ? 1 : 0;
-          output.put(
-              (byte)
-                  (16 * Character.digit(bytes[index], 16) + Character.digit(bytes[index + 1], 16)));
+        if (!Uuids.tryParse(
+            text.getBytes(),
+            text.getOffset(row),
+            text.getLength(row),
+            output.array(),
+            output.arrayOffset() + output.position())) {
+          throw new IllegalArgumentException("not the text of a uuid: " + text.getString(row));
         }
+        output.position(output.position() + Uuids.BYTE_COUNT);
       }
     }
   }

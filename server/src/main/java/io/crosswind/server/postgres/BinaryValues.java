@@ -1,7 +1,5 @@
 package io.crosswind.server.postgres;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.crosswind.server.value.Decimals;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -9,9 +7,6 @@ import java.nio.ByteBuffer;
 
 /** Decodes single values of PostgreSQL's binary format. */
 final class BinaryValues {
-  static final int UUID_TEXT_LENGTH = 36;
-
-  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
 
   /** A numeric is its group count, weight, sign and scale, then groups of four decimal digits. */
   private static final int NUMERIC_HEADER_LENGTH = 8;
@@ -75,16 +70,5 @@ final class BinaryValues {
     return new BigDecimal(digits.toString())
         .scaleByPowerOfTen(GROUP_DIGIT_COUNT * (buffer.getShort(offset + 2) - groupCount + 1))
         .setScale(buffer.getShort(offset + 6), RoundingMode.DOWN);
-  }
-
-  static void printUuid(ByteBuffer buffer, int offset, byte[] text) {
-    for (int index = 0, end = 0; end < UUID_TEXT_LENGTH; index++) {
-      if (index == 4 || index == 6 || index == 8 || index == 10) {
-        text[end++] = '-';
-      }
-      byte value = buffer.get(offset + index);
-      text[end++] = HEX_DIGITS[(value >> 4) & 0xF];
-      text[end++] = HEX_DIGITS[value & 0xF];
-    }
   }
 }

@@ -14,6 +14,7 @@ import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.value.Decimals;
 import io.crosswind.server.value.Interval;
 import io.crosswind.server.value.Numerics;
+import io.crosswind.server.value.Uuids;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,7 +44,7 @@ public final class RowReader {
   /** For each column, the text of the values that do not fit into a word, by row. */
   private final List<Map<Integer, String>> largeValues = new ArrayList<>();
 
-  private final byte[] uuidText = new byte[BinaryValues.UUID_TEXT_LENGTH];
+  private final byte[] uuidText = new byte[Uuids.TEXT_LENGTH];
   private int rowCapacity = INITIAL_ROW_CAPACITY;
   private int rowCount;
   private long largeByteCount;
@@ -131,7 +132,7 @@ public final class RowReader {
     if (length < 0) {
       textColumns.setNull(textIndexes[column]);
     } else if (types[column] == BinaryType.UUID) {
-      BinaryValues.printUuid(buffer, offset, uuidText);
+      Uuids.print(buffer.array(), buffer.arrayOffset() + offset, uuidText, 0);
       textColumns.setValue(textIndexes[column], uuidText, 0, uuidText.length);
     } else {
       textColumns.setValue(

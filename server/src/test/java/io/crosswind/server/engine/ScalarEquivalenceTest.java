@@ -15,6 +15,7 @@ import io.crosswind.planner.plan.JavaSupport;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.TestBatches;
@@ -220,6 +221,20 @@ class ScalarEquivalenceTest {
     }
   }
 
+  @Test
+  void addsIntervalsWithRestrictedFields() {
+    useTimeZone("UTC");
+    var time = new Variable(1, ValueType.of("timestamp without time zone"));
+    for (String type : List.of("interval hour", "interval day to second(2)")) {
+      var span = new Variable(2, ValueType.of(type));
+      var sum =
+          new Scalar.Call(
+              Routine.ofOperator("+", "timestamp_pl_interval"), List.of(time, span), time.type());
+      assertThat(checkScalar(sum, "v1 + v2")).isOne();
+    }
+    assertThat(mismatches).isEmpty();
+  }
+
   private void useTimeZone(String timeZone) {
     settings = SessionSettings.createDefault(timeZone);
     connection.execute("SELECT set_config('TimeZone', $1, false)", timeZone);
@@ -273,7 +288,8 @@ class ScalarEquivalenceTest {
     for (int index = 0; index < ROW_COUNT; index++) {
       String[] operands =
           variables.stream()
-              .map(variable -> values.createValue(variable.type().name()))
+              .map(
+                  variable -> values.createValue(VectorType.removeModifier(variable.type().name())))
               .toArray(String[]::new);
       Batch text =
           connection
