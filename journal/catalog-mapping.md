@@ -17,6 +17,9 @@ both columns, and comparisons use the uncast one.
 A missing column is NULL only if the configuration says so. As a default, renaming a column in one region would silently drop that
 region from its sums. `init` lists such columns and says that it did.
 
+`init` takes tables for copies if their rows hash alike. Above 100,000 rows it compares the first 1,000 in key order, because a
+scan of every large partition would load the sources for hours. Copies that have drifted apart become partitions.
+
 ## Types
 Enums of one name merge if the labels of one are a subsequence of the other's. Merging any two that share a label was rejected:
 unrelated `status` types would merge, and neither source could then evaluate a filter on them. A source that lacks labels gets no

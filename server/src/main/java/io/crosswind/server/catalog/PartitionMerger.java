@@ -24,12 +24,14 @@ import java.util.Set;
 
 /** Derives one configured table from its sources' tables. */
 final class PartitionMerger {
+  private static final String PLACEHOLDER_SCHEMA = "pg_not_imported";
+
   private final TableConfig config;
   private final Map<String, SourceState> states;
   private final TypeMerger types;
   private final TypeWidening widening;
 
-  /** By source; a source that has never been imported is absent. */
+  /** By source; a partition that cannot be read yet is absent. */
   private final Map<String, StoredPartition> imported = new LinkedHashMap<>();
 
   private final Set<String> provenSources = new HashSet<>();
@@ -46,7 +48,8 @@ final class PartitionMerger {
     for (TableConfig.Partition partition : config.partitions()) {
       SourceState state = states.get(partition.source());
       if (state != null && state.schema() != null) {
-        imported.put(partition.source(), resolvePartition(partition, state, state.schema()));
+        resolvePartition(partition, state, state.schema())
+            .ifPresent(resolved -> imported.put(partition.source(), resolved));
       }
     }
     if (imported.isEmpty()) {
@@ -73,7 +76,8 @@ final class PartitionMerger {
         name, columns, findPrimaryKey(partitions, columns), config.partitionColumn(), partitions);
   }
 
-  private StoredPartition resolvePartition(
+  /** Returns empty while the source has not yet described the partition's expressions. */
+  private Optional<StoredPartition> resolvePartition(
       TableConfig.Partition partition, SourceState state, SourceSchema schema) {
     String source = partition.source();
     SourceTable stored = getStoredTable(partition, state.bindings(), schema);
@@ -94,7 +98,7 @@ final class PartitionMerger {
           error.get().withMessage("source \"%s\": %s".formatted(source, error.get().message())));
     }
     if (check.isEmpty() && !declaration.expressions().isEmpty()) {
-      throw new QueryException(getImportError(source));
+      return Optional.empty();
     }
     String guard = null;
     if (check.isPresent() && check.get().isProven()) {
@@ -104,12 +108,13 @@ final class PartitionMerger {
           PartitionGuard.formatGuard(
               config.name(), column, declaration.valueExpression(), partition.values());
     }
-    return StoredPartition.create(
-        stored,
-        partition.columns(),
-        check.map(PartitionCheck::expressionTypes).orElse(Map.of()),
-        guard,
-        types.getSourceTypes(source));
+    return Optional.of(
+        StoredPartition.create(
+            stored,
+            partition.columns(),
+            check.map(PartitionCheck::expressionTypes).orElse(Map.of()),
+            guard,
+            types.getSourceTypes(source)));
   }
 
   private static SourceTable getStoredTable(
@@ -190,8 +195,8 @@ final class PartitionMerger {
   }
 
   /**
-   * A partition whose source has never been read gets a placeholder, so that queries that prune it
-   * still run. Its definition hash matches nothing, so it cannot be read by mistake.
+   * A partition that cannot be read yet gets a placeholder, so that queries that prune it still
+   * run. No source has its schema, so it cannot be read by mistake.
    */
   private LogicalTable.Partition createPartition(
       TableConfig.Partition partition, List<Column> columns) {
@@ -202,7 +207,7 @@ final class PartitionMerger {
             ? found.createTable(columns, widening)
             : new SourceTable(
                 partition.source(),
-                sample.name(),
+                new TableName(PLACEHOLDER_SCHEMA, partition.table()),
                 columns,
                 List.of(),
                 List.of(),

@@ -29,8 +29,10 @@ import java.util.stream.Gatherers;
 record SourceInspections(SourceDriver driver, ClusterConfig config) {
   private static final int MAX_CONCURRENT_SERVER_COUNT = 32;
 
-  /** Larger tables are not scanned to compare their rows. */
-  private static final double MAX_HASHED_ROW_COUNT = 1e6;
+  /**
+   * Larger tables are compared by their first rows in key order, or not at all if they have no key.
+   */
+  private static final double MAX_HASHED_ROW_COUNT = 1e5;
 
   /** Runs {@code action} for each server at once, and returns the results by server name. */
   <T> Map<String, T> mapServers(List<ServerConfig> servers, Function<ServerConfig, T> action) {
@@ -73,8 +75,8 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
   }
 
   /**
-   * Returns, for each of {@code groups} whose tables are small and stored, the number of distinct
-   * nonempty contents among them; an empty table counts as distinct from all others.
+   * Returns, for each of {@code groups} whose tables are stored, the number of distinct nonempty
+   * contents among them; an empty table counts as distinct from all others.
    */
   Map<String, Integer> countDistinctContents(Map<String, List<SourceTable>> groups) {
     Map<String, List<SourceTable>> comparable =
@@ -84,7 +86,7 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                 tables.size() > 1
                     && tables.stream()
                         .allMatch(table ->
-                            table.rowCount() <= MAX_HASHED_ROW_COUNT
+                            (isSmall(tables) || !table.primaryKey().isEmpty())
                                 && !table.traits().isView()
                                 && !table.traits().readsForeignTable()));
     Map<String, Set<String>> hashes = new ConcurrentHashMap<>();
@@ -103,21 +105,36 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                       requireNonNull(work.get(server.name()))) {
                     hashes
                         .computeIfAbsent(entry.getKey(), _ -> ConcurrentHashMap.newKeySet())
-                        .add(hashRows(reader, entry.getValue()).orElse("empty " + server.name()));
+                        .add(
+                            hashRows(
+                                    reader,
+                                    entry.getValue(),
+                                    isSmall(requireNonNull(groups.get(entry.getKey()))))
+                                .orElse("empty " + server.name()));
                   }
                   return true;
                 }));
     return Maps.transformValues(hashes, Set::size);
   }
 
-  private static Optional<String> hashRows(SchemaReader reader, SourceTable table) {
+  private static boolean isSmall(List<SourceTable> tables) {
+    return tables.stream().allMatch(table -> table.rowCount() <= MAX_HASHED_ROW_COUNT);
+  }
+
+  private static Optional<String> hashRows(
+      SchemaReader reader, SourceTable table, boolean readsAllRows) {
+    Function<String, String> toSql =
+        name -> table.mapping().expressions().getOrDefault(name, SqlText.quoteIdentifier(name));
+    // A cast would keep the key's index from supplying the order.
+    Function<String, String> toStoredSql =
+        name ->
+            Optional.ofNullable(table.mapping().widenedIntegers().get(name))
+                .map(SqlText::quoteIdentifier)
+                .orElse(toSql.apply(name));
     return reader
         .inspectTable(table)
         .hashRows(
-            table.columns().stream()
-                .map(Column::name)
-                .map(name ->
-                    table.mapping().expressions().getOrDefault(name, SqlText.quoteIdentifier(name)))
-                .toList());
+            table.columns().stream().map(Column::name).map(toSql).toList(),
+            readsAllRows ? List.of() : table.primaryKey().stream().map(toStoredSql).toList());
   }
 }

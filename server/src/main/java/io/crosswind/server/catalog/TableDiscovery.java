@@ -204,7 +204,7 @@ public final class TableDiscovery {
                 table.source(),
                 table.name(),
                 columns,
-                List.of(),
+                table.primaryKey(),
                 List.of(),
                 table.isHeap(),
                 table.rowCount(),

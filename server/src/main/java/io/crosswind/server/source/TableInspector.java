@@ -33,6 +33,8 @@ public interface TableInspector {
   /**
    * Scans the table, and returns a value that is equal for equal multisets of rows; empty if the
    * table has no row.
+   *
+   * @param sampleKey empty for all rows; otherwise only the first rows in this order are read
    */
-  Optional<String> hashRows(List<String> expressions);
+  Optional<String> hashRows(List<String> expressions, List<String> sampleKey);
 }

@@ -301,6 +301,21 @@ class CatalogServiceTest {
   }
 
   @Test
+  void mappingThatAnUnreachableSourceCannotDescribeAffectsOnlyItsPartition() throws Exception {
+    startNodes(createConfig("b", TABLES));
+    closeResources();
+    Catalog catalog =
+        startNodes(
+                createConfig(
+                    "missing", TABLES.replace("{source: b,", "{source: b, columns: {id: id + 1},")))
+            .getCatalog();
+    SourceTable placeholder = catalog.tables().get(ORDERS).partitions().getLast().table();
+    assertThat(catalog.listTableVersions("b", List.of(placeholder.name())))
+        .extracting(TableVersion::definitionHash)
+        .containsExactly(0L);
+  }
+
+  @Test
   void restartedNodeKnowsSourcesThatAreDown() throws Exception {
     startNodes(createConfig("b", TABLES));
     closeResources();

@@ -36,6 +36,7 @@ class InitAndCheckTest {
         """
         CREATE TABLE carriers AS SELECT generate_series(1, 4) AS id;
         CREATE TABLE empty (id int);
+        CREATE TABLE zips (id int PRIMARY KEY); INSERT INTO zips SELECT generate_series(1, 110000);
         CREATE TABLE events (id int, branch text) PARTITION BY RANGE (id);
         CREATE TABLE events_rest PARTITION OF events DEFAULT;
         INSERT INTO events SELECT i, current_database() FROM generate_series(1, 100) i;
@@ -76,9 +77,10 @@ class InitAndCheckTest {
     ClusterConfig config = ConfigLoader.loadConfig(directory.resolve("crosswind.yaml"));
     Map<String, TableConfig> tables = Maps.uniqueIndex(config.tables(), TableConfig::name);
     assertThat(tables.keySet())
-        .containsExactly("archive_carriers", "carriers", "empty", "events", "orders", "secrets");
+        .containsExactly(
+            "archive_carriers", "carriers", "empty", "events", "orders", "secrets", "zips");
     assertThat(Maps.filterValues(tables, TableConfig::isCopied).keySet())
-        .containsExactly("carriers");
+        .containsExactly("carriers", "zips");
     assertThat(tables.get("orders").partitions())
         .extracting(TableConfig.Partition::values)
         .containsExactly(List.of("de", "no"), List.of("us"));

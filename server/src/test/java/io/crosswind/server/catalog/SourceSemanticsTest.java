@@ -28,7 +28,7 @@ class SourceSemanticsTest {
   @BeforeAll
   static void startNode(@TempDir Path directory) throws IOException {
     server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"));
-    for (String database : List.of("a", "b", "c", "ascii ENCODING SQL_ASCII LOCALE 'C'")) {
+    for (String database : List.of("a", "b", "c", "spare", "ascii ENCODING SQL_ASCII LOCALE 'C'")) {
       server.executeScript("postgres", "CREATE DATABASE " + database + " TEMPLATE template0");
     }
     server.executeScript("a", "CREATE EXTENSION citext");
@@ -42,7 +42,9 @@ class SourceSemanticsTest {
         ALTER DATABASE c SET search_path = app, public; CREATE SCHEMA app;
         CREATE TABLE other AS SELECT generate_series(1, 3) AS id\
         """);
-    node = new TestNode(directory.resolve("node"), server, List.of("a", "b", "c", "ascii"), "");
+    node =
+        new TestNode(
+            directory.resolve("node"), server, List.of("a", "b", "c", "spare", "ascii"), "");
   }
 
   @AfterAll
@@ -449,12 +451,18 @@ class SourceSemanticsTest {
   }
 
   @Test
-  void copiedTableHasEachRowOnce() throws IOException {
-    for (String source : List.of("a", "b")) {
+  void copiedTableHasEachRowOnceAndOutlivesACopy() throws IOException {
+    for (String source : List.of("spare", "b")) {
       server.executeScript(source, "CREATE TABLE carriers AS SELECT generate_series(1, 4) AS id");
     }
-    node.configure("carriers", "tables: [{name: carriers, copies: [{source: a}, {source: b}]}]\n");
+    node.configure(
+        "carriers", "tables: [{name: carriers, copies: [{source: spare}, {source: b}]}]\n");
     expectRows("SELECT count(*) FROM carriers", "4");
+    server.executeScript("postgres", "ALTER DATABASE spare ALLOW_CONNECTIONS false");
+    server.executeScript(
+        "postgres",
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'spare'");
+    TestPostgres.waitUntil(() -> node.query("SELECT count(*) FROM carriers").equals("4"));
   }
 
   private void expectRows(String sql, String expectedRows) {

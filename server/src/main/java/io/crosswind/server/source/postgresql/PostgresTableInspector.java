@@ -32,6 +32,7 @@ record PostgresTableInspector(
     CancellationToken cancellation)
     implements TableInspector {
   private static final int MAX_REPORTED_VALUE_LENGTH = 100;
+  private static final int SAMPLE_ROW_COUNT = 1000;
   private static final Set<String> REFUSED_KEYWORDS =
       Set.of(
           "select",
@@ -153,13 +154,17 @@ record PostgresTableInspector(
   }
 
   @Override
-  public Optional<String> hashRows(List<String> expressions) {
+  public Optional<String> hashRows(List<String> expressions, List<String> sampleKey) {
+    String limit =
+        sampleKey.isEmpty()
+            ? ""
+            : "ORDER BY %s LIMIT %d".formatted(String.join(", ", sampleKey), SAMPLE_ROW_COUNT);
     return scanTable(
         """
-        SELECT sum(('x' || left(md5(ROW(%s)::text), 15))::bit(60)::bigint) FROM %s
-        HAVING count(*) > 0\
+        SELECT sum(('x' || left(md5("#row"), 15))::bit(60)::bigint)
+        FROM (SELECT ROW(%s)::text AS "#row" FROM %s %s) AS sample HAVING count(*) > 0\
         """
-            .formatted(String.join(", ", expressions), SqlText.quoteTableName(table)),
+            .formatted(String.join(", ", expressions), SqlText.quoteTableName(table), limit),
         "UTC");
   }
 
