@@ -55,6 +55,11 @@ public final class Locator {
   /** A longer list travels as parameters instead of in the text of each source's statement. */
   private static final int MAX_PRINTED_ROW_COUNT = 100;
 
+  /**
+   * The same for a function's arguments, such as an uploaded table. A source would spool its rows.
+   */
+  private static final int MAX_PRINTED_CHARACTER_COUNT = 8192;
+
   private static final Cache<LogicalTable, Map<String, Set<String>>> LAYOUTS =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
@@ -181,7 +186,10 @@ public final class Locator {
     return switch (relation) {
       case Scan scan -> locateScan(scan);
       case Values values -> values.rows().size() > MAX_PRINTED_ROW_COUNT ? null : Location.ANYWHERE;
-      case TableFunction _ -> Location.ANYWHERE;
+      case TableFunction function ->
+          countConstantCharacters(function.item()) > MAX_PRINTED_CHARACTER_COUNT
+              ? null
+              : Location.ANYWHERE;
       case CommonTableScan _ -> Location.ANY_ONE_SOURCE;
       case Relation.Input _ -> null;
       case Join join -> locateJoin(join);
@@ -191,6 +199,12 @@ public final class Locator {
               .map(input -> locateUnary(relation, input))
               .orElse(null);
     };
+  }
+
+  private static long countConstantCharacters(Scalar scalar) {
+    return scalar instanceof Scalar.Constant(String text, var _) && text != null
+        ? text.length()
+        : Scalars.listOperands(scalar).stream().mapToLong(Locator::countConstantCharacters).sum();
   }
 
   private @Nullable Location locateUnary(Relation operator, Location input) {

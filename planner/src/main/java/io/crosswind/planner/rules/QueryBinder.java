@@ -2,6 +2,8 @@ package io.crosswind.planner.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
+import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
 import io.crosswind.planner.algebra.Relation.Scan;
@@ -15,7 +17,6 @@ import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Parameter;
 import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.SubqueryKind;
-import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
@@ -62,6 +63,9 @@ public final class QueryBinder {
   private final VariableAllocator allocator;
   private final Constant now;
   private final Map<Parameter, Integer> sharedTableIds = new LinkedHashMap<>();
+
+  /** The subqueries that read a shared parameter. */
+  private final Set<Scalar> sharedValues = Sets.newIdentityHashSet();
 
   private QueryBinder(PlanningRequest request, VariableAllocator allocator) {
     this.request = request;
@@ -115,10 +119,11 @@ public final class QueryBinder {
   private Scalar bindNode(Scalar node) {
     return switch (node) {
       case Parameter parameter when sharedTableIds.containsKey(parameter) -> {
-        List<Variable> columns = List.of(allocator.createVariable(parameter.type()));
-        var scan = new CommonTableScan(requireNonNull(sharedTableIds.get(parameter)), columns);
-        yield new Subquery(SubqueryKind.SCALAR, scan, null, parameter.type());
+        int tableId = requireNonNull(sharedTableIds.get(parameter));
+        yield shareValue(
+            new CommonTableScan(tableId, List.of(allocator.createVariable(parameter.type()))));
       }
+      case Call call when isFunctionOfSharedValue(call) -> evaluateOnce(call);
       case Parameter parameter -> bindParameter(parameter);
       case Call(var routine, var arguments, var type) when routine.schema() == null -> {
         if (NOW_FUNCTIONS.contains(routine.name())) {
@@ -130,6 +135,37 @@ public final class QueryBinder {
       }
       default -> node;
     };
+  }
+
+  private Scalar shareValue(Relation row) {
+    var value = new Subquery(SubqueryKind.SCALAR, row, null, row.columns().getFirst().type());
+    sharedValues.add(value);
+    return value;
+  }
+
+  private boolean isFunctionOfSharedValue(Call call) {
+    return !sharedValues.isEmpty()
+        && call.routine().volatility() != Volatility.VOLATILE
+        && !call.routine().returnsSet()
+        && call.arguments().stream().anyMatch(sharedValues::contains)
+        && call.arguments().stream()
+            .allMatch(each -> each instanceof Constant || sharedValues.contains(each));
+  }
+
+  /** PostgreSQL would fold the call of a constant, but repeats that of a subquery for each row. */
+  private Scalar evaluateOnce(Call call) {
+    Scalar argument =
+        call.arguments().stream().filter(sharedValues::contains).findFirst().orElseThrow();
+    Relation row = ((Subquery) argument).relation();
+    List<Scalar> arguments =
+        call.arguments().stream()
+            .map(each -> each.equals(argument) ? row.columns().getFirst() : each)
+            .toList();
+    var value =
+        new Assignment(
+            allocator.createVariable(call.type()),
+            new Call(call.routine(), arguments, call.type()));
+    return shareValue(new Relation.Project(row, List.of(value), false));
   }
 
   private Scalar bindParameter(Parameter parameter) {

@@ -68,7 +68,7 @@ class LargeStatementTest {
     byte[] value = "x".repeat(1 << 20).getBytes(StandardCharsets.US_ASCII);
     try (var client = RawClient.logIn(cluster.getNode(0).sqlPort(), "crosswind")) {
       client
-          .addParse("", "SELECT count(*) FROM customers WHERE id = 1 OR " + terms)
+          .addParse("", "SELECT count(*) FROM customers WHERE id = 1 OR  " + terms)
           .addMessage('B', "", "", (short) 0, (short) 1, value.length, value, (short) 0)
           .addMessage('E', "", 0);
       assertThat(client.synchronize()).contains("D <00><01><00><00><00><01>1");

@@ -158,6 +158,21 @@ class TemporaryTableTest {
     }
   }
 
+  @Test
+  void keepsLargeTableOutOfStatementsAtSources() throws SQLException {
+    try (Connection connection = cluster.connect(0, "ana")) {
+      describeOutcome(
+          connection,
+          "CREATE TEMP TABLE t AS SELECT id, 'private note' AS note FROM generate_series(1, 5000) id");
+      String sql = "SELECT count(*), max(note) FROM t JOIN orders USING (id)";
+      assertThat(queryRows(connection, sql)).containsExactly("5000|private note");
+      assertThat(queryRows(connection, "EXPLAIN " + sql))
+          .filteredOn(line -> line.contains("orders"))
+          .isNotEmpty()
+          .noneMatch(line -> line.contains("private note"));
+    }
+  }
+
   private static long copyCsv(Connection connection, String csv) throws SQLException, IOException {
     return connection
         .unwrap(PGConnection.class)
