@@ -38,6 +38,25 @@ class QueryStatusTest {
     }
   }
 
+  /** A data error is retried with a plan without rewrites. */
+  @Test
+  void reportShowsARestartAndTheStagesThatItAbandoned() throws Exception {
+    try (var client = new ApiClient(TestCluster.getOpen(), 0, "root", "")) {
+      JsonNode report =
+          client
+              .getPath(client.waitForQuery(client.postSql("SELECT 1 / (id - id) FROM customers")))
+              .parseJson();
+      JsonNode restart = report.path("switches").path(0);
+      assertThat(restart.path("reason").asText())
+          .as(report.toString())
+          .isEqualTo("restart after: division by zero");
+      assertThat(restart.path("abandoned_stages")).isNotEmpty();
+      assertThat(report.path("stages").findValuesAsText("id")).doesNotHaveDuplicates();
+      assertThat(report.path("stages").findValuesAsText("is_in_final_plan"))
+          .contains("false", "true");
+    }
+  }
+
   @Test
   void nodeWithoutQuorumAnswers503UnlessItKnowsTheFinalState() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(2);
