@@ -115,6 +115,10 @@ final class ScalarPrinter {
               : "ARRAY[" + printList(elements, ", ") + "]";
       case And and -> "(" + printList(and.operands(), " AND ") + ")";
       case Or or -> "(" + printList(or.operands(), " OR ") + ")";
+      // NOT accepts no set-returning call.
+      case Not(Comparison(var comparator, var left, var right))
+          when comparator == Comparator.NOT_DISTINCT && Scalars.returnsSet(scalar) ->
+          "(" + printScalar(left) + " IS DISTINCT FROM " + printScalar(right) + ")";
       case Not not -> "(NOT " + printScalar(not.operand()) + ")";
       case NullTest test -> printNullTest(test);
       case Case choice -> printCase(choice);

@@ -8,6 +8,7 @@ import io.crosswind.planner.physical.PlanBuilder;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -27,10 +28,10 @@ public final class RandomPlanSpace implements PlanSpace {
         new ServerSelector(query.listSources(), costModel, progress, random).chooseRandomServers();
     Chooser chooser =
         (_, costs) -> {
+          // An option above UNCOSTED, such as a product where a join exists, is a last resort.
+          double maxCost = Math.max(Chooser.UNCOSTED, Arrays.stream(costs).min().orElseThrow());
           int[] valid =
-              IntStream.range(0, costs.length)
-                  .filter(each -> costs[each] != Chooser.INVALID)
-                  .toArray();
+              IntStream.range(0, costs.length).filter(each -> costs[each] <= maxCost).toArray();
           return valid[random.nextInt(valid.length)];
         };
     return progress.bindPlan(

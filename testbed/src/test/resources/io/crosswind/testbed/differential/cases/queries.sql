@@ -163,3 +163,6 @@ SELECT count(DISTINCT 1), sum(DISTINCT 2.5), count(*) FROM orders WHERE id + 0 <
 SELECT count(*) FROM other a, other b;
 SELECT count(*) FROM people a LEFT JOIN (people b LEFT JOIN people c ON b.id = 1) ON b.id = 1;
 SELECT 1 FROM other a LEFT JOIN other b ON true;
+
+-- IS DISTINCT FROM accepts a set-returning call.
+SELECT generate_series(1, 3) IS DISTINCT FROM k FROM people JOIN other USING (id);
