@@ -64,6 +64,9 @@ final class SetOperationPlanner {
             .filter(index ->
                 Types.hasSameBase(
                     operation.columns().get(index).type(), firstInput.columns().get(index).type()))
+            // The equality of an extension's type is not the built-in operator that a key filter
+            // prints.
+            .filter(index -> !Types.isUserDefined(operation.columns().get(index).type()))
             .<Scalar>mapToObj(index ->
                 new Comparison(
                     Comparator.NOT_DISTINCT,

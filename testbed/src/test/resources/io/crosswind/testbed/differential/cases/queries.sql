@@ -166,3 +166,7 @@ SELECT 1 FROM other a LEFT JOIN other b ON true;
 
 -- IS DISTINCT FROM accepts a set-returning call.
 SELECT generate_series(1, 3) IS DISTINCT FROM k FROM people JOIN other USING (id);
+
+-- A set operation compares an extension's type with its own equality.
+SELECT lower(login) FROM (TABLE admins INTERSECT TABLE logins) s;
+SELECT count(*) FROM (TABLE admins EXCEPT TABLE logins) s;

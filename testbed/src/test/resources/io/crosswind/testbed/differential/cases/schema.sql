@@ -85,6 +85,15 @@ INSERT INTO ticks VALUES (1);
 -- at d
 INSERT INTO ticks VALUES (2);
 
+-- at b c
+CREATE EXTENSION citext;
+
+-- at b
+CREATE TABLE logins AS SELECT ('user' || i)::citext AS login FROM generate_series(1, 2000) i;
+
+-- at c
+CREATE TABLE admins AS SELECT 'USER7'::citext AS login;
+
 -- at latin1
 CREATE TABLE latin_attributes AS SELECT 'k' || i AS code, i % 2 AS divisor FROM generate_series(1, 50000) i;
 ALTER TABLE latin_attributes ADD PRIMARY KEY (code);
