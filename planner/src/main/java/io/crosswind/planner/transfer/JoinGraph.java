@@ -28,6 +28,9 @@ public final class JoinGraph {
   private final List<List<Variable>> memberColumns;
   private final List<Scalar> conjuncts;
 
+  /** For each conjunct, the members' columns that it reads. */
+  private final List<List<Variable>> conjunctColumns = new ArrayList<>();
+
   /** Sets of expressions that the conjuncts make equal. */
   private final List<Set<Scalar>> equivalenceClasses = new ArrayList<>();
 
@@ -39,7 +42,12 @@ public final class JoinGraph {
     this.members = members;
     this.conjuncts = conjuncts;
     memberColumns = members.stream().map(member -> List.copyOf(member.columns())).toList();
-    conjuncts.forEach(this::addEquality);
+    Set<Variable> allColumns = new HashSet<>();
+    memberColumns.forEach(allColumns::addAll);
+    for (Scalar conjunct : conjuncts) {
+      conjunctColumns.add(Scalars.listVariables(conjunct).stream().filter(allColumns::contains).toList());
+      addEquality(conjunct);
+    }
     impliedConjuncts = new ArrayList<>(conjuncts);
     impliedConjuncts.removeIf(JoinGraph::isTransitiveEquality);
   }
@@ -137,26 +145,36 @@ public final class JoinGraph {
   public List<Scalar> listConditions(List<Variable> left, List<Variable> right) {
     Set<Variable> leftSet = new HashSet<>(left);
     Set<Variable> rightSet = new HashSet<>(right);
-    Set<Variable> others = new HashSet<>();
-    memberColumns.forEach(others::addAll);
-    others.removeIf(column -> leftSet.contains(column) || rightSet.contains(column));
     List<Scalar> conditions = new ArrayList<>();
-    for (Scalar conjunct : conjuncts) {
-      Set<Variable> variables = Scalars.listVariables(conjunct);
-      if (Collections.disjoint(variables, others)
-          && !Collections.disjoint(variables, leftSet)
-          && !Collections.disjoint(variables, rightSet)) {
+    Set<Scalar> equatedOperands = new HashSet<>();
+    for (int index = 0; index < conjuncts.size(); index++) {
+      if (connectsSides(conjunctColumns.get(index), leftSet, rightSet)) {
+        Scalar conjunct = conjuncts.get(index);
         conditions.add(conjunct);
+        if (isTransitiveEquality(conjunct)) {
+          equatedOperands.add(((Comparison) conjunct).left());
+        }
       }
     }
     for (Set<Scalar> equal : equivalenceClasses) {
-      if (conditions.stream()
-          .noneMatch(
-              each -> isTransitiveEquality(each) && equal.contains(((Comparison) each).left()))) {
+      // A class of two operands has only its own conjunct.
+      if (equal.size() > 2 && Collections.disjoint(equal, equatedOperands)) {
         findEquality(equal, leftSet, rightSet).ifPresent(conditions::add);
       }
     }
     return conditions;
+  }
+
+  private static boolean connectsSides(List<Variable> columns, Set<Variable> left, Set<Variable> right) {
+    int leftCount = 0;
+    for (Variable column : columns) {
+      if (left.contains(column)) {
+        leftCount++;
+      } else if (!right.contains(column)) {
+        return false;
+      }
+    }
+    return leftCount > 0 && leftCount < columns.size();
   }
 
   /** Returns the conjuncts that use one member or none, which no {@link #listConditions} has. */
@@ -213,7 +231,12 @@ public final class JoinGraph {
   }
 
   private static Optional<Scalar> findExpression(Set<Scalar> equal, Collection<Variable> columns) {
-    return equal.stream().filter(each -> KeyFilter.isExpressionOf(each, columns)).findFirst();
+    for (Scalar expression : equal) {
+      if (KeyFilter.isExpressionOf(expression, columns)) {
+        return Optional.of(expression);
+      }
+    }
+    return Optional.empty();
   }
 
   private Set<Scalar> findEquivalenceClass(Scalar scalar) {
