@@ -25,7 +25,11 @@ import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Call;
+import io.crosswind.planner.algebra.Scalar.Coalesce;
 import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.NullTest;
 import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.SubqueryKind;
 import io.crosswind.planner.algebra.Scalar.Variable;
@@ -106,7 +110,9 @@ final class ColumnPruner {
         List<Assignment> kept = new ArrayList<>(assignments);
         kept.removeIf(each ->
             !used.contains(each.variable()) && !(returnsSets && Scalars.returnsSet(each.value())));
-        yield pruneInput(new Project(input, kept, returnsSets), needsOrder);
+        yield pruneInput(
+            new Project(Relations.filter(input, listSleeps(assignments)), kept, returnsSets),
+            needsOrder);
       }
       case Filter _ -> pruneInput(relation, needsOrder);
       case Sort sort -> needsOrder ? pruneInput(sort, false) : prune(sort.input(), false);
@@ -150,6 +156,21 @@ final class ColumnPruner {
             id, pruneTo(definition, select(definition.columns(), positions), true), prunedBody);
       }
     };
+  }
+
+  /** Returns conditions that are true and call {@code pg_sleep}, which PostgreSQL never omits. */
+  private List<Scalar> listSleeps(List<Assignment> assignments) {
+    List<Scalar> conditions = new ArrayList<>();
+    for (Assignment assignment : assignments) {
+      if (assignment.value() instanceof Call call
+          && call.type().name().equals("void")
+          && !used.contains(assignment.variable())) {
+        List<Scalar> texts =
+            List.of(Scalars.createCast(call, Types.TEXT), new Constant("", Types.TEXT));
+        conditions.add(new NullTest(new Coalesce(texts, Types.TEXT), false));
+      }
+    }
+    return conditions;
   }
 
   private Relation pruneInput(Relation operator, boolean needsOrder) {

@@ -45,7 +45,8 @@ public final class JoinGraph {
     Set<Variable> allColumns = new HashSet<>();
     memberColumns.forEach(allColumns::addAll);
     for (Scalar conjunct : conjuncts) {
-      conjunctColumns.add(Scalars.listVariables(conjunct).stream().filter(allColumns::contains).toList());
+      conjunctColumns.add(
+          Scalars.listVariables(conjunct).stream().filter(allColumns::contains).toList());
       addEquality(conjunct);
     }
     impliedConjuncts = new ArrayList<>(conjuncts);
@@ -165,7 +166,8 @@ public final class JoinGraph {
     return conditions;
   }
 
-  private static boolean connectsSides(List<Variable> columns, Set<Variable> left, Set<Variable> right) {
+  private static boolean connectsSides(
+      List<Variable> columns, Set<Variable> left, Set<Variable> right) {
     int leftCount = 0;
     for (Variable column : columns) {
       if (left.contains(column)) {

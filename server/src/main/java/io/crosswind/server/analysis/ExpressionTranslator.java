@@ -324,11 +324,26 @@ final class ExpressionTranslator {
     List<Operator> operators = node.getNumbers("opnos").stream().map(this::getOperator).toList();
     var comparison = new TemplateBuilder("(ROW(").addList(lefts);
     operators.forEach(operator -> comparison.addRoutine(operator.routine()));
-    return comparison
-        .addText(") " + operators.getFirst().routine().name() + " ROW(")
-        .addList(rights)
-        .addText("))")
-        .build(Types.BOOLEAN);
+    Scalar test =
+        comparison
+            .addText(") " + operators.getFirst().routine().name() + " ROW(")
+            .addList(rights)
+            .addText("))")
+            .build(Types.BOOLEAN);
+    Comparator comparator = operators.getFirst().comparator();
+    if (comparator == null || !isRepeatable(lefts.getFirst()) || !isRepeatable(rights.getFirst())) {
+      return test;
+    }
+    // The implied bound on the first field is one that estimates and rules understand.
+    Comparator bound =
+        comparator.getSymbol().startsWith("<")
+            ? Comparator.LESS_OR_EQUAL
+            : Comparator.GREATER_OR_EQUAL;
+    return new And(
+        List.of(
+            new Comparison(
+                bound, removeTextRelabel(lefts.getFirst()), removeTextRelabel(rights.getFirst())),
+            test));
   }
 
   private Scalar translateSublink(TreeNode node, Scope scope) {
@@ -404,7 +419,8 @@ final class ExpressionTranslator {
   private static boolean isRepeatable(Scalar operand) {
     return Scalars.countNodes(operand) <= MAX_REPEATED_NODE_COUNT
         && !Scalars.hasSubquery(operand)
-        && !Scalars.isVolatile(operand);
+        && !Scalars.isVolatile(operand)
+        && !Scalars.returnsSet(operand);
   }
 
   private Scalar translateArray(TreeNode node, Scope scope) {

@@ -139,3 +139,7 @@ SELECT id FROM a WHERE id = 1 OR EXISTS (SELECT FROM b JOIN far USING (id) WHERE
 SELECT id, (SELECT 'x' FROM a x JOIN far USING (id) WHERE x.id = a.id + 3), CASE WHEN id < 0 THEN (SELECT r FROM b JOIN far USING (id) WHERE b.k = a.k) END FROM a;
 /* fails */ SELECT (SELECT r FROM b JOIN far USING (id) WHERE b.k = a.k) FROM a;
 SELECT id, ARRAY(SELECT r + 1 FROM b JOIN far USING (id) WHERE b.k = a.k ORDER BY r DESC), ARRAY(SELECT r FROM b JOIN far USING (id) WHERE b.k = a.k ORDER BY r LIMIT 2) FROM a;
+
+-- Row comparisons and sleeps.
+SELECT id, (k, t) > (1, 'x'), (v, k) <= ('v1', 1), NOT (k, id) < (n, 3) FROM a;
+SELECT count(*) FROM a, (SELECT pg_sleep(0), pg_sleep(NULL)) s, pg_sleep(0);
