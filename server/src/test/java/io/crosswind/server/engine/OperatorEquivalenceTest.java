@@ -28,6 +28,7 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.runtime.Collations;
+import io.crosswind.server.engine.runtime.StageContext;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -43,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,6 +89,7 @@ class OperatorEquivalenceTest {
   private final List<List<Spool>> inputs = new ArrayList<>();
   private SessionSettings settings = SessionSettings.createDefault("UTC");
   private boolean isIcu;
+  private StageContext.WaitListener waitListener = _ -> {};
   private SpoolFactory spoolFactory;
   private Engine engine;
 
@@ -344,6 +347,31 @@ class OperatorEquivalenceTest {
     joins.forEach(join -> assertThatThrownBy(join::join).hasRootCauseMessage("cancelled"));
   }
 
+  @ParameterizedTest
+  @EnumSource(Relation.JoinKind.class)
+  void joinsARightInputThatIsStillArriving(Relation.JoinKind kind) {
+    loadInputs(1 << 30, 200_000, 3_000, 0, 0);
+    connection.executeScript("INSERT INTO t1 (c0) SELECT generate_series(1, 100000)");
+    Spool arriving = spoolFactory.createSpool("user");
+    connection.execute("TABLE t1").batches().forEach(arriving::append);
+    inputs.set(1, List.of(arriving));
+    // The input ends late, so that the tasks see it unfinished and the join exchanges its inputs.
+    waitListener =
+        _ ->
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS).execute(arriving::finish);
+    Relation join =
+        new Relation.Join(
+            kind,
+            createInput(0),
+            createInput(1),
+            compareColumns(Scalar.Comparator.EQUAL, createInput(0), createInput(1), 0));
+    checkRelation(
+        Relations.project(
+            join, join.columns().stream().filter(column -> column.id() % 100 < 2).toList()),
+        false,
+        kind.name());
+  }
+
   private void checkRandomTree(int seed, boolean isLarge, int depth) {
     var random = new Random(seed * 7919L);
     var generator = new RandomRelations(random, isLarge);
@@ -388,7 +416,7 @@ class OperatorEquivalenceTest {
             new PostgresCollations(createSupport()),
             "user"),
         batches::add,
-        _ -> {},
+        waitListener,
         new CancellationToken());
     return TestBatches.listRows(List.copyOf(batches));
   }

@@ -5,6 +5,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.engine.operator.JoinDefinition.Output;
 import io.crosswind.server.engine.runtime.BatchScan;
+import io.crosswind.server.engine.runtime.EndOfDemand;
 import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.engine.runtime.PartitionedRows;
 import io.crosswind.server.engine.runtime.RowCollector;
@@ -23,10 +24,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Builds a table of the right input, or of the left one if that is known to be much smaller, and
- * streams the other input through it. Inputs that do not fit are partitioned by hash, and a
+ * Builds a table of the right input, or of the left one if that is much smaller or arrives first,
+ * and streams the other input through it. Inputs that do not fit are partitioned by hash, and a
  * partition that is one frequent key is joined block by block.
  *
  * @param depth the number of times that the inputs have already been partitioned
@@ -40,6 +42,12 @@ public record HashJoin(
     int depth)
     implements RowSource {
   private static final int MAX_DEPTH = 3;
+
+  /**
+   * A complete left input becomes the table if it has at most this many times the right rows so
+   * far.
+   */
+  private static final long MAX_EARLY_TABLE_RATIO = 3;
 
   /** Small partitions are joined by one task each; the others by all threads, one after another. */
   private static final long MAX_SMALL_PARTITION_ROW_COUNT = 1 << 18;
@@ -57,11 +65,28 @@ public record HashJoin(
       return;
     }
     long rightRowCount = right.getMaxRowCount();
-    if (rightRowCount != Long.MAX_VALUE && isLeftSmaller(rightRowCount)) {
-      joinInputs(true, sink);
-    } else {
-      joinInputs(false, sink);
+    if (rightRowCount != Long.MAX_VALUE) {
+      joinInputs(isLeftSmaller(rightRowCount), null, sink);
+      return;
     }
+    var swapSignal = new EndOfDemand();
+    try {
+      joinInputs(false, right.isRescannable() ? swapSignal : null, sink);
+    } catch (EndOfDemand signal) {
+      if (!signal.equals(swapSignal)) {
+        throw signal;
+      }
+      joinInputs(true, null, sink);
+    }
+  }
+
+  /** An input that is still arriving costs no time as the probe side, because it streams. */
+  private boolean shouldStreamRight(RowCollector rightRows) {
+    long rowCount = rightRows.getRowCount();
+    return rowCount > MIN_SWAPPED_ROW_COUNT
+        && left.getMaxRowCount()
+            < (rightRows.isPartitioned() ? rowCount / 2 : MAX_EARLY_TABLE_RATIO * rowCount)
+        && right.getMaxRowCount() == Long.MAX_VALUE;
   }
 
   private boolean isLeftSmaller(long rightRowCount) {
@@ -69,11 +94,22 @@ public record HashJoin(
         && left.getMaxRowCount() < rightRowCount / 2;
   }
 
-  private void joinInputs(boolean isTableLeft, Consumer<Batch> sink) {
+  /**
+   * Throws {@code swapSignal}, if there is one, before any output once the left input is the better
+   * table.
+   */
+  private void joinInputs(
+      boolean isTableLeft, @Nullable EndOfDemand swapSignal, Consumer<Batch> sink) {
     RowSource probeInput = isTableLeft ? right : left;
     try (var collector =
         new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE)) {
-      (isTableLeft ? left : right).produceRows(collector::addBatch);
+      (isTableLeft ? left : right)
+          .produceRows(batch -> {
+            collector.addBatch(batch);
+            if (swapSignal != null && shouldStreamRight(collector)) {
+              throw swapSignal;
+            }
+          });
       List<Spool> partitions = collector.finishPartitions();
       if (partitions != null) {
         joinPartitions(partitions, isTableLeft, probeInput, sink);
@@ -85,7 +121,7 @@ public record HashJoin(
                 left,
                 new BatchScan(context, collector.listBatches()),
                 depth)
-            .joinInputs(true, sink);
+            .joinInputs(true, null, sink);
       } else if (collector.getRowCount() > 0 || returnsUnmatchedRows(!isTableLeft)) {
         joinInMemory(collector.listBatches(), isTableLeft, probeInput, outputs, sink);
       }

@@ -19,6 +19,11 @@ public record MapOperator(RowSource input, UnaryOperator<Batch> function) implem
     return input.getMaxRowCount();
   }
 
+  @Override
+  public boolean isRescannable() {
+    return input.isRescannable();
+  }
+
   /** The rows before a failing one are passed on first, because they may satisfy a LIMIT. */
   private void mapBatch(Batch batch, Consumer<Batch> sink) {
     Batch mapped;

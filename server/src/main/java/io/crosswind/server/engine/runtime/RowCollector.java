@@ -80,6 +80,10 @@ public final class RowCollector implements AutoCloseable {
     return batches;
   }
 
+  public synchronized boolean isPartitioned() {
+    return partitions != null;
+  }
+
   public synchronized long getRowCount() {
     return rowCount;
   }

@@ -15,4 +15,9 @@ public interface RowSource {
   default long getMaxRowCount() {
     return Long.MAX_VALUE;
   }
+
+  /** Returns whether {@link #produceRows} may be stopped and called again, at little cost. */
+  default boolean isRescannable() {
+    return false;
+  }
 }

@@ -62,4 +62,9 @@ public record SpoolScan(StageContext context, List<Spool> spools, boolean isOrde
         ? spools.stream().mapToLong(Spool::getRowCount).sum()
         : Long.MAX_VALUE;
   }
+
+  @Override
+  public boolean isRescannable() {
+    return true;
+  }
 }
