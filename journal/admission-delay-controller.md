@@ -34,3 +34,15 @@ The refusals after 10 s came from the planning queue's timeout: the node had acc
 were at 3,600 arrivals a second, against 2,900 in the run before it, with the clients on the same machine; whether the node or the
 clients fell behind was not examined. The cache of refusals saved 20 ms that the goal of 50 ms does not need, and refused by the text
 of a statement, so it went.
+
+## Scans
+
+Chunked scans are no backlog to other statements, so at first admission did not see them at all. Once the planner chunked scans of
+25 ms, an overload of them was accepted whole: at twice the capacity nothing was refused, and p99 was 35 s. A scan of at most one chunk
+now runs and queues as an ordinary statement, which brought p99 to 9.5 s. A longer one is refused by the delay that the running scans
+would add to its first two seconds.
+
+That is not enough for scans of about a second on one core. At three times the capacity, 79% ended within `max_queue_ms` plus twice
+their estimate, and p99 was 51 s. Scaling a new scan by the median error of the running ones gave 85% and 48 s, which one run cannot
+tell apart, so it was not kept. The likely cause is that scans take turns, so later arrivals delay one that has been accepted. The
+next step is to serve CPU-bound scans by arrival for a bounded time, as slots do.
