@@ -374,7 +374,7 @@ final class Portability {
       addSessionZone();
     }
     // A length limit counts characters. The cast of char(n) to text only trims spaces.
-    if (mayHoldText(source) && mayHoldText(target) && !target.name().equals("text")) {
+    if (mayHoldText(source) && mayHoldText(target) && !targetElement.name().equals("text")) {
       requirements.add(Feature.UTF8);
     }
   }
