@@ -28,7 +28,14 @@ after hundreds of plans. The profile is flat: the rules take 15%, join planning 
 
 A wrong guess: printing was expected to dominate, because a plan has a statement for each partition. It was 6%. Most of the 10 to 20 ms
 is code that the JVM has not yet compiled, so the warm-up now plans seven forms of query over tables that share a key, up to 360 times
-within the same 5 s. Its gain on a running node was not measured.
+within the same 5 s of work. It used to stop at the first real query, so the first plan of each other form took 50 to 150 ms; it now
+pauses instead, for up to 30 s. In a fresh JVM, the first plans of four other queries took this CPU time in ms, in one run each. It was not measured on a running node.
+
+| Warm-up rounds that planned a query | Three tables | Six tables | Top-N | Correlated subqueries |
+|---|---|---|---|---|
+| 0 | 475 | 162 | 86 | 120 |
+| 4 | 19 | 35 | 29 | 63 |
+| 25 | 7 | 21 | 7 | 16 |
 
 | Size | 25 | 100 |
 |---|---|---|

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.adaptive.Hedge;
 import io.crosswind.planner.adaptive.Replanner;
 import io.crosswind.planner.cost.CostModel;
@@ -40,6 +41,9 @@ final class WarmUp {
 
   private static final int ROUNDS_PER_EXECUTION = 5;
   private static final Duration MAX_DURATION = Duration.ofSeconds(5);
+  private static final Duration MAX_ELAPSED_TIME = Duration.ofSeconds(30);
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
   private final CoordinatorServices services;
   private final ReportRouter reportRouter;
   private final SessionSettings settings = SessionSettings.createDefault("UTC");
@@ -50,10 +54,11 @@ final class WarmUp {
   }
 
   /**
-   * Blocks for a bounded time. Stops early once {@code isIdle} is false: real queries do the same.
+   * Blocks for a bounded time, and pauses while {@code isIdle} is false. Real queries alone would
+   * load the code of each form of query at its first use, which takes 50 to 150 ms.
    */
   void runRounds(BooleanSupplier isIdle) {
-    long deadlineNanos = System.nanoTime() + MAX_DURATION.toNanos();
+    long deadlineNanos = System.nanoTime() + MAX_ELAPSED_TIME.toNanos();
     List<LogicalTable> allTables =
         services.catalogService().getCatalog().tables().values().stream()
             .filter(table -> !table.columns().isEmpty())
@@ -63,22 +68,33 @@ final class WarmUp {
         allTables.stream().filter(table -> table.name().schema().equals("public")).toList();
     List<LogicalTable> tables = configuredTables.isEmpty() ? allTables : configuredTables;
     RandomGenerator random = new SplittableRandom(1);
-    for (int round = 0;
-        round < ROUND_COUNT
-            && !tables.isEmpty()
-            && isIdle.getAsBoolean()
-            && System.nanoTime() - deadlineNanos < 0;
-        round++) {
+    boolean hasSeenQuery = false;
+    long workNanos = 0;
+    int round = 0;
+    while (round < ROUND_COUNT
+        && !tables.isEmpty()
+        && (round < WarmUpQueries.countForms() || workNanos < MAX_DURATION.toNanos())
+        && System.nanoTime() - deadlineNanos < 0) {
+      if (!isIdle.getAsBoolean()) {
+        hasSeenQuery = true;
+        Uninterruptibles.sleepUninterruptibly(PAUSE);
+        continue;
+      }
+      long startNanos = System.nanoTime();
       try {
         PlannedQuery query = planQuery(WarmUpQueries.formatQuery(round, tables, random));
         if (round % ROUNDS_PER_EXECUTION == 0) {
-          executeGeneratedRows(query);
+          if (!hasSeenQuery) {
+            executeGeneratedRows(query);
+          }
           reviewPlan(query);
         }
       } catch (QueryException failure) {
         // The columns that were drawn may not be comparable, and sources or nodes may be down.
         LOGGER.debug("warm-up round {} failed: {}", round, failure.getMessage());
       }
+      workNanos += System.nanoTime() - startNanos;
+      round++;
     }
   }
 

@@ -2,6 +2,8 @@ package io.crosswind.server.execution.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SqlText;
 import java.util.ArrayList;
@@ -33,7 +35,13 @@ final class WarmUpQueries {
 
   private WarmUpQueries() {}
 
-  /** Each of {@code tables} has a column. The query may be invalid if they share none. */
+  static int countForms() {
+    return TEMPLATES.size();
+  }
+
+  /**
+   * Each of {@code tables} has a column. The query may be invalid for a column of an unusual type.
+   */
   static String formatQuery(int round, List<LogicalTable> tables, RandomGenerator random) {
     LogicalTable first = tables.get(random.nextInt(tables.size()));
     Link second = drawLink(first, tables, random);
@@ -50,13 +58,16 @@ final class WarmUpQueries {
             "CB", SqlText.quoteIdentifier(third.ownColumn()),
             "K", SqlText.quoteIdentifier(anchor),
             "V", SqlText.quoteLiteral(findValue(first, anchor)));
-    return PLACEHOLDER
-        .matcher(TEMPLATES.get(round % TEMPLATES.size()))
-        .replaceAll(match -> Matcher.quoteReplacement(requireNonNull(texts.get(match.group(1)))));
+    // The comment makes each shape new, so that the round runs the whole analysis.
+    return "/* %d */ ".formatted(round)
+        + PLACEHOLDER
+            .matcher(TEMPLATES.get(round % TEMPLATES.size()))
+            .replaceAll(
+                match -> Matcher.quoteReplacement(requireNonNull(texts.get(match.group(1)))));
   }
 
   /**
-   * Prefers a table with a key that {@code previous} has by name, and else joins their first keys.
+   * Prefers a table with a key that {@code previous} has by name, and else any columns of one type.
    */
   private static Link drawLink(
       LogicalTable previous, List<LogicalTable> tables, RandomGenerator random) {
@@ -70,7 +81,12 @@ final class WarmUpQueries {
       }
     }
     LogicalTable table = tables.get(random.nextInt(tables.size()));
-    return new Link(table, listKeyColumns(previous).getFirst(), listKeyColumns(table).getFirst());
+    Column key = previous.columns().getFirst();
+    return table.columns().stream()
+        .filter(column -> Types.hasSameEquality(column.type(), key.type()))
+        .findFirst()
+        .map(column -> new Link(table, key.name(), column.name()))
+        .orElse(new Link(previous, key.name(), key.name()));
   }
 
   /** Returns the first column of each index, and then the table's first column. */
