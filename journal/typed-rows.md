@@ -36,6 +36,13 @@ CPU milliseconds in three alternating runs:
 The source saves a quarter, not the half that was expected: the text column and the cost of each row stay. The encodings that
 recognize numbers in text remain, for stored results of earlier versions and for columns that stay text.
 
+A `uuid` stays text in memory and crosses links as 16 bytes. That took a stream of two random UUIDs and a number from 39.3 to 34.3 bytes
+a row; such a query is bound by its link.
+
+The regional export of 10.5 million rows took 4.0 and 3.2 s through the wire protocol and 8.1 and 6.5 s through HTTP on an overloaded
+machine, against limits of about 0.9 and 2.5 s. That is no gain over text: the client needs text in any case, and one thread writes
+it to one connection.
+
 ## What failed
 - **Pausing a reader that has caught up**, for 0.5 ms, to take more than PostgreSQL's 8 KiB in one read. Java's CPU for the million
   rows over TCP was 180 to 370 ms without the pause and 160 to 260 with it, and the source's did not change. That is within the

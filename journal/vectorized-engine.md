@@ -10,7 +10,7 @@ threads (Leis et al., *Morsel-Driven Parallelism*, 2014). The stage's own virtua
 
 | Operator | In memory | Beyond the budget |
 |---|---|---|
-| Join | One shared chained table, built without locks; the smaller input if its size is known | 64 hash partitions as rows arrive, up to three levels; one frequent key block by block |
+| Join | One shared chained table, built without locks; the smaller input if its size is known | 64 hash partitions as rows arrive, joined in parallel, up to three levels; one frequent key block by block |
 | Join without equalities | Binary search of sorted points for each range, or else all pairs | Block by block |
 | Grouping | A table for each task of up to 65,536 groups; other rows go to 64 partitions | The partitions spill; states never do |
 | Sort | Ranges from a sample, sorted in parallel | The ranges spill and split again |
@@ -37,6 +37,34 @@ options. Medians of five runs in milliseconds; DuckDB 1.5.1 computed the same qu
 
 CPU is 0.5 to 2.0 times DuckDB's, and 8 cores are 5.6 to 6.7 times as fast as one. The profile is cache misses in probes and gathers.
 First runs wait for the compiler; they ran in this order in one JVM, without the node's warm-up.
+
+## Whole queries
+`control profile "whole_table.*" --seed 1` on `logistics` at scale 1, regional, after four warm-up passes. The five nodes, 20 sources and
+the reference shared 8 cores of an overloaded machine; one run, in milliseconds. Every answer was correct.
+
+| Query | Crosswind | One PostgreSQL | Roofline |
+|---|---|---|---|
+| `totals` | 1,912 | 3,880 | 330 |
+| `distinct_counts` | 1,639 | 4,040 | 361 |
+| `percentile` | 1,034 | 1,734 | 237 |
+| `durations` | 1,513 | 4,708 | 462 |
+| `window` | 1,008 | 1,481 | 230 |
+| `partition_window` | 987 | 5,948 | 495 |
+| `reconciliation` | 648 | 1,306 | 196 |
+| `partitioned_join` | 687 | 1,446 | 231 |
+
+That is 2.0 to 5.8 times the roofline, against a goal of 1.5. The warm-up passes took 0.9 to 7.8 s a query, with no trend, so the
+machine's load hides the rest. With 24 shared cores and an earlier planner the same queries took 0.4 to 1.1 s; in `totals` the last
+input arrived after 520 ms and the join took 119 ms. The joins of one stage build their tables one after another, so a late input
+holds up the others. A join now streams its right input if the left one is complete first, which was not timed alone.
+
+With heaps of 400 MB and 1.5 times the rows, the joins spilled and returned the same rows in each run, in 2 to 13 s. One stage restarted
+in the private PostgreSQL because the check for wide rows counted garbage against a 2 MB array; it now checks only wide values. The
+remaining time there was mostly garbage collection.
+
+## Small queries
+A two-source lookup costs one node 8.7 to 9.5 ms of CPU on the overloaded machine, after 16,000 lookups; the goal is 1.5. The engine is
+3% of the Java samples and planning 35%. A third of all CPU is in the kernel, mostly for about 70 thread switches a query.
 
 ## Text in a linguistic collation
 The first version sorted text only in the C locale. The testbed's sources use ICU, so every `ORDER BY` or `min` of text sent all its
