@@ -1,7 +1,6 @@
 package io.crosswind.planner.adaptive;
 
 import io.crosswind.planner.plan.Plan;
-import io.crosswind.planner.plan.Site;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,7 +12,7 @@ public enum SwitchKind {
   /** The server that a source is read on. */
   REPLICA,
 
-  /** The number of stages that a step is split into. */
+  /** Only in the stored reports of 0.1.0. */
   PARALLELISM,
 
   /** A second server runs the same stages, and the first to finish is used. */
@@ -34,13 +33,6 @@ public enum SwitchKind {
             site -> !site.server().equals(oldServers.getOrDefault(site.source(), site.server())))) {
       return REPLICA;
     }
-    return oldPlan.listSourceStepKeys().equals(newPlan.listSourceStepKeys())
-            && countSourceStages(oldPlan) != countSourceStages(newPlan)
-        ? PARALLELISM
-        : PLAN;
-  }
-
-  private static long countSourceStages(Plan plan) {
-    return plan.stages().stream().filter(stage -> stage.site() instanceof Site.Server).count();
+    return PLAN;
   }
 }

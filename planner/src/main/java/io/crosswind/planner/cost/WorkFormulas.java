@@ -1,7 +1,6 @@
 package io.crosswind.planner.cost;
 
 import io.crosswind.planner.schema.ColumnStatistics;
-import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,19 +32,6 @@ public final class WorkFormulas {
   private static final double OUTPUT_VALUE_SECONDS = 70e-9;
   private static final double INPUT_VALUE_SECONDS = 170e-9;
   public static final double OPERATOR_SECONDS = 0.0002;
-  private static final double OPERATOR_BUILD_ROW_SECONDS = 60e-9;
-  private static final double OPERATOR_PROBE_ROW_SECONDS = 35e-9;
-  private static final double OPERATOR_VALUE_SECONDS = 12e-9;
-
-  private static final double OPERATOR_BYTE_SECONDS = 0.5e-9;
-  private static final double SPILLED_ROW_SECONDS = 600e-9;
-  private static final double SPILLED_BYTE_SECONDS = 3e-9;
-
-  /** High, because temporary files compete with a source's own traffic and may fill its disk. */
-  private static final double TEMPORARY_BYTE_SECONDS = 20e-9;
-
-  /** The keys or rows that a hash table is assumed to hold without spilling. */
-  private static final double MAX_IN_MEMORY_BYTES = 250e6;
 
   /** Text over a typical link, for choices that are made before its route is known. */
   private static final double TRANSFERRED_BYTE_SECONDS = 25e-9;
@@ -74,26 +60,6 @@ public final class WorkFormulas {
         + rowCount * (SCANNED_ROW_SECONDS + predicateCount * EXPRESSION_SECONDS);
   }
 
-  /**
-   * {@code keyCount} index descents (1 for a range) that fetch {@code matchedRowCount} rows in all.
-   *
-   * @param correlation {@link ColumnStatistics#correlation} of the index's first column
-   */
-  public static double estimateIndexLookupSeconds(
-      SourceTable table, double keyCount, double matchedRowCount, double correlation) {
-    double pageCount = Math.max(1, (double) table.pageCount());
-    double scatteredPageCount = pageCount * -Math.expm1(-matchedRowCount / pageCount);
-    double clusteredPageCount =
-        Math.min(
-            scatteredPageCount,
-            keyCount + matchedRowCount * pageCount / Math.max(1, table.rowCount()));
-    double fetchedPageCount =
-        scatteredPageCount + correlation * correlation * (clusteredPageCount - scatteredPageCount);
-    return keyCount * INDEX_DESCENT_SECONDS
-        + matchedRowCount * INDEXED_ROW_SECONDS
-        + fetchedPageCount * RANDOM_PAGE_SECONDS;
-  }
-
   /** A hash join in PostgreSQL, which builds on the smaller side. */
   public static double estimateJoinSeconds(
       double leftRowCount, double rightRowCount, double outputRowCount) {
@@ -110,14 +76,6 @@ public final class WorkFormulas {
         + groupCount * GROUP_SECONDS;
   }
 
-  /** What an aggregate in PostgreSQL adds if its groups go to temporary files. */
-  public static double estimateGroupSpillSeconds(
-      double inputRowCount, double groupCount, double keyWidthBytes) {
-    return groupCount * keyWidthBytes > MAX_IN_MEMORY_BYTES
-        ? inputRowCount * (SPILLED_ROW_SECONDS + keyWidthBytes * TEMPORARY_BYTE_SECONDS)
-        : 0;
-  }
-
   /** A sort, also for a window, that keeps the first {@code keptRowCount} rows. */
   public static double estimateSortSeconds(double rowCount, double keptRowCount) {
     double comparisonCount = Math.log(2 + Math.min(rowCount, keptRowCount)) / Math.log(2);
@@ -132,28 +90,6 @@ public final class WorkFormulas {
   /** Passing rows into PostgreSQL: array parameters at a source, or the input of a node stage. */
   public static double estimateInputSeconds(double rowCount, int columnCount) {
     return rowCount * Math.max(1, columnCount) * INPUT_VALUE_SECONDS;
-  }
-
-  /**
-   * A whole Java stage. A key filter or hash join builds on input 1 and probes with input 0; an
-   * aggregate builds its groups and probes with its input.
-   */
-  public static double estimateOperatorSeconds(
-      double buildRowCount, double probeRowCount, double outputRowCount, int outputColumnCount) {
-    return OPERATOR_SECONDS
-        + buildRowCount * OPERATOR_BUILD_ROW_SECONDS
-        + probeRowCount * OPERATOR_PROBE_ROW_SECONDS
-        + outputRowCount * outputColumnCount * OPERATOR_VALUE_SECONDS;
-  }
-
-  /** What a Java hash join adds for the size of its inputs: hashing, and partitioning on disk. */
-  public static double estimateJoinVolumeSeconds(
-      double inputRowCount, double buildByteCount, double probeByteCount) {
-    double byteCount = buildByteCount + probeByteCount;
-    return byteCount * OPERATOR_BYTE_SECONDS
-        + (buildByteCount > MAX_IN_MEMORY_BYTES
-            ? inputRowCount * SPILLED_ROW_SECONDS + byteCount * SPILLED_BYTE_SECONDS
-            : 0);
   }
 
   /** Returns the mean size of a value as text, from sampled values if the statistics have any. */

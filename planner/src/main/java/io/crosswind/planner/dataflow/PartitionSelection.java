@@ -55,8 +55,15 @@ public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage
                   .toArray();
           double keyCount =
               Math.max(1, keys.producer().getEstimate().countGroups(keys.columns(), 1));
-          return seconds[seconds.length - 1]
-              - seconds[(int) ((seconds.length - 1) * keyCount / (keyCount + 1))];
+          // The expected maximum of that many random partitions.
+          double expectedSeconds = 0;
+          for (int index = 0; index < seconds.length; index++) {
+            expectedSeconds +=
+                seconds[index]
+                    * (Math.pow((index + 1.0) / seconds.length, keyCount)
+                        - Math.pow((double) index / seconds.length, keyCount));
+          }
+          return seconds[seconds.length - 1] - expectedSeconds;
         })
         .orElse(0.0);
   }

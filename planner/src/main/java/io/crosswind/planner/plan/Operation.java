@@ -16,30 +16,21 @@ public sealed interface Operation {
    * @param splittableInput the index of a one-column input that may be partitioned by its bytes, or
    *     -1. The results for the parts together are the result for the whole, for about the same
    *     work.
-   * @param keyPart the part of {@code splittableInput} that the statement gets; null for all of it
    * @param chunking null if one statement does all the work
    */
   record SourceSql(
-      String sql,
-      List<TableName> tables,
-      int splittableInput,
-      @Nullable KeyPart keyPart,
-      @Nullable Chunking chunking)
+      String sql, List<TableName> tables, int splittableInput, @Nullable Chunking chunking)
       implements Operation {
     public SourceSql(String sql, List<TableName> tables, int splittableInput) {
-      this(sql, tables, splittableInput, null, null);
+      this(sql, tables, splittableInput, null);
     }
 
     public SourceSql(String sql, List<TableName> tables) {
       this(sql, tables, -1);
     }
 
-    public SourceSql withKeyPart(KeyPart part) {
-      return new SourceSql(sql, tables, splittableInput, part, chunking);
-    }
-
     public SourceSql withChunking(Chunking newChunking) {
-      return new SourceSql(sql, tables, -1, null, newChunking);
+      return new SourceSql(sql, tables, -1, newChunking);
     }
   }
 
@@ -84,9 +75,6 @@ public sealed interface Operation {
           .formatted(quotedAlias, parameterCount + 1, parameterCount + 2);
     }
   }
-
-  /** One of {@code count} hash partitions of a set of keys. */
-  record KeyPart(int index, int count) {}
 
   /**
    * A SELECT in a node's private PostgreSQL, under {@code search_path = pg_catalog}. The executor

@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,14 +20,6 @@ public record Plan(List<Stage> stages, Input result) {
             stage -> stage.site() instanceof Site.Server site ? Stream.of(site) : Stream.empty())
         .distinct()
         .toList();
-  }
-
-  /** Returns the logical keys of the source stages, which no change of server or split alters. */
-  public Set<Long> listSourceStepKeys() {
-    return stages.stream()
-        .filter(stage -> stage.site() instanceof Site.Server)
-        .map(stage -> stage.work().logicalKey())
-        .collect(Collectors.toSet());
   }
 
   /**

@@ -2,7 +2,6 @@ package io.crosswind.server.source;
 
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.cost.StatementParts;
-import io.crosswind.planner.plan.Operation;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TextColumn;
@@ -17,7 +16,7 @@ import java.util.stream.Stream;
  * and after a loss it halves it. Crosswind cannot choose a source's congestion control, but it can
  * use several windows at once. See journal/source-splitting.md.
  */
-public final class StatementSplitter {
+final class StatementSplitter {
 
   private StatementSplitter() {}
 
@@ -39,7 +38,7 @@ public final class StatementSplitter {
     }
     List<SourceStatement> parts = new ArrayList<>();
     for (List<Batch> partKeys :
-        partitionKeys(keys, partCount, 0).stream().filter(part -> !part.isEmpty()).toList()) {
+        partitionKeys(keys, partCount).stream().filter(part -> !part.isEmpty()).toList()) {
       List<SourceStatement.Input> inputs = new ArrayList<>(statement.inputs());
       inputs.set(statement.splittableInput(), new SourceStatement.Input(partKeys, 1));
       parts.add(statement.createPart(inputs, partCount));
@@ -47,13 +46,8 @@ public final class StatementSplitter {
     return parts.isEmpty() ? List.of(statement) : parts;
   }
 
-  /** Returns one part of {@code keys}. Its hash is independent of a later split's. */
-  public static List<Batch> selectKeys(List<Batch> keys, Operation.KeyPart part) {
-    return partitionKeys(keys, part.count(), 1).get(part.index());
-  }
-
   /** Partitions by hash, so that a repeated key cannot match its rows in two parts. */
-  private static List<List<Batch>> partitionKeys(List<Batch> keys, int partCount, int seed) {
+  private static List<List<Batch>> partitionKeys(List<Batch> keys, int partCount) {
     List<List<Batch>> parts =
         Stream.<List<Batch>>generate(ArrayList::new).limit(partCount).toList();
     List<BatchBuilder> builders =
@@ -62,7 +56,7 @@ public final class StatementSplitter {
       TextColumn column = batch.columns().getFirst();
       for (int row = 0; row < batch.rowCount(); row++) {
         int hash =
-            Hashing.murmur3_32_fixed(seed)
+            Hashing.murmur3_32_fixed()
                 .hashBytes(column.getBytes(), column.getOffset(row), column.getLength(row))
                 .asInt();
         BatchBuilder builder = builders.get(Math.floorMod(hash, partCount));

@@ -172,11 +172,9 @@ record ExecutionSummary(
   private static String describeOperation(StageEntry entry) {
     Operation operation = entry.stage.operation();
     if (operation instanceof Operation.SourceSql source) {
-      Operation.KeyPart part = source.keyPart();
-      return part == null
-          ? source.sql()
-          : "%s /* key part %d of %d */".formatted(source.sql(), part.index() + 1, part.count());
+      return source.sql();
     }
+
     if (operation instanceof Operation.LocalSql local) {
       String sql = local.sql();
       for (int index = 0; index < entry.inputs.size(); index++) {

@@ -15,7 +15,6 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
-import io.crosswind.server.source.StatementSplitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -217,11 +216,8 @@ final class StageRun {
     List<SourceStatement.Input> parameters = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       List<Batch> batches = StageInputs.collectParameter(inputs.get(index), cancellation);
-      Operation.KeyPart part = index == sql.splittableInput() ? sql.keyPart() : null;
-      parameters.add(
-          new SourceStatement.Input(
-              part == null ? batches : StatementSplitter.selectKeys(batches, part),
-              stage.inputs().get(index).types().size()));
+
+      parameters.add(new SourceStatement.Input(batches, stage.inputs().get(index).types().size()));
     }
     SourceStatement statement =
         new SourceStatement(
