@@ -32,8 +32,12 @@ Both need a loop, and a plan is a fixed graph.
 | Unrolled rounds that skip themselves when an earlier one sufficed | Not built. The news that a round is skipped has to cross the WAN once for each round. |
 | A complete plan with a guard stage, which fails if the assumption did not hold | Chosen. Success costs no coordination. A failure plans again with 16 times the batch or 4 times the iterations, and correctness never depends on the coordinator. |
 
-A recursion costs one round trip to the farthest partition for each iteration (185 ms in five regions), because any partition may hold the
-next key. That is the slowest lookup form: 1.3 s for five iterations and the joins after them, against 3 ms on one PostgreSQL.
+Any partition may hold the next key of a recursion. Through the coordinator an iteration cost a round trip to the farthest one (185 ms
+in five regions), and `lookup.recursion` took 1.3 s. Keys now pass from the sources of one iteration straight to those of the next: 1.0 s,
+against 3 ms on one PostgreSQL. It is still the slowest lookup form. A fixpoint inside each source would save the hops of chains that stay in
+one partition; it was not built.
+
+A larger batch is tried only if an index gives the batch's order. TPC-H query 18 otherwise scanned `orders` three times (2.0 s).
 
 ## What the first runs showed
 
@@ -49,7 +53,15 @@ The first two rows landed together, so their separate gains were not measured.
 
 - **The weight of source work.** With 0.5, a table of 50,000 rows was fetched whole to save one hop of 100 ms, and an unreduced scan that
   started at once looked free beside keys that arrived after a second. With 8, the median slowdown of lookups rose from 1.29 to 1.47 in these
-  runs, and their work stopped growing with the dimension tables. Weights between were not tried.
+  runs, and 106,000 keys were looked up in sequence where parallel scans were predicted to be quicker. The final rule has no scale: a weight of
+  0.5, and 60 ms of waiting for each halving of a statement's work. It was not timed alone.
+- **A correlated join** reduced only the table with the correlation, and fetched the others whole: 3.6 million rows and 3.7 s for
+  `day.exists`. The correlation is now lifted above the join, which then is an ordinary input with a key filter: 7,300 rows and 0.7 s.
+- **The access path** was chosen at the learned page prices, so a high miss rate turned a lookup of 700 keys into a scan. The source chooses
+  its path with fixed costs, and so does the estimate now; only the chosen path is priced live.
+- **A key filter on the partition column** removes no row when a constant has already selected them, so it was declined, and three freight
+  templates waited for the farthest region again (118 to 245 ms). Its score now includes the expected wait for the selected partition.
+
 - **Cheapest member first** fetched a dimension table before the chain of lookups had reached it, so no keys existed for it. A member that
   keeps its whole table reduces nothing and loses nothing by coming later, since planning order is not execution order.
 - **Joining each member at once** made TPC-H query 7 join suppliers and customers through their nations (48,000 rows) and then the line
@@ -58,8 +70,7 @@ The first two rows landed together, so their separate gains were not measured.
   distinct value, and query 21 expected 200 groups where there were 120,000.
 - **Decorrelated aggregates at one source** would aggregate the whole table, because PostgreSQL moves no join key below an aggregate. The
   statement is correlated again when the keys are few.
-- **`x >= (SELECT max(x) ...) - interval`** at the default third of the table started scans of three other tables. A computed bound on a time
-  now counts as selective: a wrong guess in that direction shows in the row count before any key is sent.
+- **`x >= (SELECT max(x) ...) - interval`** at the default third of the table started scans of three other tables. One computed bound on a time now counts as selective (applied to every bound, the rule misjudged `l_receiptdate > l_commitdate` 100-fold): a wrong guess in that direction shows in the row count before any key is sent.
 
 ## Removed
 
