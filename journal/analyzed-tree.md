@@ -58,10 +58,10 @@ therefore applied to the algebra, and no deparsed text remains.
 | Corpus | Queries | Differences |
 |---|---|---|
 | Its own cases, on PostgreSQL 15, 17 and 18 | about 100 | 0 |
-| Generated, first run, before any rule | 4,998 | 24: 23 from `SELECT DISTINCT ON (x) FROM`, which needs a column, and one in the order of tied rows |
+| Generated, first run, before any rule | 4,998 | 24: 23 from `SELECT DISTINCT ON (x) FROM`, which needs a column, and one in row order, probably among ties |
 | Generated, 8 schemas, with that fixed | 5,600 | 0 |
 | TPC-H and TPC-DS | 22 and 103, less those that fail or time out in PostgreSQL | 0 |
 | System views, and the queries of `psql` and of browsing tools | 172 | 0 |
 
-The generator did not find that `FILTER` of a window call cannot hold an aggregate; the engine's random operator trees did.
+Since that first run, the test compares row order only for its own cases. The generator did not find that `FILTER` of a window call cannot hold an aggregate; the engine's random operator trees did.
 PostgreSQL 16 was not run, because the build at hand lacks ICU, which the test's schema needs.
