@@ -161,6 +161,15 @@ final class ExpressionGenerator {
                 .filter(column -> column.sql().endsWith(name) && choices.drawChance(60))
                 .findFirst()
                 .orElseGet(() -> choices.pickItem(matches));
+        if (!isStrict && first.kind() != ValueKind.ARRAY && choices.drawChance(6)) {
+          boolean isArrayLeft = choices.drawChance(50);
+          Scope.Variable element = isArrayLeft ? second : first;
+          return fill(
+              "({} = ANY (ARRAY[{}, {}]))",
+              (isArrayLeft ? first : second).sql(),
+              element.sql(),
+              generateLeaf(new Scope(isArrayLeft ? left : right, List.of(), 0), element.kind()));
+        }
         String step = RANGE_STEPS.get(second.kind());
         if (!isStrict && step != null && choices.drawChance(7)) {
           String low = second.kind() == ValueKind.INT ? second.sql() + " % 10000" : second.sql();

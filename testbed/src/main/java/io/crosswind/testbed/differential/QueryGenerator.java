@@ -212,8 +212,11 @@ final class QueryGenerator {
         isAggregate
             ? aggregates.generateCall(inner.restrictToOwnColumns(), kind, Fragment.EMPTY)
             : kind.normalizeValue(expressions.generateValue(inner, kind));
+    // Without a LIMIT, the reference may refuse a second row, and the query is skipped.
     Fragment suffix =
-        isAggregate ? Fragment.EMPTY : fill(" ORDER BY {} LIMIT 1", formatSortKeys(1));
+        isAggregate || (!scope.outerColumns().isEmpty() && choices.drawChance(8))
+            ? Fragment.EMPTY
+            : fill(" ORDER BY {} LIMIT 1", formatSortKeys(1));
     return new Relation(
         fill("SELECT {} FROM {}{}{}", item, from.sql(), generateWhere(inner), suffix), kinds);
   }
