@@ -38,10 +38,10 @@ Each statement at a source is its own transaction, so `now()` in a view had a va
 
 | Method | Executions | Wrong rows | Errors |
 |---|---|---|---|
-| The generator with tables of up to 12,000 rows, extension types and inflated statistics | 20,000 | `sum(DISTINCT constant)` of no rows | 5 kinds |
-| The queries of PostgreSQL's regression suite, over tables split between two sources | 2,683 queries, 3 plans each | A join condition over three inputs was dropped; `DISTINCT ON` with a set-returning call | 6 kinds |
-| The fixed cases | 300 | `ORDER BY ... OFFSET 0` lost its order | 2 kinds |
+| The generator with tables of up to 12,000 rows, extension types and inflated statistics | 100,000 | `sum(DISTINCT constant)` of no rows; keys of a `citext` column compared as `text` under `INTERSECT` | 6 kinds |
+| The queries of PostgreSQL's regression suite, over tables split between two sources | 2,683 queries, 10 plans each | A join condition over three inputs was dropped; `DISTINCT ON` with a set-returning call; a page range applied to both sides of a self-join that read no column | 6 kinds |
+| The fixed cases | All | `ORDER BY ... OFFSET 0` lost its order | 2 kinds |
 
 The regression suite also differed in 25 queries because the reference, PostgreSQL 15, has faults that later versions fix or leaves the
 order open. Line coverage of the planner under random plans showed which rules the generator never reached: constant conditions and
-filters on the merged column of a full join. Without inflated statistics, the rewrites that need a minimum cost never run on small tables.
+filters on the merged column of a full join. Its queries were also never degenerate, so 30% of them are now simplified at random. Without inflated statistics, the rewrites that need a minimum cost never run on small tables.
