@@ -1,5 +1,8 @@
 package io.crosswind.planner.locality;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
@@ -22,10 +25,13 @@ import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.RelationEstimator;
 import io.crosswind.planner.transfer.JoinGraph;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Reshapes filters and joins, so that what the sources can evaluate together is one subtree. */
 public final class LocalityRewriter {
@@ -77,6 +83,18 @@ public final class LocalityRewriter {
         return Relations.mapChildren(lifted.get(), this::rewrite);
       }
     }
+    if (relation instanceof Join join
+        && join.kind() == JoinKind.INNER
+        && join.right() instanceof Join right
+        && JoinGraph.isReorderable(right)
+        && Relations.isDependent(join)
+        && !Relations.isVolatile(join)) {
+      Optional<Join> reassociated =
+          extractIndependentMembers(join, JoinGraph.ofInnerJoins(right, _ -> false));
+      if (reassociated.isPresent()) {
+        return rewriteOperator(reassociated.get());
+      }
+    }
     if (relation instanceof Join join && JoinGraph.isReorderable(join)) {
       return clusterJoins(JoinGraph.ofInnerJoins(join, _ -> false));
     }
@@ -93,6 +111,31 @@ public final class LocalityRewriter {
           sinkJoin(join, join.left()).orElse(join);
       default -> operator;
     };
+  }
+
+  /** Moves the members of a LATERAL join that do not use its left input above it. */
+  private static Optional<Join> extractIndependentMembers(Join lateral, JoinGraph right) {
+    Map<Boolean, List<Relation>> membersByIndependence =
+        right.members().stream()
+            .collect(
+                Collectors.partitioningBy(member ->
+                    Collections.disjoint(
+                        Relations.listFreeVariables(member), lateral.left().columns())));
+    List<Relation> independent = requireNonNull(membersByIndependence.get(true));
+    if (independent.isEmpty()) {
+      return Optional.empty();
+    }
+    Relation chain = lateral.left();
+    for (Relation member :
+        Iterables.concat(
+            requireNonNull(membersByIndependence.get(false)),
+            independent.subList(1, independent.size()))) {
+      chain = new Join(JoinKind.INNER, chain, member, Constant.TRUE);
+    }
+    List<Scalar> conjuncts = new ArrayList<>(right.conjuncts());
+    conjuncts.addAll(Scalars.listConjuncts(lateral.condition()));
+    return Optional.of(
+        new Join(JoinKind.INNER, chain, independent.getFirst(), Scalars.conjoin(conjuncts)));
   }
 
   /** Separates the conjuncts that the sources evaluate, and joins with closed scalar subqueries. */
@@ -195,10 +238,32 @@ public final class LocalityRewriter {
           ? members.getFirst()
           : new Filter(members.getFirst(), Scalars.conjoin(conjuncts));
     }
-    Relation chain = members.getFirst();
-    for (int index = 1; index < members.size(); index++) {
-      Scalar condition = index == members.size() - 1 ? Scalars.conjoin(conjuncts) : Constant.TRUE;
-      chain = new Join(JoinKind.INNER, chain, members.get(index), condition);
+    // Keys pass through a correlated join only from left to right, by the conditions of each step.
+    boolean isCorrelated =
+        members.stream().anyMatch(each -> !Relations.listFreeVariables(each).isEmpty());
+    Relation chain =
+        members.remove(
+            isCorrelated
+                ? Iterables.indexOf(members, each -> !Relations.listFreeVariables(each).isEmpty())
+                : 0);
+    while (!members.isEmpty()) {
+      List<Variable> columns = chain.columns();
+      Relation next =
+          members.remove(
+              isCorrelated
+                  ? Math.max(
+                      0,
+                      Iterables.indexOf(
+                          members,
+                          each -> !graph.listConditions(columns, each.columns()).isEmpty()))
+                  : 0);
+      List<Scalar> own =
+          isCorrelated ? graph.listConditions(columns, next.columns()) : new ArrayList<>();
+      conjuncts.removeAll(own);
+      if (members.isEmpty()) {
+        own.addAll(conjuncts);
+      }
+      chain = new Join(JoinKind.INNER, chain, next, Scalars.conjoin(own));
     }
     return chain;
   }

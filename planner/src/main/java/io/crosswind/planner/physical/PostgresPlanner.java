@@ -37,6 +37,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,9 +138,11 @@ final class PostgresPlanner {
 
   private Relation rewriteOperator(Relation operator, List<KeyFilter> filters) {
     isBelowLimit |= operator instanceof Limit limit && mayStopRecursion(limit);
-    List<Relation> rewritten = new ArrayList<>();
-    for (Relation input : Relations.listInputs(operator)) {
-      int index = rewritten.size();
+    List<Relation> rewritten = new ArrayList<>(Relations.listInputs(operator));
+    boolean isReversed = operator instanceof Join join && startsFromRight(join, filters);
+    for (int step = 0; step < rewritten.size(); step++) {
+      int index = isReversed ? 1 - step : step;
+      Relation input = rewritten.get(index);
       List<KeyFilter> own = new ArrayList<>();
       if (operator instanceof Join join) {
         JoinGraph graph = JoinGraph.ofPair(join);
@@ -154,7 +157,7 @@ final class PostgresPlanner {
         }
       }
 
-      rewritten.add(rewriteSubtree(input, own));
+      rewritten.set(index, rewriteSubtree(input, own));
       Dataset dataset = datasets.get(input);
       if (index == 0 && dataset != null && !isNullable(operator)) {
         exactInputs.add(dataset);
@@ -164,6 +167,20 @@ final class PostgresPlanner {
         Relations.mapScalars(Relations.withInputs(operator, rewritten), this::rewriteSubqueries);
     Relations.listInputs(operator).stream().map(datasets::get).forEach(exactInputs::remove);
     return result;
+  }
+
+  /** Returns whether only the right input has keys so far, and may reduce the left one. */
+  private boolean startsFromRight(Join join, List<KeyFilter> filters) {
+    JoinGraph graph = JoinGraph.ofPair(join);
+    IntPredicate hasKeys =
+        index ->
+            !query.listFreeVariables(graph.members().get(index)).isEmpty()
+                || !graph.listInheritedFilters(index, filters).isEmpty()
+                || !deriveFilters(graph.conjuncts(), graph.members().get(index)).isEmpty();
+    return graph.isReducible(0)
+        && !Relations.isDependent(join)
+        && !hasKeys.test(0)
+        && hasKeys.test(1);
   }
 
   private static boolean isNullable(Relation operator) {
