@@ -31,7 +31,9 @@ public final class RandomPlanSpace implements PlanSpace {
           // An option above UNCOSTED, such as a product where a join exists, is a last resort.
           double maxCost = Math.max(Chooser.UNCOSTED, Arrays.stream(costs).min().orElseThrow());
           int[] valid =
-              IntStream.range(0, costs.length).filter(each -> costs[each] <= maxCost).toArray();
+              IntStream.range(0, costs.length)
+                  .filter(each -> costs[each] != Chooser.INVALID && !(costs[each] > maxCost))
+                  .toArray();
           return valid[random.nextInt(valid.length)];
         };
     return progress.bindPlan(
