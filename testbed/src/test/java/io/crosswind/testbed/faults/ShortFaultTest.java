@@ -119,6 +119,12 @@ class ShortFaultTest {
     } finally {
       undo.run();
     }
+    // The return may end a statement that has just begun, so it must precede the next test.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> queryRows("SELECT gateway FROM crosswind.sources WHERE name = 'south'"),
+            List.of("south-1")::equals);
   }
 
   private static Map<String, Long> readWaitingBackends() {
