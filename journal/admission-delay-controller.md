@@ -46,3 +46,21 @@ That is not enough for scans of about a second on one core. At three times the c
 their estimate, and p99 was 51 s. Scaling a new scan by the median error of the running ones gave 85% and 48 s, which one run cannot
 tell apart, so it was not kept. The likely cause is that scans take turns, so later arrivals delay one that has been accepted. The
 next step is to serve CPU-bound scans by arrival for a bounded time, as slots do.
+
+## All experiments
+
+Each row is one run of `bin/crosswind-testbed experiment` on a virtual machine with 8 cores. The workload is `dashboard`, unless
+another is named: five regional nodes, and scans of 400,000 rows on a one-core source. [Sizing](../docs/sizing.md) has large sources.
+
+| Experiment | Result | Goal |
+|---|---|---|
+| `burst`: five times 200 queries | Last answer after 6.5 to 10.8 s; none refused | 10.0 s |
+| `burst --replicas` | 4.8 to 5.3 s | 6.3 s |
+| `node_loss --replicas`: five kills in a burst | Nothing lost; p99 at most 4.5 s worse | 5 s |
+| `herding --replicas`: one copy turns 4x slower | From 3 s on, its share was within 10 points in 19 of 27 seconds; chance alone moves it by 8 | Always |
+| `overload` at 2x, 5x and 10x | Goodput over 100%; every accepted query within `max_queue_ms` plus twice its estimate; refusals within 16, 22 and 37 ms at p99 | 90%, 99%, 50 ms |
+| `overload --scale 4`, long scans, at 3x and 10x | Goodput 119 and 96%; only 80% within the bound, and p99 51 and 61 s: later scans share the cores with earlier ones | The same |
+| `overload --workload freight --layout single_node`, bound by the node's four cores | Goodput 106, 102 and 87%; refusals within 46 ms, 59 ms and 8.8 s | The same |
+| `source_impact --workload freight`: p99 of the sources' own transactions | 4.2, 4.0 and 3.7 ms, alternating with 3.7, 3.9 and 4.3 ms without Crosswind | 20% more |
+| `fairness`: another user's p99 beside 500 queries, cross joins or unread exports | 0.34 to 0.75 s, against 0.17 s alone | |
+| `cleanup`: the last transaction at a source | Within 0.5 s of a cancel, timeout or disconnect; about 3 s after a node is paused | 2 s |

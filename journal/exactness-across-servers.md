@@ -45,3 +45,20 @@ Each statement at a source is its own transaction, so `now()` in a view had a va
 The regression suite also differed in 25 queries because the reference, PostgreSQL 15, has faults that later versions fix or leaves the
 order open. Line coverage of the planner under random plans showed which rules the generator never reached: constant conditions and
 filters on the merged column of a full join. Its queries were also never degenerate, so 30% of them are now simplified at random. Without inflated statistics, the rewrites that need a minimum cost never run on small tables.
+
+## What stays on a node, and why
+
+An expression moves to a source only if it means the same there.
+
+| Expression | Why it stays |
+|---|---|
+| Volatile functions (`random()`, `clock_timestamp()`) | They would run a different number of times. |
+| Functions that describe the session or server, text search, `money`, `reg*` types, and `to_char` with locale-dependent formats | They depend on settings that differ between servers. |
+| `COLLATE`, except `"C"` | The source may not have the collation. |
+| Ordering, patterns and case conversion of text, at a source with another locale or encoding | Only `=` and `<>` mean the same there. |
+| At a source of another major version: casts from text, and all but the common functions and operators | Results differ between versions, such as the scale of `numeric ^ numeric`. |
+| Conversions between instants and local times, if the source's rules for that zone differ from the node's or the zone comes from a column | Each server has its own time zone database. The rules of a zone are compared when a query first uses it. |
+| Casts to a type that the source lacks | The source would fail. |
+| Division and casts that can fail, inside an aggregate above a join | The source would evaluate them on rows that the join removes. |
+| Conversions of dates and floats to or from text, if `DateStyle` is not ISO or `extra_float_digits` is below 1 | Sources run under portable settings. |
+| XML and SQL/JSON syntax | The source may lack it. |

@@ -78,3 +78,25 @@ A query could start on the replica, so that the event missed it. The suite now d
 counts completed chunks in the servers' own statement logs (`1980036`).
 
 See also [review triggers](execution-review-triggers.md) and [hedges](execution-hedges.md).
+
+## The rules in 0.2.0
+
+Unfinished stages that the new plan lacks are cancelled at the source. A join with an empty input ends at once, and the stages
+that only it needed are cancelled within 0.3 s.
+
+**Margin.** A candidate must save 50 ms and 15% of the remaining time, plus half of its additional uncertainty. The share rises by
+5 points with each switch, and a query switches at most 6 times. Time that load and links do not explain counts as work, and is
+charged to the candidates too. A switch for time must still win after 6% of the candidate's time, at most 5 s. No switch drops a
+finished statement and reads its tables again at the same server.
+
+**Hedges.** A query hedges at most once: when a statement of a known shape is late for no known cause, when it waits for the path
+to its server for longer than the link model explains, or when its server has slowed down and a move is predicted to win by less than
+the margin. Lost hedges may waste 1% of the source time of a node's queries.
+
+**Relays.** Each chunk of a stream is routed when it is sent. A link that has been silent for 330 ms is bypassed, for assignments
+and reports too. A stream that overflows a healthy link into a relay is not reported as a switch. The central layout has no node to
+relay through, so only a replica avoids a collapsed link there.
+
+**Large results.** The coordinator withholds the first 1 MiB of a result, and any switch is possible until then. After that,
+transfers still change route, and a source none of whose rows has left can still move or be hedged. Each source's first 1 MiB is
+withheld for that purpose. The rest of the plan is fixed.

@@ -27,3 +27,18 @@ A SQL stage already ended when a required input was empty, but a Java hash join 
 finished consumer ran until the query ended. Discarding such a producer would discard its descendants, which is what keeps two runs
 of one stage apart. It is therefore cancelled but stays live. If a later plan needs it, it is discarded then, with its descendants.
 Keeping them would be unsafe: the consumer's report can overtake the producer's, so the coordinator cannot know that no row was used.
+
+## The triggers in 0.2.0
+
+| Trigger | Checked by | Condition |
+|---|---|---|
+| Output rows | The worker, at each batch | A stage passes 3 times its estimate, or finishes below a third, by at least 1,000 rows. A stage that has passed its range is checked again when it ends. |
+| Input rows | The worker, before a statement starts | The keys exceed 9 times their estimate plus 4,000. The statement waits up to 1 s for the coordinator's decision. |
+| Stage time | The worker, on a timer | A stage is unfinished 30%, and at least 50 ms, after its predicted end |
+| Query time | The coordinator, every 50 ms | The same for the last row |
+| Model change | The coordinator | Any link or server has had a change point, whether or not the query has felt it |
+| Interval | The coordinator | Once a second, so that a long query notices gradual changes |
+
+A row trigger searches for a better plan at once. The others first predict the rest of the running plan, and search if its end has
+slipped by 30% of the time that was left, or if a model has changed and more than 0.5 s is left. They are ignored in a plan's
+first 0.3 s. Reviews use at most 2% of a node's cores, and yield to the planning of new queries.

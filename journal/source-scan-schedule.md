@@ -58,3 +58,14 @@ slow query that was examined, the statement with the keys waited 36 s for I/O.
 - Starting a new scan where the previous one left pages in the cache would save up to a third of it.
 - Views and partitioned parents are not chunked.
 - Without `pg_read_all_stats`, a session that is always busy counts as delayed, whatever it does.
+
+## Times on both set-ups
+
+One machine has sources of 2 GB with 400 MB of memory and 100 MB/s, and no WAN. Start `bin/crosswind-testbed up --workload archive --scale 2 --no-wan --layout single_node --cores-per-source 2 --disk-mb-s 100 --memory-percent 20`, then run `measure-disk`.
+
+| Test | 20 GB | One machine | Goal |
+|---|---|---|---|
+| One scan; the slowest of ten that arrive 20 s (5 s) apart | 61 s; 66 s | 21.6 s; 26.4 s | 1.2x |
+| Day query, p50 and p99: idle; beside a scan | 0.41, 0.61 s; 0.48, 0.55 s | 0.16, 0.38 s; 0.29, 0.51 s | 1.3x, 2x |
+| Month query, likewise (3 to 5 samples) | 5.2, 5.2 s; 5.4, 5.8 s | 2.9, 18 s; 2.8, 5.1 s | 1.3x, 2x |
+| The source's own lookups, p50: beside one plain scan; beside ten of Crosswind's | 33 ms; 0.6 ms | 174 ms; 0.8 ms | Half |
