@@ -52,4 +52,5 @@ the gateway's connection limit, and the finished chunks are in the failed node's
 This hit 51 of 8,018 SQL queries under faults, because the final state is committed after the last row. Waiting for that commit would add a
 round trip to every query. Instead the coordinator sends the leader a one-way message before the last row, which a takeover honors, and
 asks the log first if it has been paused or cut off. The message alone left 2 in 1,861 queries, in a run with hung disks; with both there
-were none in 3,660.
+were none in 3,660, but 9 in 13,699 under overlapping faults on an overloaded machine. Those were not traced. Two cases remain by
+design: the log cannot be asked within 2 s, or the message is lost with the leader.

@@ -26,7 +26,7 @@ acknowledgements and about 1 MB of heartbeats, lookups and replication.
 | The design above | 34.2 s, 14.5 MB | 41.4 s, 12.9 MB |
 | A relay that has just proven no faster than the direct link is not used | 37.7 s, 15.8 MB | not run |
 | An idle route loses its window | 41.3 s, 12.4 MB | 42.1 s, 12.0 MB |
-| A relay starts with one chunk instead of two | not run | not run |
+| A relay starts with one chunk instead of two | 43.3 s, 12.2 MB | 41.9 s, 12.2 MB |
 
-The second step gained nothing alone. The relay had earned a window of megabytes in the preceding fast transfer, and counted as slow only
+The last step, measured with the new optimizer, gained nothing beyond the noise. The second step gained nothing alone. The relay had earned a window of megabytes in the preceding fast transfer, and counted as slow only
 once that had shrunk. The earlier steps are faster than one link because they use two, at twice the bytes for that part.
