@@ -34,6 +34,16 @@ Each statement at a source is its own transaction, so `now()` in a view had a va
 | Take the query's `now()` from the view's statement | Works for one view at one source only. Rejected. |
 | Send the view's definition with the query's value | Chosen. It needs the privilege on the view's tables, and does not reach into functions or nested views. |
 
+## Still open
+
+An uncorrelated subquery that PostgreSQL would never run is still a stage. Its error is avoided by a second attempt, but its time is
+not: at a source of another version, where its cast cannot run, the case with a quadratic join fetched rows until its 120 s timeout. The
+case therefore keeps its table at a source of the node's version. The remedy is a stage that starts on its consumer's first read.
+
+Of 110,000 generated executions on one commit, none returned other rows than the reference, and five exceeded 30 s on a machine
+with a load average above 100. The reference needed under 0.25 s for each. Those that were printed have a product of large tables or a
+subquery in a join condition.
+
 ## What found the faults of the planner on the algebra
 
 | Method | Executions | Wrong rows | Errors |

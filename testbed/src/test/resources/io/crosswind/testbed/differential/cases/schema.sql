@@ -57,11 +57,11 @@ CREATE VIEW stamped AS SELECT id, now() AS at FROM items;
 CREATE VIEW sampled AS SELECT id FROM items WHERE random() < 0.5;
 CREATE TABLE imports AS SELECT '01/02/2024'::text AS s;
 CREATE VIEW parsed AS SELECT s::date AS day FROM imports;
+
+-- at d
 CREATE TABLE attributes AS
   SELECT i AS id, CASE WHEN i % 2 = 0 THEN 'x' ELSE '1' END AS val FROM generate_series(1, 50000) i;
 ALTER TABLE attributes ADD PRIMARY KEY (id);
-
--- at d
 CREATE TABLE later_events AS
   SELECT timestamptz '2026-12-01 00:00+00' + i * interval '20 min' AS ts FROM generate_series(1, 2000) i;
 
