@@ -42,7 +42,7 @@ case therefore keeps its table at a source of the node's version. The remedy is 
 
 Of 110,000 generated executions on one commit, none returned other rows than the reference, and five exceeded 30 s on a machine
 with a load average above 100. The reference needed under 0.25 s for each. Those that were printed have a product of large tables or a
-subquery in a join condition.
+correlated subquery.
 
 ## What found the faults of the planner on the algebra
 
