@@ -38,3 +38,19 @@ and it stays in use.
   its 20 connections. The old sessions were gone within 0.1 s of the new gateway's first connection.
 - A replica with `max_standby_streaming_delay = 100ms` under updates and vacuum logged 8 recovery
   conflicts during 40 queries, and all 40 returned the right count.
+
+## Connections in 0.2.0
+
+One node, the server's *gateway*, holds all connections to it, at most `max_connections` (default 20,
+minimum 2). They appear in `pg_stat_activity` as `crosswind TAG EPOCH control` or `... worker`. A worker that runs a
+query is `... QUERY_ID USER`, and its statement starts with `/* query_id=... user=... */`.
+
+| `max_connections` | Control | Workers | Left free for a takeover or `crosswind check` |
+|---|---|---|---|
+| 8 or more | 2 | the rest | 1 |
+| 2 to 7 | 1 | the rest | none: a takeover briefly uses one more |
+
+A new gateway terminates its predecessor's sessions before it opens its second connection, and a
+predecessor that finds a higher epoch stays away. A network partition between nodes therefore cannot
+double the connections. The tag derives from the first node's address, so separate clusters leave
+each other alone.

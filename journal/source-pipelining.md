@@ -72,3 +72,8 @@ One source on its own core ran 100 local transactions a second, timed on its clo
 start, in alternate 20 s windows without and with 3,000 freight queries an hour. Their p99 was 5.7 and
 6.0 ms, 4.9 and 5.6 ms, and 4.2 and 4.8 ms: 4 to 15% worse. This is weak evidence. The machine was
 shared, probes ran in both windows, and at scale 0.1 the queries used only about 1% of that core.
+
+## Thresholds in 0.2.0
+
+From 10 ms of round trip, up to 8 short statements share a connection. From 20 ms, a large indexed key lookup is
+[split](../docs/source-splitting.md) over up to 8 idle connections.
