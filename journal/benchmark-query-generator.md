@@ -55,3 +55,22 @@ machine, it had a p50 of 0.61 s and a p99 slowdown of 61.5. Its work check passe
 - The warm-up's eight clients all ended up waiting for slow queries, and ran 38 queries in 30 s. A warm-up query is now cancelled after 4 s.
 - The roofline divided one PostgreSQL's whole time among all sources, although one source may hold the largest table alone. It now
   takes each table's scan time and pages from that server's `EXPLAIN ANALYZE`. Where that plan reads a whole table needlessly, the roofline is too high.
+
+## What it found in the optimizer on the algebra
+
+Same fleets. `c684e9a` ran alternately with the baseline `18a81c0` at scale 0.2 and 12,000 queries an hour, on three seeds. The host delayed the first pair.
+
+| Commit | p50 s | p99 slowdown |
+|---|---|---|
+| `18a81c0` | 6.15, 0.62, 0.53 | 240, 17.3, 11.4 |
+| `c684e9a` | 0.37, 0.35, 0.36 | 3.5, 4.9, 5.4 |
+
+Its tail was recursion and correlated subqueries with a LIMIT over a join. After both were changed, `b346a4f` gave the latencies and
+the work check in docs/benchmarks.md. That page's whole-table and oracle figures are from `c684e9a`, and its link errors from `e9755c0`.
+
+The first version, `e5f334b`, ran once against `35b1905`, one query at a time. Of 22 TPC-H queries at scale 0.2, four were over 1.2 times slower (7: 516 to 2,036 ms,
+18: 535 to 1,438, 20: 240 to 349, 21: 845 to 1,150), and so were three of 30 freight templates. That was not repeated after the fixes.
+No TPC-DS timing finished. An oracle run in the central layout with replicas exceeded its time limit.
+
+Many queries of the work check grow 1.5 to 2 times and fetch about the same rows. The likely cause is that a partition's index gains a level between
+the two sizes, which the larger index of one PostgreSQL does not. This was not confirmed.
