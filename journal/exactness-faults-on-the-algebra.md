@@ -20,9 +20,14 @@ windows, and exports of a full join.
 | Run | Faults | Acknowledged | Answers compared | Takeovers | Violations |
 |---|---|---|---|---|---|
 | 1 | 4 | 325 | 319 | 5 | 0 |
+| 2, after the last fixes | 6 | 533 | 530 | 17 | 0 |
 
 In run 1 one SQL client had a complete answer whose ID ended as `failed`. The guarantees allow that for
 a node that is cut off from the leader; the record does not show which fault it fell in.
+
+In run 2 three SQL queries failed with `08006`, "has no reachable server", although the source was up.
+That is an explicit error, and allowed if rows had been sent or the coordinator was the node that
+was cut off. The record does not show whether either was so.
 
 Not covered: writes at the sources, replicas, disk faults, overlapping faults, overload, and the
 accuracy of estimates.
