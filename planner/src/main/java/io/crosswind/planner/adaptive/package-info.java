@@ -6,6 +6,6 @@
  *
  * <p>Thread safety: each query's state is confined to its coordinator thread.
  *
- * <p>Dependencies: {@code plan}, {@code cost} and {@code optimizer}. This package performs no I/O.
+ * <p>Dependencies: {@code cost}, {@code plan} and {@code search}. This package performs no I/O.
  */
 package io.crosswind.planner.adaptive;

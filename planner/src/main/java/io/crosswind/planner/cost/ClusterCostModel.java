@@ -87,18 +87,6 @@ public final class ClusterCostModel implements CostModel {
   }
 
   @Override
-  public double predictSpeedup(Site site, int partCount) {
-    LoadState load = getLoad(site);
-    // A gateway keeps a quarter of its slots for short statements. One stage may be the caller's.
-    double longSlotCount = load.slotCount() - Math.max(1, load.slotCount() / 4);
-    double otherCount = Math.max(0, load.backlog().countStages() - 1);
-    double runningCount = Math.clamp(Math.floor(longSlotCount - otherCount), 1, partCount);
-    return runningCount
-        * load.computeSlowdown(otherCount + 1)
-        / load.computeSlowdown(otherCount + runningCount);
-  }
-
-  @Override
   public double predictTransferSeconds(String fromNode, String toNode, double byteCount) {
     if (fromNode.equals(toNode)) {
       return 0;
@@ -106,14 +94,6 @@ public final class ClusterCostModel implements CostModel {
     double wireByteCount = computeWireByteCount(byteCount);
     return byteCount / CODEC_BYTES_PER_SECOND
         + findRoute(fromNode, toNode, wireByteCount).link().predictSeconds(wireByteCount);
-  }
-
-  @Override
-  public double predictLossRiskSeconds(String fromNode, String toNode, double byteCount) {
-    double wireByteCount = computeWireByteCount(byteCount);
-    return fromNode.equals(toNode)
-        ? 0
-        : findRoute(fromNode, toNode, wireByteCount).link().predictLossRiskSeconds(wireByteCount);
   }
 
   @Override

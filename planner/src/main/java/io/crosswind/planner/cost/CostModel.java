@@ -37,16 +37,10 @@ public interface CostModel {
     return getLoad(server).storage().disk().predictReadSeconds(reads);
   }
 
-  /** Returns how many times faster long work ends at {@code site} in {@code partCount} stages. */
-  double predictSpeedup(Site site, int partCount);
-
   /**
    * Returns the one-way time to move {@code byteCount} bytes of uncompressed text between nodes.
    */
   double predictTransferSeconds(String fromNode, String toNode, double byteCount);
-
-  /** Returns {@link LinkState#predictLossRiskSeconds} for uncompressed text between nodes. */
-  double predictLossRiskSeconds(String fromNode, String toNode, double byteCount);
 
   /** Simulates what is left of a bound plan, including the dispatch of stages that are new. */
   Prediction predictPlan(Plan plan, ExecutionProgress progress);

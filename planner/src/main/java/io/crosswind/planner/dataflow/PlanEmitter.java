@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.InputArray;
 import io.crosswind.planner.algebra.Scalar.Variable;
@@ -25,7 +24,6 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.Catalog;
-import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
@@ -34,10 +32,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -49,10 +45,8 @@ import org.jspecify.annotations.Nullable;
 public final class PlanEmitter {
   private final Catalog catalog;
   private final StageWork stageWork;
-  private final Dialect dialect;
   private final CostModel costModel;
-  private final VariableAllocator allocator;
-  private final ChunkingPolicy chunkingPolicy;
+  private final SourceStatementEmitter statementEmitter;
 
   /** The columns that consumers read, for each dataset that the result depends on. */
   private final TreeMap<Dataset, Set<Variable>> neededColumns =
@@ -62,13 +56,6 @@ public final class PlanEmitter {
   private final Map<Dataset, List<Stage>> stagesByDataset = new HashMap<>();
   private final Map<Dataset, PartitionSelection> selections = new HashMap<>();
   private final Map<Long, Stage> stages = new LinkedHashMap<>();
-
-  /** Whether large scans are divided into page ranges; {@code ALWAYS} divides any scan. */
-  public enum ChunkingPolicy {
-    IF_LARGE,
-    NEVER,
-    ALWAYS
-  }
 
   /** A fragment whose feeds are numbered from 0 and have only the columns that it uses. */
   private record BoundFragment(@Nullable Relation relation, List<Feed> feeds) {}
@@ -81,10 +68,8 @@ public final class PlanEmitter {
       ChunkingPolicy chunkingPolicy) {
     this.catalog = catalog;
     stageWork = new StageWork(catalog, costModel);
-    this.dialect = dialect;
     this.costModel = costModel;
-    this.allocator = allocator;
-    this.chunkingPolicy = chunkingPolicy;
+    statementEmitter = new SourceStatementEmitter(stageWork, dialect, allocator, chunkingPolicy);
   }
 
   public Plan emitPlan(Dataset result, List<Variable> columns) {
@@ -280,7 +265,8 @@ public final class PlanEmitter {
       case Task.Evaluation task -> {
         Relation relation = requireNonNull(bound.relation());
         if (task.engine() == Engine.SOURCE) {
-          return createStatements(fragment, task, bound);
+          return statementEmitter.createStatements(
+              fragment, task, relation, bound.feeds(), formatSalt(fragment, relation));
         }
         operation =
             task.engine() == Engine.JAVA
@@ -290,76 +276,6 @@ public final class PlanEmitter {
       }
     }
     return _ -> operation;
-  }
-
-  /** Computes once what the statements of all sources have in common. */
-  private Function<Site, Operation> createStatements(
-      Fragment fragment, Task.Evaluation task, BoundFragment bound) {
-    Relation relation = requireNonNull(bound.relation());
-    List<Scan> scans = new ArrayList<>();
-    Relations.visit(
-        relation,
-        operator -> {
-          if (operator instanceof Scan scan) {
-            scans.add(scan);
-          }
-        });
-    List<Integer> columnCounts = bound.feeds().stream().map(feed -> feed.columns().size()).toList();
-    StatementDivider.ChunkedScan chunked =
-        findChunkedScan(fragment, task)
-            .filter(each -> StatementDivider.isScannedOnce(task.relation(), each.scan()))
-            .orElse(null);
-    Relation ranged =
-        chunked == null
-            ? relation
-            : StatementDivider.addPageRange(
-                relation,
-                chunked.scan(),
-                columnCounts.stream().mapToInt(Integer::intValue).sum(),
-                StatementDivider.createAddress(allocator));
-    String salt = formatSalt(fragment, relation);
-    int splittableInput =
-        StatementDivider.findSplittableFeed(fragment, task)
-            .map(fragment.feeds()::indexOf)
-            .orElse(-1);
-    return site -> {
-      String source = ((Site.Server) site).source();
-      Set<TableName> tables = new LinkedHashSet<>();
-      scans.forEach(
-          scan -> stageWork.listTables(scan, source).forEach(table -> tables.add(table.name())));
-      Operation.Chunking chunking = chunked == null ? null : createChunking(chunked, source);
-      var statement =
-          new Operation.SourceSql(
-              dialect.printSourceSql(chunking == null ? relation : ranged, source, columnCounts)
-                  + salt,
-              List.copyOf(tables),
-              splittableInput);
-      return chunking == null ? statement : statement.withChunking(chunking);
-    };
-  }
-
-  private Operation.@Nullable Chunking createChunking(
-      StatementDivider.ChunkedScan chunked, String source) {
-    List<SourceTable> tables = stageWork.listTables(chunked.scan(), source);
-    return tables.size() == 1 && tables.getFirst().isHeap()
-        ? new Operation.Chunking(
-            tables.getFirst().name(),
-            tables.getFirst().pageCount(),
-            chunked.maxChunkCount(),
-            chunkingPolicy == ChunkingPolicy.ALWAYS ? List.of("(0,2)", "(0,9)") : List.of())
-        : null;
-  }
-
-  private Optional<StatementDivider.ChunkedScan> findChunkedScan(
-      Fragment fragment, Task.Evaluation task) {
-    return switch (chunkingPolicy) {
-      case IF_LARGE -> StatementDivider.findChunkedScan(fragment, task);
-      case NEVER -> Optional.empty();
-      case ALWAYS ->
-          task.divisibleScans().stream()
-              .findFirst()
-              .map(scan -> new StatementDivider.ChunkedScan(scan, 3));
-    };
   }
 
   /** Equal stages share one run, which two evaluations of a volatile expression must not. */

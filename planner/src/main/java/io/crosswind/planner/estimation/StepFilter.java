@@ -71,13 +71,6 @@ final class StepFilter {
     return false;
   }
 
-  /** Dismisses a suspected step to a value below {@code lowerBound}. */
-  void refuteDrop(double lowerBound) {
-    if (cusum < 0 && suspectSum / suspectPrecision < lowerBound) {
-      clearSuspicion();
-    }
-  }
-
   void reset(double nowSeconds, double newMean, double newVariance) {
     mean = newMean;
     variance = newVariance;

@@ -20,10 +20,6 @@ public final class TokenBucket {
     return balance;
   }
 
-  void addTokens(double tokenCount) {
-    balance = Math.min(capacity, balance + tokenCount);
-  }
-
   public void spendTokens(double tokenCount) {
     balance -= tokenCount;
   }

@@ -9,6 +9,6 @@
  * <p>Thread safety: no class here is thread-safe. Times are seconds on the caller's monotonic
  * clock.
  *
- * <p>Dependencies: {@code plan} and {@code cost}. This package performs no I/O.
+ * <p>Dependencies: {@code cost}, {@code plan} and {@code schema}. This package performs no I/O.
  */
 package io.crosswind.planner.estimation;

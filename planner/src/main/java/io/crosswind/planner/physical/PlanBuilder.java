@@ -22,6 +22,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.cardinality.RelationEstimator;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.dataflow.ChunkingPolicy;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Observations;
@@ -84,12 +85,12 @@ public final class PlanBuilder {
         query.allowsNodeStages()
             ? guards.holdResult(root, planRelation(root, Demand.ALL_ROWS))
             : new PostgresPlanner(this).planRoot(root);
-    PlanEmitter.ChunkingPolicy chunking = PlanEmitter.ChunkingPolicy.NEVER;
+    ChunkingPolicy chunking = ChunkingPolicy.NEVER;
     if (query.isEnabled(Rewrite.CHUNKING)) {
       chunking =
           chooseFlag(query.getKey(root, "chunking"), false)
-              ? PlanEmitter.ChunkingPolicy.ALWAYS
-              : PlanEmitter.ChunkingPolicy.IF_LARGE;
+              ? ChunkingPolicy.ALWAYS
+              : ChunkingPolicy.IF_LARGE;
     }
     return new PlanEmitter(
             query.request.catalog(), query.dialect, costModel, query.allocator, chunking)

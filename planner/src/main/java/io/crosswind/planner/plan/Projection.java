@@ -38,9 +38,4 @@ public record Projection(
   public Projection withPartitioning(@Nullable Partitioning newPartitioning) {
     return new Projection(columns, isKeySet, keySetTypes, newPartitioning);
   }
-
-  /** Returns the fraction of the producer's rows that the consumer gets, if keys are uniform. */
-  public double getRowFraction() {
-    return partitioning == null ? 1 : 1.0 / partitioning.partitionCount();
-  }
 }

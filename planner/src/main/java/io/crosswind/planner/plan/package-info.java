@@ -6,6 +6,6 @@
  * the same rows, and a change to a stage changes the ID of each of its descendants. A plan uses one
  * site, and therefore one snapshot, for each source.
  *
- * <p>Dependencies: {@code schema}.
+ * <p>Dependencies: {@code algebra} and {@code schema}.
  */
 package io.crosswind.planner.plan;

@@ -1,5 +1,8 @@
 package io.crosswind.planner.schema;
 
+import static io.crosswind.planner.schema.SqlText.quoteIdentifier;
+import static io.crosswind.planner.schema.SqlText.quoteTableName;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,11 +77,7 @@ public record SourceTable(
    */
   public String formatFromItem(String alias, boolean isOnly, String sampleClause) {
     String sample = sampleClause.isEmpty() ? "" : " " + sampleClause;
-    String storedName =
-        (isOnly ? "ONLY " : "")
-            + quoteIdentifier(name.schema())
-            + "."
-            + quoteIdentifier(name.name());
+    String storedName = (isOnly ? "ONLY " : "") + quoteTableName(name);
     if (traits.clockDefinition() != null) {
       storedName =
           "("
@@ -140,9 +139,5 @@ public record SourceTable(
         newTraits,
         mapping,
         comments);
-  }
-
-  private static String quoteIdentifier(String identifier) {
-    return '"' + identifier.replace("\"", "\"\"") + '"';
   }
 }

@@ -6,8 +6,8 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
-import io.crosswind.server.config.HerdRemedy;
 import io.crosswind.server.config.LimitsConfig;
+import io.crosswind.server.config.LoadBalancingPolicy;
 import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.Map;
@@ -43,7 +43,7 @@ public final class AdmissionController {
 
   /** Returns the model by which plans are chosen and reviewed. */
   public CostModel getPlanningModel(PlannerConfig config) {
-    return config.herdRemedies().contains(HerdRemedy.LIVE_BACKLOG)
+    return config.loadBalancingPolicies().contains(LoadBalancingPolicy.LIVE_BACKLOG)
         ? telemetry.getCostModel()
         : staleModel.getModel();
   }

@@ -5,8 +5,9 @@ import io.crosswind.server.telemetry.Telemetry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The view of a coordinator without {@link io.crosswind.server.config.HerdRemedy#LIVE_BACKLOG}. All
- * nodes refresh it at the same instants, as if the gateways reported periodically.
+ * The view of a coordinator without {@link
+ * io.crosswind.server.config.LoadBalancingPolicy#LIVE_BACKLOG}. All nodes refresh it at the same
+ * instants, as if the gateways reported periodically.
  */
 final class StaleCostModel {
   private static final long REFRESH_INTERVAL_MILLIS = 2_000;

@@ -9,6 +9,6 @@
  * <p>Thread safety: {@link io.crosswind.server.analysis.SystemCatalog} is thread-safe. Everything
  * else belongs to one translation.
  *
- * <p>Dependencies: {@code postgres} and the planner's {@code algebra} and {@code dialect}.
+ * <p>Dependencies: {@code postgres} and the planner.
  */
 package io.crosswind.server.analysis;

@@ -8,6 +8,7 @@
  *
  * <p>Thread safety: every public method may be called from any thread.
  *
- * <p>Dependencies: {@code config}, {@code exchange}, {@code source} and {@code telemetry}.
+ * <p>Dependencies: {@code concurrent}, {@code config}, {@code exchange}, {@code scheduling}, {@code
+ * source}, {@code telemetry} and the planner.
  */
 package io.crosswind.server.balancing;

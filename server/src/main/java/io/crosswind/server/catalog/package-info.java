@@ -12,6 +12,7 @@
  * <p>Thread safety: {@link io.crosswind.server.catalog.CatalogService} may be called from any
  * thread; its listeners run one at a time.
  *
- * <p>Dependencies: {@code source}, {@code config}, {@code cluster} and {@code exchange}.
+ * <p>Dependencies: {@code cluster}, {@code concurrent}, {@code config}, {@code exchange}, {@code
+ * lexer}, {@code source} and the planner.
  */
 package io.crosswind.server.catalog;

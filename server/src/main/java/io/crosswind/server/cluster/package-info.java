@@ -6,6 +6,7 @@
  *
  * <p>Thread safety: the public methods may be called from any thread.
  *
- * <p>Dependencies: {@code config}, {@code exchange} and {@code query}.
+ * <p>Dependencies: {@code cluster.raft}, {@code concurrent}, {@code config}, {@code exchange},
+ * {@code query} and the planner.
  */
 package io.crosswind.server.cluster;

@@ -164,19 +164,19 @@ public final class ConfigLoader {
             .findValue("herd_remedies")
             .map(list ->
                 list.asList().stream()
-                    .map(ConfigLoader::parseHerdRemedy)
+                    .map(ConfigLoader::parseLoadBalancingPolicy)
                     .collect(Collectors.toUnmodifiableSet()))
-            .orElse(Set.of(HerdRemedy.values())));
+            .orElse(Set.of(LoadBalancingPolicy.values())));
   }
 
-  private static HerdRemedy parseHerdRemedy(YamlValue value) {
-    return Enums.getIfPresent(HerdRemedy.class, value.asString().toUpperCase(Locale.ROOT))
+  private static LoadBalancingPolicy parseLoadBalancingPolicy(YamlValue value) {
+    return Enums.getIfPresent(LoadBalancingPolicy.class, value.asString().toUpperCase(Locale.ROOT))
         .toJavaUtil()
         .orElseThrow(() ->
             value.createError(
                 "expected one of %s, got \"%s\""
                     .formatted(
-                        List.of(HerdRemedy.values()).toString().toLowerCase(Locale.ROOT),
+                        List.of(LoadBalancingPolicy.values()).toString().toLowerCase(Locale.ROOT),
                         value.asString())));
   }
 

@@ -6,6 +6,6 @@
  *
  * <p>Thread safety: the public methods may be called from any thread.
  *
- * <p>Dependencies: {@code config}.
+ * <p>Dependencies: {@code config} and the planner's errors.
  */
 package io.crosswind.server.exchange;

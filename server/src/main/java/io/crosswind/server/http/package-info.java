@@ -7,6 +7,7 @@
  *
  * <p>Thread safety: each request runs on its own virtual thread; the handlers hold no state.
  *
- * <p>Dependencies: {@code session}, {@code security} and {@code telemetry}.
+ * <p>Dependencies: {@code batch}, {@code concurrent}, {@code config}, {@code query}, {@code
+ * security}, {@code session}, {@code telemetry} and the planner's errors.
  */
 package io.crosswind.server.http;

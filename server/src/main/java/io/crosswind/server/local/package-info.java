@@ -7,7 +7,7 @@
  *
  * <p>Thread safety: public classes are thread-safe.
  *
- * <p>Dependencies: {@code batch}, {@code lexer}, {@code postgres}, {@code query} and the planner's
- * values.
+ * <p>Dependencies: {@code analysis}, {@code batch}, {@code concurrent}, {@code lexer}, {@code
+ * postgres}, {@code query} and the planner.
  */
 package io.crosswind.server.local;

@@ -7,6 +7,8 @@
  * <p>Thread safety: each connection has one virtual thread that reads messages and one that
  * executes them and writes the responses.
  *
- * <p>Dependencies: {@code session}, {@code security} and {@code exchange}.
+ * <p>Dependencies: {@code batch}, {@code cluster}, {@code concurrent}, {@code config}, {@code
+ * exchange}, {@code lexer}, {@code postgres}, {@code query}, {@code security}, {@code session} and
+ * the planner.
  */
 package io.crosswind.server.pgwire;

@@ -7,6 +7,6 @@
  *
  * <p>Thread safety: one thread may send while another receives; any thread may cancel or close.
  *
- * <p>Dependencies: {@code batch} and {@code concurrent}.
+ * <p>Dependencies: {@code batch}, {@code concurrent}, {@code value} and the planner.
  */
 package io.crosswind.server.postgres;

@@ -6,6 +6,6 @@
  *
  * <p>Thread safety: every public method may be called from any thread.
  *
- * <p>Dependencies: the planner's errors. This package performs no I/O.
+ * <p>Dependencies: the planner. This package performs no I/O.
  */
 package io.crosswind.server.scheduling;

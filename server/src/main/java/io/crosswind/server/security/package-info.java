@@ -7,6 +7,6 @@
  * <p>Thread safety: all classes but {@link io.crosswind.server.security.ScramExchange} are
  * thread-safe.
  *
- * <p>Dependencies: {@code config}.
+ * <p>Dependencies: {@code config} and the planner.
  */
 package io.crosswind.server.security;

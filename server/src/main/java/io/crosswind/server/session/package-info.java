@@ -11,7 +11,8 @@
  * <p>Thread safety: a session is confined to its connection's thread, except for cancellation. The
  * dispatcher and the view catalog are thread-safe.
  *
- * <p>Dependencies: {@code lexer}, {@code query}, {@code local}, {@code cluster}, {@code security}
- * and {@code telemetry}.
+ * <p>Dependencies: {@code analysis}, {@code batch}, {@code cluster}, {@code concurrent}, {@code
+ * config}, {@code lexer}, {@code local}, {@code postgres}, {@code query}, {@code security}, {@code
+ * telemetry} and the planner.
  */
 package io.crosswind.server.session;

@@ -5,7 +5,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.config.HerdRemedy;
+import io.crosswind.server.config.LoadBalancingPolicy;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.scheduling.QueuedWork;
 import io.crosswind.server.scheduling.SlotScheduler;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotLease implements AutoCloseable {
   private final Supplier<OwnedServer> serverFinder;
 
-  private final Set<HerdRemedy> remedies;
+  private final Set<LoadBalancingPolicy> policies;
   private final long openNanos = System.nanoTime();
   private boolean isSingleStatement;
   private ServerSession.@Nullable Snapshot snapshot;
@@ -47,9 +47,11 @@ public final class SnapshotLease implements AutoCloseable {
   private volatile CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
 
   SnapshotLease(
-      Supplier<OwnedServer> serverFinder, boolean isSingleStatement, Set<HerdRemedy> remedies) {
+      Supplier<OwnedServer> serverFinder,
+      boolean isSingleStatement,
+      Set<LoadBalancingPolicy> policies) {
 
-    this.remedies = remedies;
+    this.policies = policies;
     this.serverFinder = serverFinder;
     this.isSingleStatement = isSingleStatement;
   }
@@ -266,7 +268,9 @@ public final class SnapshotLease implements AutoCloseable {
       server.throwIfLagging();
       snapshot =
           session.acquireSnapshot(
-              remedies.contains(HerdRemedy.SHARED_SNAPSHOTS) ? openNanos : System.nanoTime(),
+              policies.contains(LoadBalancingPolicy.SHARED_SNAPSHOTS)
+                  ? openNanos
+                  : System.nanoTime(),
               isSingleStatement);
     }
     return snapshot;

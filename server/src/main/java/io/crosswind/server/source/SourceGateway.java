@@ -60,7 +60,7 @@ public final class SourceGateway implements AutoCloseable {
    */
   public SnapshotLease openSnapshot(String server, boolean isSingleStatement) {
     return new SnapshotLease(
-        () -> getServer(server), isSingleStatement, config.planner().herdRemedies());
+        () -> getServer(server), isSingleStatement, config.planner().loadBalancingPolicies());
   }
 
   /** Runs {@code action} in a slot, which is queued like a statement of {@code idleSeconds}. */

@@ -9,7 +9,7 @@ import io.crosswind.planner.estimation.SiteMonitor;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.config.ClusterConfig;
-import io.crosswind.server.config.HerdRemedy;
+import io.crosswind.server.config.LoadBalancingPolicy;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.source.ServerActivity;
 import io.crosswind.server.source.SourceGateway;
@@ -80,7 +80,7 @@ final class LocalSites {
               getServer(activity.server())
                   .createReport(activity, maxLagSeconds, currentConfig.planner().liveCosts());
       reports.add(
-          currentConfig.planner().herdRemedies().contains(HerdRemedy.DRAIN_RATE)
+          currentConfig.planner().loadBalancingPolicies().contains(LoadBalancingPolicy.DRAIN_RATE)
               ? DrainCalibration.calibrateReport(report, activity.drainSlowdown())
               : report);
     }

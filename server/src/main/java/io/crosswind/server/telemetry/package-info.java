@@ -7,7 +7,7 @@
  *
  * <p>Thread safety: all public methods may be called from any thread, and none blocks on I/O.
  *
- * <p>Dependencies: {@code config}, {@code exchange}, {@code cluster}, {@code source} and the
+ * <p>Dependencies: {@code cluster}, {@code config}, {@code exchange}, {@code source} and the
  * planner.
  */
 package io.crosswind.server.telemetry;

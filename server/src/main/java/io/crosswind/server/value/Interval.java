@@ -89,11 +89,6 @@ public record Interval(int months, int days, long micros) {
     return Math.floorMod(micros, DateTimes.MICROS_PER_DAY);
   }
 
-  public int compareSpan(Interval other) {
-    int order = Long.compare(getSpanDays(), other.getSpanDays());
-    return order != 0 ? order : Long.compare(getSpanMicros(), other.getSpanMicros());
-  }
-
   public Interval add(Interval other) {
     try {
       return new Interval(

@@ -6,6 +6,6 @@
  *
  * <p>Thread safety: {@link io.crosswind.server.cluster.raft.RaftVoter} is thread-safe.
  *
- * <p>Dependencies: {@code exchange}.
+ * <p>Dependencies: {@code concurrent}, {@code exchange} and the planner's errors.
  */
 package io.crosswind.server.cluster.raft;

@@ -16,7 +16,7 @@ import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.search.PlanSpace;
 import io.crosswind.planner.search.QueryPlanner;
 import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.config.HerdRemedy;
+import io.crosswind.server.config.LoadBalancingPolicy;
 import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryRequest;
@@ -150,7 +150,7 @@ record PlannedQuery(
     if (options.randomPlanSeed() != 0) {
       return new SplittableRandom(options.randomPlanSeed());
     }
-    return config.herdRemedies().contains(HerdRemedy.RANDOM_TIES)
+    return config.loadBalancingPolicies().contains(LoadBalancingPolicy.RANDOM_TIES)
         ? new SplittableRandom()
         : () -> 0;
   }

@@ -10,6 +10,7 @@
  *
  * <p>Thread safety: a control connection's lock is taken after the exporter pool's, never before.
  *
- * <p>Dependencies: {@code source} and {@code postgres}.
+ * <p>Dependencies: {@code batch}, {@code concurrent}, {@code config}, {@code lexer}, {@code
+ * postgres}, {@code query}, {@code scheduling}, {@code source} and the planner.
  */
 package io.crosswind.server.source.postgresql;

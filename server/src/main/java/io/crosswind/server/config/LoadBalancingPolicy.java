@@ -5,7 +5,7 @@ package io.crosswind.server.config;
  * default; turning one off serves only to measure it. See
  * journal/admission-herding-and-overload.md.
  */
-public enum HerdRemedy {
+public enum LoadBalancingPolicy {
   /** Plans see each change of a backlog and this node's reservations, not a view up to 2 s old. */
   LIVE_BACKLOG,
 

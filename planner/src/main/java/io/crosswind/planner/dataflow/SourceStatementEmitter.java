@@ -1,0 +1,110 @@
+package io.crosswind.planner.dataflow;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.dialect.Dialect;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Translates a fragment that runs at sources to SQL statements, with their page range chunking. */
+final class SourceStatementEmitter {
+  private final StageWork stageWork;
+  private final Dialect dialect;
+  private final VariableAllocator allocator;
+  private final ChunkingPolicy chunkingPolicy;
+
+  SourceStatementEmitter(
+      StageWork stageWork,
+      Dialect dialect,
+      VariableAllocator allocator,
+      ChunkingPolicy chunkingPolicy) {
+    this.stageWork = stageWork;
+    this.dialect = dialect;
+    this.allocator = allocator;
+    this.chunkingPolicy = chunkingPolicy;
+  }
+
+  /**
+   * Returns the statement for each source, and computes once what all of them have in common.
+   *
+   * @param relation the task's relation, whose inputs are indexes into {@code feeds}
+   * @param salt a SQL comment to append to each statement, or empty
+   */
+  Function<Site, Operation> createStatements(
+      Fragment fragment, Task.Evaluation task, Relation relation, List<Feed> feeds, String salt) {
+    List<Scan> scans = new ArrayList<>();
+    Relations.visit(
+        relation,
+        operator -> {
+          if (operator instanceof Scan scan) {
+            scans.add(scan);
+          }
+        });
+    List<Integer> columnCounts = feeds.stream().map(feed -> feed.columns().size()).toList();
+    StatementDivider.ChunkedScan chunked =
+        findChunkedScan(fragment, task)
+            .filter(each -> StatementDivider.isScannedOnce(task.relation(), each.scan()))
+            .orElse(null);
+    Relation ranged =
+        chunked == null
+            ? relation
+            : StatementDivider.addPageRange(
+                relation,
+                chunked.scan(),
+                columnCounts.stream().mapToInt(Integer::intValue).sum(),
+                StatementDivider.createAddress(allocator));
+    int splittableInput =
+        StatementDivider.findSplittableFeed(fragment, task)
+            .map(fragment.feeds()::indexOf)
+            .orElse(-1);
+    return site -> {
+      String source = ((Site.Server) site).source();
+      Set<TableName> tables = new LinkedHashSet<>();
+      scans.forEach(
+          scan -> stageWork.listTables(scan, source).forEach(table -> tables.add(table.name())));
+      Operation.Chunking chunking = chunked == null ? null : createChunking(chunked, source);
+      var statement =
+          new Operation.SourceSql(
+              dialect.printSourceSql(chunking == null ? relation : ranged, source, columnCounts)
+                  + salt,
+              List.copyOf(tables),
+              splittableInput);
+      return chunking == null ? statement : statement.withChunking(chunking);
+    };
+  }
+
+  private Operation.@Nullable Chunking createChunking(
+      StatementDivider.ChunkedScan chunked, String source) {
+    List<SourceTable> tables = stageWork.listTables(chunked.scan(), source);
+    return tables.size() == 1 && tables.getFirst().isHeap()
+        ? new Operation.Chunking(
+            tables.getFirst().name(),
+            tables.getFirst().pageCount(),
+            chunked.maxChunkCount(),
+            chunkingPolicy == ChunkingPolicy.ALWAYS ? List.of("(0,2)", "(0,9)") : List.of())
+        : null;
+  }
+
+  private Optional<StatementDivider.ChunkedScan> findChunkedScan(
+      Fragment fragment, Task.Evaluation task) {
+    return switch (chunkingPolicy) {
+      case IF_LARGE -> StatementDivider.findChunkedScan(fragment, task);
+      case NEVER -> Optional.empty();
+      case ALWAYS ->
+          task.divisibleScans().stream()
+              .findFirst()
+              .map(scan -> new StatementDivider.ChunkedScan(scan, 3));
+    };
+  }
+}
