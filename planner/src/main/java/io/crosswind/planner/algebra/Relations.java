@@ -127,6 +127,19 @@ public final class Relations {
     }
   }
 
+  /** Returns the table scans in pre-order, including those inside subqueries. */
+  public static List<Scan> listScans(Relation relation) {
+    List<Scan> scans = new ArrayList<>();
+    visit(
+        relation,
+        operator -> {
+          if (operator instanceof Scan scan) {
+            scans.add(scan);
+          }
+        });
+    return scans;
+  }
+
   /** Searches every operator, also inside subqueries. */
   public static boolean contains(Relation relation, Predicate<Relation> predicate) {
     if (predicate.test(relation)) {

@@ -391,16 +391,10 @@ public final class RelationEstimator {
   /** Returns the rows of the largest table that a subtree reads; infinite if it reads none. */
   public double countLargestTable(Relation relation) {
     List<Double> rowCounts = new ArrayList<>();
-    Relations.visit(
-        relation,
-        operator -> {
-          if (operator instanceof Scan scan) {
-            rowCounts.add(
-                getTable(scan).partitions().stream()
-                    .mapToDouble(each -> each.table().rowCount())
-                    .sum());
-          }
-        });
+    for (Scan scan : Relations.listScans(relation)) {
+      rowCounts.add(
+          getTable(scan).partitions().stream().mapToDouble(each -> each.table().rowCount()).sum());
+    }
     return rowCounts.isEmpty() ? Double.POSITIVE_INFINITY : Collections.max(rowCounts);
   }
 }

@@ -9,7 +9,6 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -43,14 +42,7 @@ final class SourceStatementEmitter {
    */
   Function<Site, Operation> createStatements(
       Fragment fragment, Task.Evaluation task, Relation relation, List<Feed> feeds, String salt) {
-    List<Scan> scans = new ArrayList<>();
-    Relations.visit(
-        relation,
-        operator -> {
-          if (operator instanceof Scan scan) {
-            scans.add(scan);
-          }
-        });
+    List<Scan> scans = Relations.listScans(relation);
     List<Integer> columnCounts = feeds.stream().map(feed -> feed.columns().size()).toList();
     StatementDivider.ChunkedScan chunked =
         findChunkedScan(fragment, task)

@@ -107,14 +107,7 @@ record Constraints(Catalog catalog) {
 
   /** Returns whether the subtree has several scans, which no one source can serve. */
   boolean joinsSources(Relation relation) {
-    List<Scan> scans = new ArrayList<>();
-    Relations.visit(
-        relation,
-        operator -> {
-          if (operator instanceof Scan scan) {
-            scans.add(scan);
-          }
-        });
+    List<Scan> scans = Relations.listScans(relation);
     Set<String> sources = new HashSet<>();
     for (Scan scan : scans) {
       scan.partitionIndexes()

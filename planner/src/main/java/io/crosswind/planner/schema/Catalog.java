@@ -48,6 +48,19 @@ public record Catalog(
         null);
   }
 
+  /** Returns a copy with {@code newTables} and the same {@code schemaVersion}. */
+  public Catalog withTables(Map<TableName, LogicalTable> newTables) {
+    return new Catalog(
+        schemaVersion,
+        locale,
+        newTables,
+        sources,
+        userTypes,
+        collationDefinitions,
+        unavailableTables,
+        localProfile);
+  }
+
   /** Returns the definitions that this catalog assumes for tables that {@code source} has. */
   public List<TableVersion> listTableVersions(String source, List<TableName> namesAtSource) {
     return namesAtSource.stream().distinct().map(name -> getTableVersion(source, name)).toList();

@@ -55,17 +55,7 @@ public final class QueryClock {
                 table.copies().stream().map(copy -> bindView(copy, now)).toList()));
       }
     }
-    return tables == null
-        ? catalog
-        : new Catalog(
-            catalog.schemaVersion(),
-            catalog.locale(),
-            tables,
-            catalog.sources(),
-            catalog.userTypes(),
-            catalog.collationDefinitions(),
-            catalog.unavailableTables(),
-            catalog.localProfile());
+    return tables == null ? catalog : catalog.withTables(tables);
   }
 
   private static SourceTable bindView(SourceTable table, Instant now) {

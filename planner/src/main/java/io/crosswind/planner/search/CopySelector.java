@@ -39,13 +39,9 @@ public final class CopySelector implements PlanSpace {
   public CopySelector(PlanningRequest request, Function<PlanningRequest, PlanSpace> planSpaces) {
     this.request = request;
     this.planSpaces = planSpaces;
-    Relations.visit(
-        request.relation(),
-        operator -> {
-          if (operator instanceof Scan scan) {
-            tables.add(requireNonNull(request.catalog().tables().get(scan.table())));
-          }
-        });
+    for (Scan scan : Relations.listScans(request.relation())) {
+      tables.add(requireNonNull(request.catalog().tables().get(scan.table())));
+    }
   }
 
   @Override

@@ -161,13 +161,9 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
   private Relation translateLogicalRelation(TreeNode entry, TableName name) {
     Relation view = translator.schema.findViewDefinition(name);
     if (view != null) {
-      Relations.visit(
-          view,
-          operator -> {
-            if (operator instanceof Scan scan) {
-              translator.tables.add(scan.table());
-            }
-          });
+      for (Scan scan : Relations.listScans(view)) {
+        translator.tables.add(scan.table());
+      }
       return Relations.copyWithNewVariables(view, translator.allocator);
     }
     translator.tables.add(name);

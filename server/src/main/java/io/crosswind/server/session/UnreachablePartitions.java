@@ -50,16 +50,7 @@ final class UnreachablePartitions {
         .tables()
         .forEach(
             name -> tables.computeIfPresent(name, (_, table) -> removePartitions(table, sources)));
-    return query.withCatalog(
-        new Catalog(
-            catalog.schemaVersion(),
-            catalog.locale(),
-            tables,
-            catalog.sources(),
-            catalog.userTypes(),
-            catalog.collationDefinitions(),
-            catalog.unavailableTables(),
-            catalog.localProfile()));
+    return query.withCatalog(catalog.withTables(tables));
   }
 
   private static LogicalTable removePartitions(LogicalTable table, List<String> sources) {
