@@ -57,6 +57,9 @@ The first two rows landed together, so their separate gains were not measured.
   0.5, and 60 ms of waiting for each halving of a statement's work. It was not timed alone.
 - **A correlated join** reduced only the table with the correlation, and fetched the others whole: 3.6 million rows and 3.7 s for
   `day.exists`. The correlation is now lifted above the join, which then is an ordinary input with a key filter: 7,300 rows and 0.7 s.
+- **An early aggregate with 200,000 groups** was priced as an in-memory hash table, and the keys were joined above it at the source: 10 to 13 s
+  for the underestimated-rows case once its true row count was known. Groups beyond PostgreSQL's default memory now cost a spill, and no join is
+  shipped above an unfiltered aggregate.
 - **The access path** was chosen at the learned page prices, so a high miss rate turned a lookup of 700 keys into a scan. The source chooses
   its path with fixed costs, and so does the estimate now; only the chosen path is priced live.
 - **A key filter on the partition column** removes no row when a constant has already selected them, so it was declined, and three freight

@@ -171,6 +171,7 @@ public final class OperatorEstimator {
         .addSeconds(
             WorkFormulas.estimateAggregateSeconds(
                     input.rowCount(), groupCount, aggregate.calls().size())
+                + WorkFormulas.estimateGroupSpillSeconds(input.rowCount(), groupCount / partCount)
                 + sortCount * WorkFormulas.estimateSortSeconds(input.rowCount(), input.rowCount()));
   }
 

@@ -36,6 +36,11 @@ public final class WorkFormulas {
   /** Text over a typical link, for choices that are made before its route is known. */
   private static final double TRANSFERRED_BYTE_SECONDS = 25e-9;
 
+  private static final double SPILLED_ROW_SECONDS = 600e-9;
+
+  /** The groups that fit into PostgreSQL's default of 8 MiB. */
+  private static final double MAX_HASHED_GROUP_COUNT = 50_000;
+
   private WorkFormulas() {}
 
   public static double estimateTransferSeconds(double byteCount) {
@@ -74,6 +79,13 @@ public final class WorkFormulas {
     return inputRowCount
             * ((groupCount > 1 ? GROUPED_ROW_SECONDS : 0) + aggregateCount * AGGREGATE_CALL_SECONDS)
         + groupCount * GROUP_SECONDS;
+  }
+
+  /** What an aggregate adds if the groups of one server exceed its memory for hash tables. */
+  public static double estimateGroupSpillSeconds(double inputRowCount, double groupCount) {
+    return inputRowCount
+        * SPILLED_ROW_SECONDS
+        * Math.max(0, 1 - MAX_HASHED_GROUP_COUNT / groupCount);
   }
 
   /** A sort, also for a window, that keeps the first {@code keptRowCount} rows. */

@@ -32,6 +32,7 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dialect.Dialect;
+import io.crosswind.planner.rules.CommonTables;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.LogicalTable.Partition;
@@ -144,13 +145,11 @@ public final class Locator {
 
   /** Returns whether every evaluation in one snapshot yields the same rows. */
   public static boolean isRepeatable(Relation relation) {
-    return !Relations.isVolatile(relation)
+    return CommonTables.isDeterministic(relation)
         && !Relations.contains(
             relation,
             operator ->
                 operator instanceof Limit
-                    || operator instanceof DistinctOn
-                    || operator instanceof Window
                     || (operator instanceof Scan scan && scan.sample() != null)
                     || (operator instanceof Aggregate aggregate
                         && !aggregate.columns().stream()

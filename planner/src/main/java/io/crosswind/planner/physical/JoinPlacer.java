@@ -154,6 +154,10 @@ final class JoinPlacer {
       return null;
     }
     Fragment statement = left.getFragments().getFirst();
+    // A join above an aggregate spares it no row, as the same keys in a filter below it would.
+    if (hasGroups(statement) && statement.feeds().isEmpty()) {
+      return null;
+    }
     if (!right.columns().stream()
         .allMatch(column ->
             !Types.isArray(column.type())
@@ -173,8 +177,8 @@ final class JoinPlacer {
   /** PostgreSQL would count the selectivity of a key filter and of its join twice. */
   private static Fragment removeKeysOf(Fragment statement, Dataset shipped) {
     var task = (Task.Evaluation) statement.task();
-    if (Relations.contains(
-        task.relation(), each -> !KeyFilterPushdown.listGroupKeys(each).isEmpty())) {
+    if (hasGroups(statement)) {
+
       return statement;
     }
     List<Feed> feeds = new ArrayList<>(statement.feeds());
@@ -243,5 +247,11 @@ final class JoinPlacer {
             dataset,
             Relations.extend(
                 Dataflow.createPlaceholder(dataset), List.of(new Assignment(column, value))));
+  }
+
+  private static boolean hasGroups(Fragment statement) {
+    return Relations.contains(
+        ((Task.Evaluation) statement.task()).relation(),
+        each -> !KeyFilterPushdown.listGroupKeys(each).isEmpty());
   }
 }

@@ -111,7 +111,7 @@ public final class CommonTables {
   }
 
   /** Returns whether each evaluation gives the same rows. Ties and float sums may not. */
-  static boolean isDeterministic(Relation relation) {
+  public static boolean isDeterministic(Relation relation) {
     return !Relations.isVolatile(relation)
         && !Relations.contains(
             relation,

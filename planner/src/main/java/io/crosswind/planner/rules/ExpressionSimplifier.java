@@ -25,6 +25,7 @@ import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.SubqueryKind;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -66,6 +67,19 @@ final class ExpressionSimplifier {
                   relation,
                   new Comparison(comparator, left, relation.columns().getFirst()),
                   Types.BOOLEAN));
+      case ArrayComparison(
+              var comparator,
+              boolean isAny,
+              var left,
+              Call(var routine, var arguments, var type))
+          when routine.syntax() == Routine.Syntax.CAST
+              && arguments.getFirst() instanceof Subquery array
+              && array.kind() == SubqueryKind.ARRAY
+              && type.equals(Types.arrayOf(Types.TEXT))
+              && Types.removeModifier(Types.getElementType(array.type()))
+                  .equals(ValueType.of("character varying")) ->
+          // A comparison takes varchar as text.
+          simplifyNode(new ArrayComparison(comparator, isAny, left, array));
       case And(var operands) -> simplifyJunction(operands, true);
       case Or(var operands) -> simplifyJunction(operands, false);
       case Not(var operand) -> negate(operand);
