@@ -47,4 +47,4 @@ The walk over partitions scanned `pg_inherits` for each leaf; without that, chec
 26 to 29, on a loaded machine. With 4,000 tables the digest rose from 0.12 to 0.44 s, and the import from 0.7 to about 3 s.
 
 ## Not covered
-Tables that a view reads only through a function, and the remote side of a foreign table.
+The remote side of a foreign table. Tables that a view reads only through a function were not covered until 0.2.0.

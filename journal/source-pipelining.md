@@ -76,4 +76,4 @@ shared, probes ran in both windows, and at scale 0.1 the queries used only about
 ## Thresholds in 0.2.0
 
 From 10 ms of round trip, up to 8 short statements share a connection. From 20 ms, a large indexed key lookup is
-[split](../docs/source-splitting.md) over up to 8 idle connections.
+[split](source-splitting.md) over up to 8 idle connections.
