@@ -74,3 +74,12 @@ No TPC-DS timing finished. An oracle run in the central layout with replicas exc
 
 Many queries of the work check grow 1.5 to 2 times and fetch about the same rows. The likely cause is that a partition's index gains a level between
 the two sizes, which the larger index of one PostgreSQL does not. This was not confirmed.
+
+## After key transfer through `= ANY (ARRAY(SELECT ...))` on `varchar`
+
+`2d76cc2`, one run each, on a machine that also ran the tests (load 30 on 32 cores).
+
+- Manufacturing, seed 1, 45 s: p99 slowdown 4.5 over 100 queries. `b346a4f` had 26.6 over 79 queries, because that form read whole tables.
+- TPC-H at scale 0.2 against `35b1905`, in ms. Slower by over 1.2 times: 3 (392 to 479), 7 (524 to 809), 15 (291 to 405), 18 (602 to 1,125),
+  19 (226 to 289) and 22 (290 to 370). Faster by over 1.2 times: 8 (456 to 298), 9 (811 to 411), 10 (521 to 414) and 13 (537 to 315).
+  The causes were not examined.

@@ -313,7 +313,7 @@ public final class TableDiscovery {
     var text =
         new StringBuilder(
             ("\"%s\" appears to be partitioned by \"%s\". To let queries skip partitions, add these"
-                    + " constraints and run init again, or declare partition_column and values:")
+                    + " constraints and run init for a new file, or declare partition_column and values:")
                 .formatted(name, column));
     for (int index = 0; index < group.size(); index++) {
       text.append(
