@@ -27,15 +27,11 @@ public final class Fingerprints {
   /** Returns the shape of a subtree. */
   public static long hashRelation(Relation relation) {
     Map<Variable, String> names = new HashMap<>();
-    Relations.visit(
-        relation,
-        operator -> {
-          if (operator instanceof Scan scan) {
-            for (int index = 0; index < scan.columns().size(); index++) {
-              names.put(scan.columns().get(index), scan.columnNames().get(index));
-            }
-          }
-        });
+    for (Scan scan : Relations.listScans(relation)) {
+      for (int index = 0; index < scan.columns().size(); index++) {
+        names.put(scan.columns().get(index), scan.columnNames().get(index));
+      }
+    }
     long[] hash = {0};
     Relations.visit(relation, operator -> hash[0] = mix(hash[0], hashOperator(operator, names)));
     return hash[0];

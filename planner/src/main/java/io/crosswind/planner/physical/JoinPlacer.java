@@ -178,7 +178,6 @@ final class JoinPlacer {
   private static Fragment removeKeysOf(Fragment statement, Dataset shipped) {
     var task = (Task.Evaluation) statement.task();
     if (hasGroups(statement)) {
-
       return statement;
     }
     List<Feed> feeds = new ArrayList<>(statement.feeds());

@@ -58,15 +58,9 @@ public final class LogicalQuery implements Capabilities {
     estimator = new RelationEstimator(request.catalog());
     localityRewriter = new LocalityRewriter(locator, estimator, allocator);
     Relation normalized = Normalizer.normalize(request, allocator);
-    Relations.visit(
-        normalized,
-        operator -> {
-          if (operator instanceof Scan) {
-            locator
-                .findLocation(operator)
-                .ifPresent(location -> sources.addAll(location.sources()));
-          }
-        });
+    for (Scan scan : Relations.listScans(normalized)) {
+      locator.findLocation(scan).ifPresent(location -> sources.addAll(location.sources()));
+    }
     SessionSettings settings = request.settings();
     allowsNodeStages =
         !request.options().disabledRewrites().contains(Rewrite.ALL)
