@@ -1,6 +1,7 @@
 package io.crosswind.planner.dataflow;
 
 import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Join;

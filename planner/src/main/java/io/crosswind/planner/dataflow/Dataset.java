@@ -1,5 +1,6 @@
 package io.crosswind.planner.dataflow;
 
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.cardinality.Estimate;

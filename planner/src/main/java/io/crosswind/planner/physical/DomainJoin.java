@@ -1,5 +1,6 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.DistinctOn;
@@ -21,7 +22,6 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Feed;
-import io.crosswind.planner.dataflow.Fingerprints;
 import io.crosswind.planner.locality.Location;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilterPushdown;

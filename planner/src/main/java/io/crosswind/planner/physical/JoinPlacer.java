@@ -3,6 +3,7 @@ package io.crosswind.planner.physical;
 import static java.util.Comparator.comparingDouble;
 
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
@@ -18,7 +19,6 @@ import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Engine;
 import io.crosswind.planner.dataflow.Feed;
-import io.crosswind.planner.dataflow.Fingerprints;
 import io.crosswind.planner.dataflow.Fragment;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;

@@ -2,6 +2,7 @@ package io.crosswind.planner.physical;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Filter;
@@ -16,7 +17,6 @@ import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.dataflow.Fingerprints;
 import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;

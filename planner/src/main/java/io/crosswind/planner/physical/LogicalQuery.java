@@ -2,6 +2,7 @@ package io.crosswind.planner.physical;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
@@ -13,7 +14,6 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.RelationEstimator;
 import io.crosswind.planner.dataflow.Capabilities;
-import io.crosswind.planner.dataflow.Fingerprints;
 import io.crosswind.planner.dialect.Dialect;
 import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.locality.LocalityRewriter;

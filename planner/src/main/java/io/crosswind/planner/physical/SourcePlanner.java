@@ -3,6 +3,7 @@ package io.crosswind.planner.physical;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Scalar;
@@ -17,7 +18,6 @@ import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Engine;
 import io.crosswind.planner.dataflow.Feed;
-import io.crosswind.planner.dataflow.Fingerprints;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dataflow.PartitionSelection;
 import io.crosswind.planner.dataflow.Placement;

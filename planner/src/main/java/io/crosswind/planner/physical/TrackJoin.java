@@ -1,5 +1,6 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.VariableAllocator;
@@ -9,7 +10,6 @@ import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.dataflow.Fingerprints;
 import io.crosswind.planner.dataflow.Fragment;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;

@@ -1,15 +1,11 @@
-package io.crosswind.planner.dataflow;
+package io.crosswind.planner.algebra;
 
-import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relation.Values;
-import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Call;
 import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.Variable;
-import io.crosswind.planner.algebra.Scalars;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +34,7 @@ public final class Fingerprints {
   }
 
   /** Returns the shape of one operator. {@code names} identifies the variables that it has. */
-  static long hashOperator(Relation operator, Map<Variable, String> names) {
+  public static long hashOperator(Relation operator, Map<Variable, String> names) {
     long[] hash = {operator.getClass().getName().hashCode()};
     if (operator instanceof Scan scan) {
       hash[0] = mix(scan.table().hashCode(), scan.columnNames().hashCode());
