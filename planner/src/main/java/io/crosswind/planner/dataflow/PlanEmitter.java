@@ -47,6 +47,7 @@ public final class PlanEmitter {
   private final Catalog catalog;
   private final StageWork stageWork;
   private final CostModel costModel;
+  private final int spillSeed;
   private final SourceStatementEmitter statementEmitter;
 
   /** The columns that consumers read, for each dataset that the result depends on. */
@@ -61,12 +62,15 @@ public final class PlanEmitter {
   /** A fragment whose feeds are numbered from 0 and have only the columns that it uses. */
   private record BoundFragment(@Nullable Relation relation, List<Feed> feeds) {}
 
+  /** {@code spillSeed} is that of {@link Operation.Evaluate}. */
   public PlanEmitter(
       Catalog catalog,
       Dialect dialect,
       CostModel costModel,
       VariableAllocator allocator,
-      ChunkingPolicy chunkingPolicy) {
+      ChunkingPolicy chunkingPolicy,
+      int spillSeed) {
+    this.spillSeed = spillSeed;
     this.catalog = catalog;
     stageWork = new StageWork(catalog, costModel);
     this.costModel = costModel;
@@ -271,7 +275,7 @@ public final class PlanEmitter {
         }
         operation =
             task.engine() == Engine.JAVA
-                ? new Operation.Evaluate(renumberVariables(relation))
+                ? new Operation.Evaluate(renumberVariables(relation), spillSeed)
                 : new Operation.LocalSql(
                     PostgresDialect.printLocalSql(relation) + formatSalt(fragment, relation));
       }

@@ -92,8 +92,12 @@ public final class PlanBuilder {
               ? ChunkingPolicy.ALWAYS
               : ChunkingPolicy.IF_LARGE;
     }
+    int spillSeed =
+        chooseFlag(query.getKey(root, "spills"), false)
+            ? Long.hashCode(query.request.options().randomPlanSeed())
+            : 0;
     return new PlanEmitter(
-            query.request.catalog(), query.dialect, costModel, query.allocator, chunking)
+            query.request.catalog(), query.dialect, costModel, query.allocator, chunking, spillSeed)
         .emitPlan(result, root.columns());
   }
 

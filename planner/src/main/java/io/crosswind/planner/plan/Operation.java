@@ -100,8 +100,14 @@ public sealed interface Operation {
   /**
    * Evaluates operators that {@link JavaSupport} accepts. The {@link Relation.Input} leaves are the
    * stage's inputs. A relation without columns yields one column of NULLs.
+   *
+   * @param spillSeed if not 0, the stage spills at points that this seed draws, whatever its size
    */
-  record Evaluate(Relation relation) implements Operation {}
+  record Evaluate(Relation relation, int spillSeed) implements Operation {
+    public Evaluate(Relation relation) {
+      this(relation, 0);
+    }
+  }
 
   /**
    * A summary of the rows of input 0 that have no NULL, as rows of one opaque column: a bitmap of

@@ -40,6 +40,11 @@ public final class SpoolFactory {
         userMemoryBudgets.get(user), new SpillFile(spillDirectory, userDiskBudgets.get(user)));
   }
 
+  /** Like {@link #createSpool(String)}, with every batch on disk. */
+  public Spool createDiskSpool(String user) {
+    return new Spool(new ByteBudget(0), new SpillFile(spillDirectory, userDiskBudgets.get(user)));
+  }
+
   public Spool createSpool() {
     return new Spool(memoryBudget, new SpillFile(spillDirectory, diskBudget));
   }

@@ -44,6 +44,9 @@ final class AggregateCompiler {
   private final Map<DistinctKey, HashAggregation.DistinctArgument> distinctArguments =
       new LinkedHashMap<>();
 
+  /** Whether a group's state grows with its values, and so can exceed the memory. */
+  private boolean hasUnboundedStates;
+
   private record DistinctKey(Scalar argument, @Nullable Scalar filter, boolean isRanked) {}
 
   AggregateCompiler(
@@ -92,6 +95,9 @@ final class AggregateCompiler {
             plainInputs,
             List.copyOf(distinctArguments.values()),
             createRequiredGroups(sets));
+    if (hasUnboundedStates) {
+      groups = compiler.getGate().holdUntilEnd(groups);
+    }
     if (groupingCalls.isEmpty()) {
       return new RelationCompiler.Rows(groups, layout);
     }
@@ -127,6 +133,7 @@ final class AggregateCompiler {
               call.variable().type(),
               compiler.getSettings()));
     }
+    hasUnboundedStates |= call.isWithinGroup() || VectorType.of(call.variable().type()).isTextual();
     RowFilter filter =
         call.filter() == null
             ? null

@@ -18,7 +18,9 @@ import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.operator.MapOperator;
 import io.crosswind.server.engine.operator.PartitionSelector;
 import io.crosswind.server.engine.runtime.Collations;
+import io.crosswind.server.engine.runtime.ForcedSpills;
 import io.crosswind.server.engine.runtime.MorselPool;
+import io.crosswind.server.engine.runtime.OutputGate;
 import io.crosswind.server.engine.runtime.PartitionedRows;
 import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.SpoolScan;
@@ -69,14 +71,22 @@ public final class Engine implements AutoCloseable {
           }
           waitListener.setWaiting(isWaiting);
         };
+    var context =
+        new StageContext(
+            pool,
+            spoolFactory,
+            request.user(),
+            runCancellation,
+            flushingListener,
+            request.operation() instanceof Operation.Evaluate evaluation
+                ? new ForcedSpills(evaluation.spillSeed())
+                : ForcedSpills.NONE);
     try (var _ =
-        cancellation.onCancel(
-            () -> runCancellation.cancel(cancellation.findReason().orElseThrow()))) {
-      compileOperation(
-              request,
-              new StageContext(
-                  pool, spoolFactory, request.user(), runCancellation, flushingListener))
-          .produceRows(stageOutput::addBatch);
+            cancellation.onCancel(
+                () -> runCancellation.cancel(cancellation.findReason().orElseThrow()));
+        var gate = new OutputGate(context, stageOutput::addBatch)) {
+      compileOperation(request, context, gate).produceRows(gate::addBatch);
+      gate.openGate();
       stageOutput.flush();
     }
   }
@@ -96,7 +106,8 @@ public final class Engine implements AutoCloseable {
         KeyColumn.listColumns(partitioning.keyColumns(), partitioning.keyTypes());
     int count = partitioning.partitionCount();
     var runCancellation = new CancellationToken();
-    var context = new StageContext(pool, spoolFactory, user, runCancellation, _ -> {});
+    var context =
+        new StageContext(pool, spoolFactory, user, runCancellation, _ -> {}, ForcedSpills.NONE);
     var partitions =
         new PartitionedRows(
             context,
@@ -140,13 +151,14 @@ public final class Engine implements AutoCloseable {
     pool.close();
   }
 
-  private static RowSource compileOperation(Request request, StageContext context) {
+  private static RowSource compileOperation(
+      Request request, StageContext context, OutputGate gate) {
     List<List<Spool>> spools = request.spools();
     return switch (request.operation()) {
-      case Operation.Evaluate(Relation relation) -> {
+      case Operation.Evaluate(Relation relation, _) -> {
         RowSource rows =
             new RelationCompiler(
-                    context, request.settings(), request.collations(), spools, relation)
+                    context, gate, request.settings(), request.collations(), spools, relation)
                 .compileRelation(relation, relation.columns(), true);
         yield relation.columns().isEmpty()
             ? new MapOperator(

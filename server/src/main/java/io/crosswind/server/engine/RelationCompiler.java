@@ -31,6 +31,7 @@ import io.crosswind.server.engine.operator.TopN;
 import io.crosswind.server.engine.operator.WindowOperator;
 import io.crosswind.server.engine.runtime.BatchSizes;
 import io.crosswind.server.engine.runtime.Collations;
+import io.crosswind.server.engine.runtime.OutputGate;
 import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.SpoolScan;
 import io.crosswind.server.engine.runtime.StageContext;
@@ -51,6 +52,7 @@ final class RelationCompiler {
   static final Batch ONE_ROW = new Batch(1, List.of());
 
   private final StageContext context;
+  private final OutputGate gate;
   private final SessionSettings settings;
   private final Collations collations;
   private final List<List<Spool>> inputs;
@@ -63,11 +65,13 @@ final class RelationCompiler {
 
   RelationCompiler(
       StageContext context,
+      OutputGate gate,
       SessionSettings settings,
       Collations collations,
       List<List<Spool>> inputs,
       Relation root) {
     this.context = context;
+    this.gate = gate;
     this.settings = settings;
     this.collations = collations;
     this.inputs = inputs;
@@ -94,6 +98,10 @@ final class RelationCompiler {
 
   StageContext getContext() {
     return context;
+  }
+
+  OutputGate getGate() {
+    return gate;
   }
 
   SessionSettings getSettings() {
@@ -196,18 +204,20 @@ final class RelationCompiler {
         order.stream().takeWhile(key -> collations.isOrderKnown(key.variable().type())).toList();
     if (isTopN && !knownOrder.isEmpty() && knownOrder.size() < order.size()) {
       rows =
-          new TopN(
-              context,
-              rows,
-              rankText(new Rows(rows, layout), knownOrder).keys(),
-              (int) maxRowCount,
-              true);
+          gate.holdUntilEnd(
+              new TopN(
+                  context,
+                  rows,
+                  rankText(new Rows(rows, layout), knownOrder).keys(),
+                  (int) maxRowCount,
+                  true));
     }
     SortInput sortInput = rankText(new Rows(rows, layout), order);
     RowSource unsorted = sortInput.rows().source();
     return new Rows(
         isTopN
-            ? new TopN(context, unsorted, sortInput.keys(), (int) maxRowCount, false)
+            ? gate.holdUntilEnd(
+                new TopN(context, unsorted, sortInput.keys(), (int) maxRowCount, false))
             : new SampleSort(context, unsorted, sortInput.keys()),
         sortInput.rows().layout());
   }
@@ -232,7 +242,7 @@ final class RelationCompiler {
             window.calls().stream()
                 .map(call -> WindowFunctions.compileCall(call, window.frame(), compiler))
                 .toList(),
-            0),
+            gate.createHold()),
         listVariables(input.rows().layout(), results));
   }
 
@@ -290,7 +300,9 @@ final class RelationCompiler {
     return new SortInput(
         ranks.isEmpty()
             ? rows
-            : new Rows(new RankAppender(context, rows.source(), textColumns, ranks), layout),
+            : new Rows(
+                gate.holdUntilEnd(new RankAppender(context, rows.source(), textColumns, ranks)),
+                layout),
         keys);
   }
 

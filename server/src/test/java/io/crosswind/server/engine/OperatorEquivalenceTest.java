@@ -89,6 +89,8 @@ class OperatorEquivalenceTest {
   private final List<List<Spool>> inputs = new ArrayList<>();
   private SessionSettings settings = SessionSettings.createDefault("UTC");
   private boolean isIcu;
+  private int spillSeed;
+  private final Queue<Batch> outputBatches = new ConcurrentLinkedQueue<>();
   private StageContext.WaitListener waitListener = _ -> {};
   private SpoolFactory spoolFactory;
   private Engine engine;
@@ -125,6 +127,25 @@ class OperatorEquivalenceTest {
     for (int seed = 0; seed < 500 * SEED_FACTOR; seed++) {
       checkRandomTree(seed, false, 1 + seed % 3);
     }
+  }
+
+  @Test
+  void forcedSpillsMatchPostgresOrFailBeforeAnyOutput() {
+    isIcu = true;
+    loadInputs(1 << 30, 6, 40, 25, 60);
+    int failedCount = 0;
+    for (spillSeed = 1; spillSeed <= 300 * SEED_FACTOR; spillSeed++) {
+      try {
+        checkRandomTree(spillSeed, false, 1 + spillSeed % 3);
+      } catch (QueryException failure) {
+        assertThat(failure.getError().sqlState())
+            .as("seed %d", spillSeed)
+            .isEqualTo(SqlState.OUT_OF_MEMORY);
+        assertThat(outputBatches).as("seed %d", spillSeed).isEmpty();
+        failedCount++;
+      }
+    }
+    assertThat(failedCount).isBetween(1, 100 * SEED_FACTOR);
   }
 
   @ParameterizedTest
@@ -406,19 +427,19 @@ class OperatorEquivalenceTest {
   }
 
   private List<List<String>> runRelation(Relation relation) {
-    Queue<Batch> batches = new ConcurrentLinkedQueue<>();
+    outputBatches.clear();
     engine.runStage(
         new Engine.Request(
-            new Operation.Evaluate(relation),
+            new Operation.Evaluate(relation, spillSeed),
             List.of(),
             inputs,
             settings,
             new PostgresCollations(createSupport()),
             "user"),
-        batches::add,
+        outputBatches::add,
         waitListener,
         new CancellationToken());
-    return TestBatches.listRows(List.copyOf(batches));
+    return TestBatches.listRows(List.copyOf(outputBatches));
   }
 
   private static List<String> formatRows(List<List<String>> rows, boolean isSorted) {

@@ -27,6 +27,9 @@ class SmallMemoryTest {
                   + ") t",
               "SELECT sum(n * id) FROM (SELECT c.id, rank() OVER (ORDER BY o.amount * c.id) n FROM "
                   + PAIRS
+                  + ") t",
+              "SELECT sum(n * id) FROM (SELECT c.id, ntile(7) OVER (ORDER BY o.amount * c.id, o.id, c.id) n FROM "
+                  + PAIRS
                   + ") t")) {
         assertThat(TestCluster.queryRows(connection, sql))
             .as(sql)

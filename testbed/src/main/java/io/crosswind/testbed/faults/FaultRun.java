@@ -55,6 +55,7 @@ final class FaultRun implements AutoCloseable {
   private final List<QueryHistory> histories = Collections.synchronizedList(new ArrayList<>());
   private final Map<String, NodeDisk> disks;
   private final QueryDriver driver;
+  private volatile boolean usesRandomPlans;
 
   /**
    * Loads the tables and starts the cluster. The nodes use the machine's disk unless {@code
@@ -76,7 +77,8 @@ final class FaultRun implements AutoCloseable {
     driver = new QueryDriver(fleet.getNodes(), http, timeline, schedule.getStallTimeout());
   }
 
-  FaultSummary runFaults(double queriesPerSecond, long seed) {
+  FaultSummary runFaults(double queriesPerSecond, long seed, boolean randomPlans) {
+    usesRandomPlans = randomPlans;
     List<BackgroundClient> writerClients =
         writers.entrySet().stream()
             .map(e ->
@@ -200,6 +202,7 @@ final class FaultRun implements AutoCloseable {
   private synchronized QueryHistory createHistory(Protocol protocol, CheckedQuery query) {
     var versions = Map.copyOf(Maps.transformValues(writers, TableWriter::getCommittedVersion));
     var history = new QueryHistory("query-" + histories.size(), protocol, query, versions, log);
+    history.randomPlanSeed = usesRandomPlans ? histories.size() + 1 : 0;
     histories.add(history);
     return history;
   }

@@ -45,6 +45,11 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--layout", description = "regional or central.")
   private Layout layout = Layout.REGIONAL;
 
+  @Option(
+      names = "--random-plans",
+      description = "Run random plans, with partitions and spills forced.")
+  private boolean usesRandomPlans;
+
   @Option(names = "--launcher", description = "The bin/crosswind to check, if not this checkout's.")
   private @Nullable Path launcher;
 
@@ -78,7 +83,7 @@ public final class FaultsCommand implements Callable<Integer> {
     try (var log = new EventLog(runDirectory.resolve("events.jsonl"));
         Fleet fleet = Fleet.start(FaultFleet.createFleetSpec(runDirectory));
         var run = new FaultRun(fleet, cluster, schedule, log)) {
-      return run.runFaults(queriesPerSecond, seed);
+      return run.runFaults(queriesPerSecond, seed, usesRandomPlans);
     }
   }
 }

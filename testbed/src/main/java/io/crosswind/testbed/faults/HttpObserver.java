@@ -43,7 +43,11 @@ final class HttpObserver implements AutoCloseable {
   /** Submits the query with its name as the Idempotency-Key. */
   void submitQuery(QueryHistory history, CrosswindNode node) {
     boolean wasAcknowledged = history.getAcknowledgement() != null;
-    String body = JSON.createObjectNode().put("sql", history.query.sql()).toString();
+    ObjectNode submission = JSON.createObjectNode().put("sql", history.query.sql());
+    if (history.randomPlanSeed != 0) {
+      submission.putObject("settings").put("crosswind.random_plan_seed", history.randomPlanSeed);
+    }
+    String body = submission.toString();
     try {
       HttpResponse<String> response =
           sendRequest(

@@ -34,6 +34,10 @@ final class QueryHistory {
   final String name;
   final Protocol protocol;
   final CheckedQuery query;
+
+  /** The query's {@code crosswind.random_plan_seed}; 0 for the plan that the planner chooses. */
+  volatile int randomPlanSeed;
+
   final long submitNanos = System.nanoTime();
 
   /** The versions that were committed before the first submission. */

@@ -34,6 +34,9 @@ final class WireObserver {
                 usesSimpleProtocol ? "simple" : "extended");
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
+      if (history.randomPlanSeed != 0) {
+        statement.execute("SET crosswind.random_plan_seed = " + history.randomPlanSeed);
+      }
       executeStatement(history, node, statement);
     } catch (SQLException e) {
       history.recordEvent("no connection to " + node.getId(), e);

@@ -71,7 +71,9 @@ final class Aggregator implements AutoCloseable {
     this.factories = factories;
     this.feeds = feeds;
     localTables =
-        new StatePool<>(() -> new GroupTable(context, keys, factories, MAX_LOCAL_GROUP_COUNT));
+        new StatePool<>(() ->
+            new GroupTable(
+                context, keys, factories, (int) context.scaleThreshold(MAX_LOCAL_GROUP_COUNT)));
     overflow = new Overflow(0);
   }
 
@@ -88,7 +90,8 @@ final class Aggregator implements AutoCloseable {
       return;
     }
     long byteCount = tables.stream().mapToLong(GroupTable::getHeapByteCount).sum();
-    if (overflow.rowsByFeed.isEmpty() && byteCount < MIN_PARTITIONED_BYTE_COUNT) {
+    if (overflow.rowsByFeed.isEmpty()
+        && byteCount < context.scaleThreshold(MIN_PARTITIONED_BYTE_COUNT)) {
       context.runTask(
           tables.stream().mapToLong(GroupTable::getGroupCount).sum(),
           () -> {

@@ -83,14 +83,14 @@ public record HashJoin(
   /** An input that is still arriving costs no time as the probe side, because it streams. */
   private boolean shouldStreamRight(RowCollector rightRows) {
     long rowCount = rightRows.getRowCount();
-    return rowCount > MIN_SWAPPED_ROW_COUNT
+    return rowCount > context.scaleThreshold(MIN_SWAPPED_ROW_COUNT)
         && left.getMaxRowCount()
             < (rightRows.isPartitioned() ? rowCount / 2 : MAX_EARLY_TABLE_RATIO * rowCount)
         && right.getMaxRowCount() == Long.MAX_VALUE;
   }
 
   private boolean isLeftSmaller(long rightRowCount) {
-    return (depth > 0 || rightRowCount > MIN_SWAPPED_ROW_COUNT)
+    return (depth > 0 || rightRowCount > context.scaleThreshold(MIN_SWAPPED_ROW_COUNT))
         && left.getMaxRowCount() < rightRowCount / 2;
   }
 

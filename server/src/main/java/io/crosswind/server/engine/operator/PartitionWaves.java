@@ -34,8 +34,7 @@ final class PartitionWaves {
       try (MemoryReservation memory = context.createReservation()) {
         for (long byteCount = 0; !remaining.isEmpty() && byteCount < MAX_WAVE_BYTE_COUNT; ) {
           Spool next = remaining.element();
-          long workingSet =
-              RowCollector.estimateWorkingSet(next.getRowCount(), next.getByteCount());
+          long workingSet = estimateWorkingSet(next);
           if (!memory.tryGrow(workingSet)) {
             break;
           }
@@ -61,5 +60,9 @@ final class PartitionWaves {
 
   static long countRows(List<Spool> partitions) {
     return partitions.stream().mapToLong(Spool::getRowCount).sum();
+  }
+
+  static long estimateWorkingSet(Spool partition) {
+    return RowCollector.estimateWorkingSet(partition.getRowCount(), partition.getByteCount());
   }
 }

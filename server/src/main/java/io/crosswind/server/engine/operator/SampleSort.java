@@ -54,8 +54,10 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
     return input.getMaxRowCount();
   }
 
-  private static long countRanges(Spool rows) {
-    return Math.max(rows.getRowCount() / RANGE_ROW_COUNT, rows.getByteCount() / RANGE_BYTE_COUNT);
+  private long countRanges(Spool rows) {
+    return Math.max(
+        rows.getRowCount() / context.scaleThreshold(RANGE_ROW_COUNT),
+        rows.getByteCount() / RANGE_BYTE_COUNT);
   }
 
   private void sortByRanges(Spool rows, Consumer<Batch> sink) {

@@ -7,6 +7,7 @@ import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.runtime.BatchSizes;
 import io.crosswind.server.engine.runtime.MemoryReservation;
+import io.crosswind.server.engine.runtime.OutputGate;
 import io.crosswind.server.engine.runtime.RowCollector;
 import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.SpoolScan;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
  * Appends the results of window functions. The input is partitioned by hash, and each part is
  * sorted and evaluated by one task.
  *
- * @param depth the number of times that the input has already been partitioned
+ * @param hold released once no window partition can exceed the memory
  */
 public record WindowOperator(
     StageContext context,
@@ -32,46 +33,15 @@ public record WindowOperator(
     List<KeyColumn> partitionKeys,
     List<KeyColumn> orderKeys,
     List<WindowFunction> functions,
-    int depth)
+    OutputGate.Hold hold)
     implements RowSource {
   private static final int MAX_UNPARTITIONED_ROW_COUNT = 32_768;
   private static final int MAX_DEPTH = 4;
 
   @Override
   public void produceRows(Consumer<Batch> sink) {
-    if (partitionKeys.isEmpty() || depth == MAX_DEPTH) {
-      evaluateUnpartitioned(sink);
-      return;
-    }
-    try (var collector =
-        new RowCollector(context, partitionKeys, depth, MAX_UNPARTITIONED_ROW_COUNT)) {
-      input.produceRows(collector::addBatch);
-      List<Spool> partitions = collector.finishPartitions();
-      if (partitions == null) {
-        evaluateBatches(collector.listBatches(), sink);
-        return;
-      }
-      // The largest come first, so that a partition beyond the memory fails before any output.
-      PartitionWaves.processPartitions(
-          context,
-          partitions.stream()
-              .sorted(Comparator.comparingLong(Spool::getByteCount).reversed())
-              .toList(),
-          wave ->
-              context.runTasks(
-                  wave.size(),
-                  PartitionWaves.countRows(wave),
-                  index -> evaluateRows(PartitionWaves.readPartition(wave.get(index)), sink)),
-          spool ->
-              new WindowOperator(
-                      context,
-                      new SpoolScan(context, spool),
-                      partitionKeys,
-                      orderKeys,
-                      functions,
-                      depth + 1)
-                  .produceRows(sink));
-    }
+    evaluateInput(input, 0, sink);
+    hold.release();
   }
 
   @Override
@@ -79,10 +49,60 @@ public record WindowOperator(
     return input.getMaxRowCount();
   }
 
-  private void evaluateUnpartitioned(Consumer<Batch> sink) {
+  /** {@code depth} is the number of times that {@code rows} have already been partitioned. */
+  private void evaluateInput(RowSource rows, int depth, Consumer<Batch> sink) {
+    if (partitionKeys.isEmpty() || depth == MAX_DEPTH) {
+      evaluateUnpartitioned(rows, sink);
+      return;
+    }
+    try (var collector =
+        new RowCollector(
+            context, partitionKeys, depth, context.scaleThreshold(MAX_UNPARTITIONED_ROW_COUNT))) {
+      rows.produceRows(collector::addBatch);
+      List<Spool> partitions = collector.finishPartitions();
+      if (partitions == null) {
+        evaluateBatches(collector.listBatches(), sink);
+      } else {
+        evaluatePartitions(partitions, depth, sink);
+      }
+    }
+  }
+
+  /** Memory for the largest partition guarantees progress, whatever other stages take later. */
+  private void evaluatePartitions(List<Spool> partitions, int depth, Consumer<Batch> sink) {
+    List<Spool> largestFirst =
+        partitions.stream()
+            .sorted(Comparator.comparingLong(PartitionWaves::estimateWorkingSet).reversed())
+            .toList();
+    Consumer<List<Spool>> waveAction =
+        wave ->
+            context.runTasks(
+                wave.size(),
+                PartitionWaves.countRows(wave),
+                index -> evaluateRows(PartitionWaves.readPartition(wave.get(index)), sink));
+    try (MemoryReservation memory = context.createReservation()) {
+      boolean fits = memory.tryGrow(PartitionWaves.estimateWorkingSet(largestFirst.getFirst()));
+      if (fits && depth == 0) {
+        hold.release();
+      }
+      PartitionWaves.processPartitions(
+          context,
+          largestFirst,
+          waveAction,
+          spool -> {
+            if (fits) {
+              waveAction.accept(List.of(spool));
+            } else {
+              evaluateInput(new SpoolScan(context, spool), depth + 1, sink);
+            }
+          });
+    }
+  }
+
+  private void evaluateUnpartitioned(RowSource rows, Consumer<Batch> sink) {
     try (MemoryReservation memory = context.createReservation()) {
       Queue<Batch> batches = new ConcurrentLinkedQueue<>();
-      input.produceRows(batch -> {
+      rows.produceRows(batch -> {
         memory.grow(
             RowCollector.estimateWorkingSet(batch.rowCount(), batch.getHeapByteCount()),
             "a window partition");

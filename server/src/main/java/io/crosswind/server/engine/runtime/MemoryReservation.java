@@ -16,9 +16,11 @@ public final class MemoryReservation implements AutoCloseable {
   private static final double UNSPILLABLE_LIMIT_FACTOR = 1.25;
 
   private final ByteBudget budget;
+  private final ForcedSpills forcedSpills;
   private long grantedByteCount;
 
-  MemoryReservation(ByteBudget budget) {
+  MemoryReservation(ByteBudget budget, ForcedSpills forcedSpills) {
+    this.forcedSpills = forcedSpills;
     this.budget = budget;
   }
 
@@ -30,6 +32,7 @@ public final class MemoryReservation implements AutoCloseable {
     long total = grantedByteCount + byteCount;
     return (total <= FREE_BYTE_COUNT
             || total / 2 + byteCount <= budget.getMaxByteCount() - budget.getUsedByteCount())
+        && !forcedSpills.refusesMemory()
         && tryReserve(byteCount, 1);
   }
 
@@ -46,7 +49,8 @@ public final class MemoryReservation implements AutoCloseable {
 
   /** Like {@link #tryGrow}, for state that cannot spill. {@code purpose} names it in the error. */
   public synchronized void grow(long byteCount, String purpose) {
-    if (!tryReserve(byteCount, UNSPILLABLE_LIMIT_FACTOR)) {
+    if ((byteCount > 0 && forcedSpills.refusesUnspillableMemory())
+        || !tryReserve(byteCount, UNSPILLABLE_LIMIT_FACTOR)) {
       throw new QueryException(
           SqlState.OUT_OF_MEMORY,
           "%s needs %d MB of memory; the user's share of the node's memory_mb is %d MB, of which %d MB are in use"

@@ -28,6 +28,7 @@ public final class StageContext implements TaskRunner {
   private final String user;
   private final CancellationToken cancellation;
   private final WaitListener waitListener;
+  private final ForcedSpills forcedSpills;
   private final AtomicLong submittedRowCount = new AtomicLong();
   private final AtomicLong attainedNanos = new AtomicLong();
 
@@ -42,7 +43,9 @@ public final class StageContext implements TaskRunner {
       SpoolFactory spoolFactory,
       String user,
       CancellationToken cancellation,
-      WaitListener waitListener) {
+      WaitListener waitListener,
+      ForcedSpills forcedSpills) {
+    this.forcedSpills = forcedSpills;
     this.pool = pool;
     this.spoolFactory = spoolFactory;
     this.user = user;
@@ -55,11 +58,18 @@ public final class StageContext implements TaskRunner {
   }
 
   public Spool createSpool() {
-    return spoolFactory.createSpool(user);
+    return forcedSpills.spillsSpools()
+        ? spoolFactory.createDiskSpool(user)
+        : spoolFactory.createSpool(user);
+  }
+
+  /** Returns the size from which an operator divides its work; a test lowers {@code threshold}. */
+  public long scaleThreshold(long threshold) {
+    return forcedSpills.scaleThreshold(threshold);
   }
 
   public MemoryReservation createReservation() {
-    return new MemoryReservation(spoolFactory.getOperatorBudget(user));
+    return new MemoryReservation(spoolFactory.getOperatorBudget(user), forcedSpills);
   }
 
   @Override
@@ -113,7 +123,7 @@ public final class StageContext implements TaskRunner {
   }
 
   boolean isInline(long rowCount) {
-    return submittedRowCount.addAndGet(rowCount) <= MAX_INLINE_ROW_COUNT;
+    return submittedRowCount.addAndGet(rowCount) <= scaleThreshold(MAX_INLINE_ROW_COUNT);
   }
 
   /** {@code action} must not throw. */
