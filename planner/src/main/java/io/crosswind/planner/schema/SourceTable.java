@@ -123,6 +123,25 @@ public record SourceTable(
         : Optional.empty();
   }
 
+  public SourceTable withStatistics(
+      double newRowCount, Map<String, ColumnStatistics> newColumnStatistics) {
+    return new SourceTable(
+        source,
+        name,
+        columns,
+        primaryKey,
+        indexes,
+        isHeap,
+        newRowCount,
+        pageCount,
+        newColumnStatistics,
+        definitionHash,
+        allVisibleFraction,
+        traits,
+        mapping,
+        comments);
+  }
+
   SourceTable withTraits(TableTraits newTraits) {
     return new SourceTable(
         source,

@@ -1,5 +1,6 @@
 package io.crosswind.server.catalog;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.error.QueryError;
@@ -30,7 +31,9 @@ final class CatalogMerger {
 
   private CatalogMerger() {}
 
-  static Catalog mergeCatalog(ClusterConfig config, Map<String, SourceState> states) {
+  static Catalog mergeCatalog(ClusterConfig config, Map<String, SourceState> sourceStates) {
+    Map<String, SourceState> states =
+        Map.copyOf(Maps.transformValues(sourceStates, SourceState::applySamples));
     Map<String, SourceSchema> schemas = new LinkedHashMap<>();
     Map<TableName, SourceTable> storedTables = new LinkedHashMap<>();
     for (SourceConfig source : config.sources()) {

@@ -112,7 +112,8 @@ public final class CatalogService implements AutoCloseable {
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
     exchange.registerCallHandler(
         ImportRequest.class,
-        (_, request) -> SourceWatcher.importSchema(gateway, request.server(), shutdown));
+        (_, request) ->
+            SourceWatcher.importSchema(gateway, request.server(), this.config, shutdown));
   }
 
   public void start() {
@@ -352,7 +353,8 @@ public final class CatalogService implements AutoCloseable {
                         known.schema(),
                         known.bindings().mergeBindings(state.bindings()),
                         known.checks(),
-                        state.error()));
+                        state.error(),
+                        known.samples()));
     isStale.set(true);
     sleeper.wakeUp();
     if (merged.schema() != null) {

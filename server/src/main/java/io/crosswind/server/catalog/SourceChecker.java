@@ -104,7 +104,7 @@ public final class SourceChecker {
           });
     } catch (QueryException failure) {
       return new Inspection(
-          SourceState.create(null, TableBindings.EMPTY, List.of(), failure.getError()),
+          SourceState.create(null, TableBindings.EMPTY, List.of(), failure.getError(), List.of()),
           List.of(),
           List.of(),
           List.of());

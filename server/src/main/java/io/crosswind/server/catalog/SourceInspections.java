@@ -61,7 +61,7 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
 
   /** Returns the state that a new cluster would have. */
   SourceState importState(SchemaReader reader, String server) {
-    SourceSchema schema = reader.importSchema();
+    SourceSchema schema = reader.importSchema(config.planner().trustsStatistics());
     TableBindings bindings =
         TableBindings.EMPTY.bindTables(
             Lists.transform(schema.tables(), SourceTable::name), Set.of(), 0);
@@ -71,7 +71,7 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
             declaration
                 .checkAtSource(reader.inspectTable(table), config.postgres().timeZone())
                 .ifPresent(checks::add));
-    return SourceState.create(schema, bindings, checks, null);
+    return SourceState.create(schema, bindings, checks, null, List.of());
   }
 
   /**

@@ -1,8 +1,13 @@
 package io.crosswind.server.catalog;
 
+import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.source.SourceSchema;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version a random number that changes with the other components
  * @param schema the last successful import, or null if there has been none
+ * @param samples the statistics that {@link #applySamples} puts in place of the source's own
  * @param error why the source cannot be read now, or null if it can
  */
 public record SourceState(
@@ -19,14 +25,39 @@ public record SourceState(
     @Nullable SourceSchema schema,
     TableBindings bindings,
     List<PartitionCheck> checks,
-    @Nullable QueryError error) {
+    @Nullable QueryError error,
+    List<SampledStatistics> samples) {
+
+  /** A stored state may lack {@code samples}. */
+  public SourceState {
+    samples = Objects.requireNonNullElse(samples, List.of());
+  }
 
   static SourceState create(
       @Nullable SourceSchema schema,
       TableBindings bindings,
       List<PartitionCheck> checks,
-      @Nullable QueryError error) {
-    return new SourceState(ThreadLocalRandom.current().nextLong(), schema, bindings, checks, error);
+      @Nullable QueryError error,
+      List<SampledStatistics> samples) {
+    return new SourceState(
+        ThreadLocalRandom.current().nextLong(), schema, bindings, checks, error, samples);
+  }
+
+  /** Returns the state whose schema has the sampled statistics. */
+  SourceState applySamples() {
+    if (schema == null || samples.isEmpty()) {
+      return this;
+    }
+    Map<TableName, SampledStatistics> samplesByTable =
+        Maps.uniqueIndex(samples, sample -> sample.changes().name());
+    List<SourceTable> tables =
+        schema.tables().stream()
+            .map(table ->
+                Optional.ofNullable(samplesByTable.get(table.name()))
+                    .map(sample -> sample.applyTo(table))
+                    .orElse(table))
+            .toList();
+    return new SourceState(version, schema.withTables(tables), bindings, checks, error, List.of());
   }
 
   /** Returns what the source has said about the current definition of the declared table. */

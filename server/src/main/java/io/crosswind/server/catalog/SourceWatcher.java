@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.estimation.TokenBucket;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
@@ -22,20 +23,25 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Imports one source whenever it changes, binds its table names and checks its declarations. */
+/**
+ * Imports one source whenever it changes, binds its table names, checks its declarations and has
+ * its stale tables sampled.
+ */
 final class SourceWatcher implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SourceWatcher.class);
   private static final Duration TICK = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL_PER_TABLE = Duration.ofMillis(200);
-  private static final Duration STATISTICS_INTERVAL = Duration.ofSeconds(30);
+  private static final double STATISTICS_IMPORTS_PER_SECOND = 1.0 / 30;
+  private static final double MAX_STATISTICS_IMPORT_BURST = 4;
   private static final int MIN_REPORTED_FAILURE_COUNT = 4;
   private static final double IMPORT_IDLE_SECONDS = 0.01;
 
@@ -47,17 +53,20 @@ final class SourceWatcher implements AutoCloseable {
   private final CancellationToken shutdown = new CancellationToken();
   private final CountDownLatch recovery = new CountDownLatch(1);
   private final Object importLock = new Object();
+  private final StatisticsSampler sampler =
+      new StatisticsSampler(this::readSchema, () -> (double) System.nanoTime() / 1e9);
 
   // Guarded by importLock.
   private @Nullable SourceSchema schema;
   private List<PartitionCheck> checks = List.of();
   private @Nullable QueryError error;
   private SchemaReader.@Nullable SchemaDigest digest;
-  private long importNanos;
+  private final TokenBucket statisticsImports = new TokenBucket(MAX_STATISTICS_IMPORT_BURST);
   private long pollNanos = System.nanoTime();
 
   // Guarded by this.
   private TableBindings bindings = TableBindings.EMPTY;
+  private List<SampledStatistics> samples = List.of();
   private @Nullable SourceState published;
 
   /** {@code replicaImporter} reads the schema from a replica while the primary is unreachable. */
@@ -75,9 +84,12 @@ final class SourceWatcher implements AutoCloseable {
   }
 
   static SourceSchema importSchema(
-      SourceGateway gateway, String server, CancellationToken cancellation) {
+      SourceGateway gateway, String server, ClusterConfig config, CancellationToken cancellation) {
     return gateway.readSchema(
-        server, IMPORT_IDLE_SECONDS, SchemaReader::importSchema, cancellation);
+        server,
+        IMPORT_IDLE_SECONDS,
+        reader -> reader.importSchema(config.planner().trustsStatistics()),
+        cancellation);
   }
 
   /** {@code earlierStates} returns what this and other nodes know of the source, best first. */
@@ -124,6 +136,7 @@ final class SourceWatcher implements AutoCloseable {
       if (state.schema() != null) {
         schema = state.schema();
         checks = state.checks();
+        setSamples(state.samples());
       }
     }
   }
@@ -148,6 +161,7 @@ final class SourceWatcher implements AutoCloseable {
                       MIN_INTERVAL, POLL_INTERVAL_PER_TABLE.multipliedBy(schema.tables().size())));
         }
       }
+      updateSamples();
       long startNanos = System.nanoTime();
       while (System.nanoTime() - startNanos < interval.toNanos()
           && !shutdown.isCancelled()
@@ -161,18 +175,15 @@ final class SourceWatcher implements AutoCloseable {
     pollNanos = System.nanoTime();
     try {
       SchemaReader.SchemaDigest current =
-          gateway.readSchema(source, IMPORT_IDLE_SECONDS, SchemaReader::readDigest, shutdown);
-      boolean isStatisticsDue =
-          pollNanos - importNanos > STATISTICS_INTERVAL.toNanos() || lacksStatistics();
+          readSchema(reader -> reader.readDigest(config.get().planner().trustsStatistics()));
       SourceSchema imported = schema;
       if (imported == null
           || digest == null
           || !digest.definitions().equals(current.definitions())
-          || (isStatisticsDue && !digest.equals(current))) {
-        imported = importSchema(gateway, source, shutdown);
+          || (!digest.equals(current) && tryAcquireStatisticsImport())) {
+        imported = importSchema(gateway, source, config.get(), shutdown);
         schema = imported;
         digest = current;
-        importNanos = pollNanos;
       }
       error = null;
       checkDeclarations(imported);
@@ -188,9 +199,44 @@ final class SourceWatcher implements AutoCloseable {
     }
   }
 
-  private boolean lacksStatistics() {
-    return schema == null
-        || schema.tables().stream().allMatch(table -> table.columnStatistics().isEmpty());
+  private <T> T readSchema(Function<SchemaReader, T> action) {
+    return gateway.readSchema(source, IMPORT_IDLE_SECONDS, action, shutdown);
+  }
+
+  private boolean tryAcquireStatisticsImport() {
+    boolean isAvailable =
+        statisticsImports.refillTokens((double) pollNanos / 1e9, STATISTICS_IMPORTS_PER_SECOND)
+            >= 1;
+    statisticsImports.spendTokens(isAvailable ? 1 : 0);
+    return isAvailable;
+  }
+
+  /** Holds no lock while it reads, so that a refresh never waits for a sample. */
+  private void updateSamples() {
+    SourceSchema imported;
+    synchronized (importLock) {
+      imported = error == null ? schema : null;
+    }
+    try {
+      if (config.get().planner().trustsStatistics()) {
+        setSamples(List.of());
+      } else if (imported != null) {
+        setSamples(sampler.updateSamples(imported, getSamples()));
+      }
+    } catch (RuntimeException failure) {
+      logger.debug("cannot check the statistics of source {}", source, failure);
+    }
+  }
+
+  private synchronized List<SampledStatistics> getSamples() {
+    return samples;
+  }
+
+  private synchronized void setSamples(List<SampledStatistics> newSamples) {
+    samples = newSamples;
+    if (published != null) {
+      publishState(published.schema(), published.checks(), published.error());
+    }
   }
 
   /** Checks each declaration once for each definition of its table, unless it does not fit. */
@@ -212,11 +258,7 @@ final class SourceWatcher implements AutoCloseable {
   private Optional<PartitionCheck> checkDeclaration(
       PartitionDeclaration declaration, SourceTable table, String timeZone) {
     try {
-      return gateway.readSchema(
-          source,
-          IMPORT_IDLE_SECONDS,
-          reader -> declaration.checkAtSource(reader.inspectTable(table), timeZone),
-          shutdown);
+      return readSchema(reader -> declaration.checkAtSource(reader.inspectTable(table), timeZone));
     } catch (QueryException failure) {
       logger.debug("cannot check {} at source {}", declaration, source, failure);
       return Optional.empty();
@@ -252,9 +294,10 @@ final class SourceWatcher implements AutoCloseable {
     boolean isUnchanged =
         published != null
             && published.equals(
-                new SourceState(published.version(), newSchema, bindings, newChecks, newError));
+                new SourceState(
+                    published.version(), newSchema, bindings, newChecks, newError, samples));
     if (!isUnchanged && !shutdown.isCancelled()) {
-      published = SourceState.create(newSchema, bindings, newChecks, newError);
+      published = SourceState.create(newSchema, bindings, newChecks, newError, samples);
       publisher.accept(published);
     }
   }

@@ -58,7 +58,11 @@ final class StateStore {
       }
       return Optional.of(
           SourceState.create(
-              null, TableBindings.EMPTY.bindTables(tables, Set.of(), 0), List.of(), null));
+              null,
+              TableBindings.EMPTY.bindTables(tables, Set.of(), 0),
+              List.of(),
+              null,
+              List.of()));
     } catch (IOException _) {
       return Optional.empty();
     }

@@ -156,7 +156,9 @@ public final class ConfigLoader {
   }
 
   private static PlannerConfig parsePlanner(YamlValue root) {
-    YamlValue planner = root.getSection("planner", "live_costs", "reoptimization", "herd_remedies");
+    YamlValue planner =
+        root.getSection(
+            "planner", "live_costs", "reoptimization", "herd_remedies", "trust_statistics");
     return new PlannerConfig(
         planner.findValue("live_costs").map(YamlValue::asBoolean).orElse(true),
         planner.findValue("reoptimization").map(YamlValue::asBoolean).orElse(true),
@@ -166,7 +168,8 @@ public final class ConfigLoader {
                 list.asList().stream()
                     .map(ConfigLoader::parseLoadBalancingPolicy)
                     .collect(Collectors.toUnmodifiableSet()))
-            .orElse(Set.of(LoadBalancingPolicy.values())));
+            .orElse(Set.of(LoadBalancingPolicy.values())),
+        planner.findValue("trust_statistics").map(YamlValue::asBoolean).orElse(false));
   }
 
   private static LoadBalancingPolicy parseLoadBalancingPolicy(YamlValue value) {

@@ -68,6 +68,19 @@ public record SourceSchema(
   public record Collation(
       String name, TableName unquotedName, DatabaseLocale locale, boolean isDeterministic) {}
 
+  public SourceSchema withTables(List<SourceTable> newTables) {
+    return new SourceSchema(
+        majorVersion,
+        encoding,
+        locale,
+        newTables,
+        types,
+        collations,
+        environment,
+        hasStandardMoney,
+        childTables);
+  }
+
   public Optional<SourceTable> findTable(TableName name) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst();
   }

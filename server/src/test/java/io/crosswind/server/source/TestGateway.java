@@ -80,7 +80,7 @@ final class TestGateway implements AutoCloseable {
 
   TableVersion readVersion(String table) {
     SourceSchema schema =
-        gateway.readSchema("s", 0, SchemaReader::importSchema, new CancellationToken());
+        gateway.readSchema("s", 0, reader -> reader.importSchema(false), new CancellationToken());
     return schema.tables().stream()
         .filter(found -> found.name().name().equals(table))
         .map(found -> new TableVersion(found.name(), found.definitionHash(), found.traits()))

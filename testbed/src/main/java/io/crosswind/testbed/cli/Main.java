@@ -17,6 +17,7 @@ import io.crosswind.testbed.multihost.ThroughputCommand;
 import io.crosswind.testbed.multihost.WriteConfigCommand;
 import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.soak.SoakCommand;
+import io.crosswind.testbed.switching.StatisticsCommand;
 import io.crosswind.testbed.switching.SwitchCommand;
 import io.crosswind.testbed.verification.VerifyCommand;
 import picocli.CommandLine;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
       ThroughputCommand.class,
       ExperimentCommand.class,
       SwitchCommand.class,
+      StatisticsCommand.class,
       SoakCommand.class,
     })
 public final class Main {

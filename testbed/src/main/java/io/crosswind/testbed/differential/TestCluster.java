@@ -69,6 +69,7 @@ final class TestCluster {
       fleet.startCluster(
           versions.configureCluster(
               new ClusterSpec(layout, tables.stream().map(TestTable::toPlacement).toList())
+                  .withConfiguration("planner", Map.of("trust_statistics", true))
                   // False statistics make the predicted wait meaningless.
                   .withConfiguration("limits", Map.of("max_queue_ms", Integer.MAX_VALUE))));
       return fleet;

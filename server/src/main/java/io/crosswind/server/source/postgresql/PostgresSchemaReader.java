@@ -2,6 +2,7 @@ package io.crosswind.server.source.postgresql;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceTable;
@@ -11,12 +12,16 @@ import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.source.PageSample;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceSchema;
+import io.crosswind.server.source.TableChanges;
 import io.crosswind.server.source.TableInspector;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Runs the {@link SchemaQueries} on one connection. */
 record PostgresSchemaReader(
@@ -25,19 +30,22 @@ record PostgresSchemaReader(
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @Override
-  public SchemaDigest readDigest() {
+  public SchemaDigest readDigest(boolean trustsStatistics) {
     CommandResult.Row row =
-        executeCommands(Command.of(SchemaQueries.DIGEST).withCaching()).getFirst().getFirstRow();
+        executeCommands(
+                Command.of(SchemaQueries.DIGEST, Boolean.toString(trustsStatistics)).withCaching())
+            .getFirst()
+            .getFirstRow();
     return new SchemaDigest(row.getString(0), row.getString(1));
   }
 
   @Override
-  public SourceSchema importSchema() {
+  public SourceSchema importSchema(boolean trustsStatistics) {
     List<CommandResult> results =
         executeCommands(
             Command.of("BEGIN ISOLATION LEVEL REPEATABLE READ"),
             Command.of(SchemaQueries.DATABASE),
-            Command.of(SchemaQueries.TABLES, server.source()),
+            Command.of(SchemaQueries.TABLES, Boolean.toString(trustsStatistics), server.source()),
             Command.of(SchemaQueries.TYPES),
             Command.of(SchemaQueries.COLLATIONS),
             Command.of(SchemaQueries.CHILD_TABLES),
@@ -53,6 +61,31 @@ record PostgresSchemaReader(
         parseJson(database.getString(3), ServerEnvironment.class),
         database.getBoolean(4),
         parseRows(results.get(5), TableName.class));
+  }
+
+  @Override
+  public List<TableChanges> listTableChanges() {
+    return parseRows(
+        executeCommands(Command.of(SchemaQueries.TABLE_CHANGES, "false")).getFirst(),
+        TableChanges.class);
+  }
+
+  @Override
+  public PageSample samplePages(
+      TableName table, List<Column> columns, double pageFraction, int seed) {
+    CommandResult.Row row =
+        executeCommands(
+                Command.of(SampleQuery.SETTINGS_SQL),
+                Command.of(SampleQuery.formatSql(table, columns, pageFraction, seed)))
+            .getLast()
+            .getFirstRow();
+    Map<String, PageSample.ColumnSample> samples = new HashMap<>();
+    for (int index = 0; index < columns.size(); index++) {
+      samples.put(
+          columns.get(index).name(),
+          parseJson(row.getString(1 + index), PageSample.ColumnSample.class));
+    }
+    return new PageSample(pageFraction, row.getLong(0), row.getDouble(1 + columns.size()), samples);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.postgres.CollationVersions;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceSchema;
+import io.crosswind.server.source.TableChanges;
 
 /** The catalog queries of an import. Each returns JSON objects in the shape of a record. */
 final class SchemaQueries {
@@ -27,23 +28,42 @@ final class SchemaQueries {
                       FROM pg_collation WHERE oid = a.attcollation AND oid <> 100)))\
       """;
 
-  /** The row counts and page counts of the relations that {@code c} reads. */
+  /**
+   * The size of the relations that {@code c} reads. {@code $1} is whether {@code pg_class} is
+   * trusted. Otherwise its rows are scaled to the size of the files, unless that would wait for a
+   * lock, and yield to a counter that contradicts them. A counter is complete only if ANALYZE or
+   * VACUUM has set it since its reset, and may count the rows twice that were inserted just before.
+   */
   private static final String SIZE =
       DefinitionHash.MEMBERS_SQL
           + """
           SELECT CASE c.relkind WHEN 'v' THEN max(row_count) ELSE sum(row_count) END AS row_count,
-                 sum(page_count) AS page_count,
+                 sum(page_count) AS page_count, bool_and(file_page_count IS NOT NULL) AS is_measured,
+                 sum(pg_stat_get_mod_since_analyze(m.oid)) AS changed_row_count,
                  least(1, sum(m.relallvisible) / greatest(sum(page_count), 1)::float8)
                    AS all_visible_fraction,
                  (array_agg(m.oid ORDER BY row_count DESC))[1] AS largest_id
           FROM pg_class m,
-            LATERAL (SELECT CASE WHEN m.relpages > 0 THEN m.relpages ELSE pg_relation_size(m.oid)
-                       / current_setting('block_size')::int END AS page_count) AS pages,
-            LATERAL (SELECT CASE WHEN m.relpages > 0 AND m.reltuples >= 0 THEN m.reltuples
-                       ELSE coalesce(nullif(pg_stat_get_live_tuples(m.oid), 0), page_count * 60)
-                       END AS row_count) AS tuples
+            LATERAL (SELECT m.relpages > 0 AND m.reltuples >= 0 AS is_recorded,
+              pg_stat_get_live_tuples(m.oid) AS live_count,
+              NOT $1::boolean AND pg_stat_get_analyze_count(m.oid) + pg_stat_get_autoanalyze_count(m.oid)
+                + pg_stat_get_vacuum_count(m.oid) + pg_stat_get_autovacuum_count(m.oid) > 0 AS is_counted,
+              CASE WHEN NOT ($1 AND m.relpages > 0) AND m.oid NOT IN (SELECT relation FROM pg_locks
+                  WHERE mode = 'AccessExclusiveLock' AND relation IS NOT NULL)
+                THEN pg_relation_size(m.oid) / current_setting('block_size')::int
+              END AS file_page_count) AS measured,
+            LATERAL (SELECT coalesce(file_page_count, m.relpages) AS page_count) AS pages,
+            LATERAL (SELECT CASE WHEN is_recorded THEN round(m.reltuples::float8 * page_count / m.relpages)
+              ELSE coalesce(nullif(live_count, 0), page_count * 60) END AS scaled_count) AS scaled,
+            LATERAL (SELECT CASE WHEN is_counted AND live_count > 0
+              AND live_count NOT BETWEEN scaled_count / 3 AND scaled_count * 3
+              THEN live_count ELSE scaled_count END AS row_count) AS tuples
           WHERE m.oid = ANY (ARRAY(SELECT id FROM member)) AND m.relkind IN ('r', 'm')\
           """;
+
+  /** The readable tables and views, as {@code c}, each with its {@code size}. */
+  private static final String SIZED_TABLES =
+      "FROM (SELECT c.*, n.nspname %s) AS c, LATERAL (%s) AS size".formatted(READABLE_TABLES, SIZE);
 
   /**
    * Autovacuum does not analyze a partitioned table, so its largest partition stands in. Long lists
@@ -123,10 +143,10 @@ final class SchemaQueries {
   /** A key of an inheritance parent says nothing about the rows of its children. */
   private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";
 
-  /** One {@link SourceTable} for each table. {@code $1} is the source's name. */
+  /** One {@link SourceTable} for each table. {@code $2} is the source's name. */
   static final String TABLES =
       """
-      SELECT json_build_object('source', $1::text,
+      SELECT json_build_object('source', $2::text,
         'name', json_build_object('schema', c.nspname, 'name', c.relname),
         'definitionHash', %1$s,
         'columns', ARRAY(SELECT %2$s FROM (
@@ -153,7 +173,7 @@ final class SchemaQueries {
           ORDER BY i.relname),
         'isHeap', c.relkind IN ('r', 'm') AND NOT c.relhassubclass AND c.relam = 2,
         'allVisibleFraction', coalesce(size.all_visible_fraction, 0),
-        'traits', (%7$s),
+        'traits', (%6$s),
         'mapping', json_build_object('expressions', '{}'::json, 'widenedIntegers', '{}'::json),
         'comments', (
           SELECT coalesce(json_object_agg(coalesce(attname, ''), left(description, 4000)), '{}')
@@ -162,11 +182,10 @@ final class SchemaQueries {
         'rowCount', coalesce(size.row_count, greatest(c.reltuples, 1000)),
         'pageCount', coalesce(size.page_count, 0)::bigint,
         'columnStatistics', coalesce((%4$s), '{}'))
-      FROM (SELECT c.*, n.nspname %5$s) AS c, LATERAL (%6$s) AS size
+      %5$s
       ORDER BY c.nspname, c.relname\
       """
-          .formatted(
-              DefinitionHash.SQL, COLUMN, KEYS_HOLD, STATISTICS, READABLE_TABLES, SIZE, TRAITS);
+          .formatted(DefinitionHash.SQL, COLUMN, KEYS_HOLD, STATISTICS, SIZED_TABLES, TRAITS);
 
   /**
    * The constraints of the domain {@code t}. A node checks them again whenever it loads values,
@@ -287,16 +306,37 @@ final class SchemaQueries {
               CollationVersions.ICU_SQL,
               DefinitionHash.MONEY_SAMPLE_SQL);
 
-  /** The two parts of a {@link SchemaReader.SchemaDigest}. */
+  /** The {@link TableChanges} of each stored table that is not locked, largest first. */
+  static final String TABLE_CHANGES =
+      """
+      SELECT json_build_object('name', json_build_object('schema', c.nspname, 'name', c.relname),
+        'pageCount', size.page_count, 'recordedRowCount', c.reltuples::float8 + CASE
+          WHEN c.relkind = 'r' AND c.relhassubclass THEN (%s SELECT coalesce(sum(greatest(reltuples, 0)), 0)
+            FROM member JOIN pg_class m ON m.oid = id WHERE id <> c.oid) ELSE 0 END,
+        'changedRowCount', size.changed_row_count,
+        'analyzeTimeMillis', coalesce(1000 * extract(epoch FROM greatest(
+          pg_stat_get_last_analyze_time(c.oid), pg_stat_get_last_autoanalyze_time(c.oid))), 0)::bigint)
+      %s
+      WHERE c.relkind IN ('r', 'p', 'm') AND NOT c.relispartition AND size.is_measured
+      ORDER BY size.page_count DESC\
+      """
+          .formatted(DefinitionHash.MEMBERS_SQL, SIZED_TABLES);
+
+  /**
+   * The two parts of a {@link SchemaReader.SchemaDigest}. Sizes and changed rows count in steps of
+   * about a quarter.
+   */
   static final String DIGEST =
       """
-      SELECT concat(sum(%s # hashtextextended(concat(n.nspname, '.', c.relname, ARRAY(
+      SELECT concat(sum(%s # hashtextextended(concat(c.nspname, '.', c.relname, ARRAY(
           SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0))),
-        concat(sum(c.relpages), ' ', sum(c.reltuples::float8), ' ',
-          sum(pg_stat_get_analyze_count(c.oid) + pg_stat_get_autoanalyze_count(c.oid)))
+        concat(sum(hashtextextended(concat_ws(' ', c.oid, c.relpages, c.reltuples, size.is_measured,
+          pg_stat_get_analyze_count(c.oid) + pg_stat_get_autoanalyze_count(c.oid),
+          round(4 * ln(1 + size.page_count::float8)), round(4 * ln(1 + greatest(size.row_count, 0))),
+          floor(4 * size.changed_row_count / (200 + greatest(size.row_count, 0)))), 0)))
       %s\
       """
-          .formatted(DefinitionHash.SQL, READABLE_TABLES);
+          .formatted(DefinitionHash.SQL, SIZED_TABLES);
 
   private SchemaQueries() {}
 }
