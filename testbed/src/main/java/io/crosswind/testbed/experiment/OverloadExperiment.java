@@ -1,5 +1,6 @@
 package io.crosswind.testbed.experiment;
 
+import java.util.LinkedHashMap;
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
 import com.google.common.collect.ImmutableMultiset;
@@ -20,11 +21,17 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Measures the cluster's capacity, then offers multiples of it from all nodes. */
+/**
+ * Measures the cluster's capacity, then offers multiples of it from all nodes. Goodput is relative
+ * to the peak: the highest of all goodputs, and of the capacities before and after the overloads.
+ */
 record OverloadExperiment(Session session) {
   private static final int CAPACITY_CLIENT_COUNT = 100;
   private static final int RETRYING_CLIENT_COUNT = 20;
-  private static final int MAX_ATTEMPT_COUNT = 3;
+  
+/** A client gives up after this many refusals that follow the overload's end. */
+private static final int MAX_LATE_REFUSAL_COUNT = 2;
+
   private static final Pattern RETRY_HINT = Pattern.compile("retry_after_ms=(\\d+)");
   private static final Pattern ERROR_DETAILS = Pattern.compile("(?s)^ERROR: | \"[^\"]*\"|[:\n].*");
   private static final double MAX_QUEUE_MILLIS = 10_000;
@@ -34,27 +41,24 @@ record OverloadExperiment(Session session) {
   void measureOverload(double seconds, List<Integer> multiples) {
     List<CrosswindNode> nodes = session.getFleet().getNodes();
     System.out.println("without load: " + Session.formatSummary(session.warmUp(RECOVERY_SECONDS)));
-    double startSeconds = session.readSeconds();
-    double capacity =
-        computeGoodput(
-            session.runClosedLoop(nodes, CAPACITY_CLIENT_COUNT, seconds, session::drawQuery),
-            startSeconds,
-            seconds);
-    System.out.printf("capacity %.1f queries/s%n", capacity);
+    // The first run at full load lets the JVMs compile.
+measureCapacity(nodes, seconds / 2);
+double capacity = measureCapacity(nodes, seconds);
+System.out.printf("capacity %.1f queries/s%n", capacity);
+Map<Integer, Double> goodputsByMultiple = new LinkedHashMap<>();
     // Each accepted query holds a connection while it waits.
     session.openConnections((int) (1.5 * capacity * MAX_QUEUE_MILLIS / 1000 / nodes.size()));
     for (int multiple : multiples) {
       Trace trace = session.generateTrace(Scenario.STEADY, seconds, 3600 * capacity * multiple);
-      startSeconds = session.readSeconds();
-      CompletableFuture<List<Integer>> attemptCounts = startRetryingClients(startSeconds + seconds);
+      double startSeconds = session.readSeconds();
+CompletableFuture<List<Integer>> attemptCounts = startRetryingClients(startSeconds, seconds);
       CompletableFuture<List<Session.Execution>> recovery =
           startRecoveryProbes(startSeconds + seconds);
       CompletableFuture<Double> busyCoreCount = startSourceCpuMeter(startSeconds, seconds);
       List<Session.Execution> executions = session.runTrace(nodes, trace);
-      printOverload(
-          multiple,
-          executions,
-          computeGoodput(executions, startSeconds, seconds) / capacity,
+      double goodput = computeGoodput(executions, startSeconds, seconds);
+goodputsByMultiple.put(multiple, goodput);
+printOverload(multiple, executions, goodput,
           startSeconds + seconds / 3);
       System.out.printf("  the busiest source server used %.2f cores%n", busyCoreCount.join());
       System.out.println(
@@ -62,6 +66,15 @@ record OverloadExperiment(Session session) {
       System.out.println(
           "  from 10 s after the last arrival: " + Session.formatSummary(recovery.join()));
     }
+    double finalCapacity = measureCapacity(nodes, seconds);
+    double peak = Stream.concat(Stream.of(capacity, finalCapacity), goodputsByMultiple.values().stream()).max(Double::compare).orElseThrow();
+    System.out.printf("capacity afterwards %.1f queries/s; peak %.1f; goodput in percent of the peak: %s%n", finalCapacity, peak,
+        Maps.transformValues(goodputsByMultiple, goodput -> Math.round(100 * goodput / peak)));
+  }
+
+  private double measureCapacity(List<CrosswindNode> nodes, double seconds) {
+    double startSeconds = session.readSeconds();
+    return computeGoodput(session.runClosedLoop(nodes, CAPACITY_CLIENT_COUNT, seconds, session::drawQuery), startSeconds, seconds);
   }
 
   /** Measures over the interval of {@link #computeGoodput}. */
@@ -90,42 +103,39 @@ record OverloadExperiment(Session session) {
         Thread::startVirtualThread);
   }
 
-  /** Starts clients in the overload's last seconds that resubmit when the hint tells them to. */
-  private CompletableFuture<List<Integer>> startRetryingClients(double endSeconds) {
+  /** Starts clients, evenly spread over the overload, that resubmit when the hint tells them to. */
+  private CompletableFuture<List<Integer>> startRetryingClients(double startSeconds, double seconds) {
     return CompletableFuture.supplyAsync(
         () -> {
           var attemptCounts = new ConcurrentLinkedQueue<Integer>();
           Parallel.runForEach(
               IntStream.range(0, RETRYING_CLIENT_COUNT).boxed().toList(),
               index -> {
-                session.sleepUntil(endSeconds - 0.25 * (index + 1));
-                attemptCounts.add(retryQuery());
+                session.sleepUntil(startSeconds + seconds * (index + 0.5) / RETRYING_CLIENT_COUNT); attemptCounts.add(retryQuery(startSeconds + seconds));
               });
           return List.copyOf(attemptCounts);
         },
         Thread::startVirtualThread);
   }
 
-  private int retryQuery() {
-    for (int attemptCount = 1; attemptCount <= MAX_ATTEMPT_COUNT; attemptCount++) {
+  private int retryQuery(double endSeconds) {
+int lateRefusalCount = 0;
+for (int attemptCount = 1; ; attemptCount++) {
+lateRefusalCount += session.readSeconds() > endSeconds ? 1 : 0;
       QueryOutcome outcome =
           session.executeQuery(session.getHomeNode(), session.drawQuery()).outcome();
       if (!(outcome instanceof QueryOutcome.Failed failed)) {
         return attemptCount;
       }
       Matcher hint = RETRY_HINT.matcher(failed.message());
-      if (!hint.find()) {
-        break;
-      }
-      session.sleepUntil(session.readSeconds() + Double.parseDouble(hint.group(1)) / 1000);
-    }
-    return 0;
+      if (!hint.find() || lateRefusalCount == MAX_LATE_REFUSAL_COUNT) { return 0; }
+      session.sleepUntil(session.readSeconds() + Double.parseDouble(hint.group(1)) / 1000); }
   }
 
   private void printOverload(
       int multiple,
       List<Session.Execution> executions,
-      double goodputFraction,
+      double goodput,
       double settledSeconds) {
     List<Session.Execution> refused =
         executions.stream().filter(Session.Execution::isRefused).toList();
@@ -142,10 +152,10 @@ record OverloadExperiment(Session session) {
                 timing -> timing.actualMillis() <= MAX_QUEUE_MILLIS + 2 * timing.estimatedMillis())
             .count();
     System.out.printf(
-        "%2dx: goodput %.0f%% of capacity; %d answered (p99 %.1f s), %d failed; %.1f%% of accepted within the bound;"
+        "%2dx: goodput %.1f queries/s; %d answered (p99 %.1f s), %d failed; %.1f%% of accepted within the bound;"
             + " %d refused, p50 %.0f ms, p99 %.0f ms (%.0f ms after the first third)%n",
         multiple,
-        100 * goodputFraction,
+        goodput,
         timings.size(),
         computePercentile(99, timings, QueryOutcome.Timing::actualMillis) / 1000,
         executions.size() - refused.size() - timings.size(),
