@@ -3,6 +3,7 @@ package io.crosswind.planner.dataflow;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.dialect.Dialect;
 import io.crosswind.planner.plan.Operation;
@@ -48,18 +49,23 @@ final class SourceStatementEmitter {
         findChunkedScan(fragment, task)
             .filter(each -> StatementDivider.isScannedOnce(task.relation(), each.scan()))
             .orElse(null);
+    int parameterCount = columnCounts.stream().mapToInt(Integer::intValue).sum();
+    Variable address = chunked == null ? null : StatementDivider.createAddress(allocator);
     Relation ranged =
-        chunked == null
+        chunked == null || address == null
             ? relation
             : StatementDivider.addPageRange(
                 relation,
                 chunked.scan(),
-                columnCounts.stream().mapToInt(Integer::intValue).sum(),
-                StatementDivider.createAddress(allocator));
+                "$" + (parameterCount + 1),
+                "$" + (parameterCount + 2),
+                address);
     int splittableInput =
         StatementDivider.findSplittableFeed(fragment, task)
             .map(fragment.feeds()::indexOf)
             .orElse(-1);
+    KeyedScanPrinter keyedScans =
+        KeyedScanPrinter.createPrinter(fragment, relation, columnCounts, dialect);
     return site -> {
       String source = ((Site.Server) site).source();
       Set<TableName> tables = new LinkedHashSet<>();
@@ -72,6 +78,14 @@ final class SourceStatementEmitter {
                   + salt,
               List.copyOf(tables),
               splittableInput);
+      if (keyedScans != null) {
+        statement =
+            statement.withKeyedScan(
+                keyedScans.printKeyedScan(
+                    statement.sql(),
+                    stageWork.listTables(scans.getFirst(), source),
+                    chunking == null ? null : address));
+      }
       return chunking == null ? statement : statement.withChunking(chunking);
     };
   }

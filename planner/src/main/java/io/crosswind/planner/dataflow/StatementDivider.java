@@ -77,12 +77,11 @@ final class StatementDivider {
         : Optional.of(new ChunkedScan(longest.scan(), (int) chunkCount));
   }
 
-  /**
-   * Restricts {@code scan} to the page range in the two parameters after {@code parameterCount}.
-   */
-  static Relation addPageRange(Relation relation, Scan scan, int parameterCount, Variable address) {
+  /** Restricts {@code scan} to the page range from {@code startSql} up to {@code endSql}. */
+  static Relation addPageRange(
+      Relation relation, Scan scan, String startSql, String endSql, Variable address) {
     List<String> texts =
-        List.of(Operation.Chunking.formatCondition("\0", parameterCount).split("\0\\.ctid", -1));
+        List.of(Operation.Chunking.formatCondition("@", startSql, endSql).split("@\\.ctid", -1));
     var condition = new Template(texts, List.of(address, address), List.of(), Types.BOOLEAN);
     Scan addressed =
         scan.withColumns(

@@ -2,6 +2,7 @@ package io.crosswind.planner.dialect;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.plan.KeyedScan;
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 
@@ -13,6 +14,11 @@ public interface Dialect {
    * @param inputColumnCounts for each input of the stage, how many array parameters it has
    */
   String printSourceSql(Relation relation, String source, List<Integer> inputColumnCounts);
+
+  /**
+   * Like {@link #printSourceSql}, with a {@link KeyedScan#formatPlaceholder} for each parameter.
+   */
+  String printWithPlaceholders(Relation relation, String source, List<Integer> inputColumnCounts);
 
   /**
    * Returns whether {@code scalar} means the same at {@code source} as in the private PostgreSQL.

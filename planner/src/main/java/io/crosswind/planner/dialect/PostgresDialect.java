@@ -7,6 +7,7 @@ import io.crosswind.planner.dialect.Requirement.Extension;
 import io.crosswind.planner.dialect.Requirement.Feature;
 import io.crosswind.planner.dialect.Requirement.NamedType;
 import io.crosswind.planner.dialect.Requirement.TimeZone;
+import io.crosswind.planner.plan.KeyedScan;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
@@ -69,7 +70,7 @@ public final class PostgresDialect implements Dialect {
     if (last != null && last.isTextOf(relation, source, inputColumnCounts)) {
       return last.sql();
     }
-    var target = new SourceTarget(catalog, source, inputColumnCounts);
+    var target = new SourceTarget(catalog, source, inputColumnCounts, number -> "$" + number);
     String sql = new RelationPrinter(target).printStatement(relation);
     if (target.hasUnknownSearchPath()) {
       // The second pass qualifies the names that were printed before the view was reached.
@@ -77,6 +78,14 @@ public final class PostgresDialect implements Dialect {
     }
     lastStatement = new Statement(relation, inputColumnCounts, target, sql);
     return sql;
+  }
+
+  @Override
+  public String printWithPlaceholders(
+      Relation relation, String source, List<Integer> inputColumnCounts) {
+    return new RelationPrinter(
+            new SourceTarget(catalog, source, inputColumnCounts, KeyedScan::formatPlaceholder))
+        .printStatement(relation);
   }
 
   @Override

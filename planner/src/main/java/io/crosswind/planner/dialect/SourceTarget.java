@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One PostgreSQL source, which receives the inputs of a statement as array parameters. */
@@ -28,11 +29,17 @@ final class SourceTarget implements SqlTarget {
   private final Catalog catalog;
   private final String source;
   private final List<Integer> inputColumnCounts;
+  private final IntFunction<String> parameterFormat;
   private final IdentityHashMap<Scan, List<SourceTable>> printedTables = new IdentityHashMap<>();
   private boolean readsView;
   private boolean hasPrintedOwnName;
 
-  SourceTarget(Catalog catalog, String source, List<Integer> inputColumnCounts) {
+  SourceTarget(
+      Catalog catalog,
+      String source,
+      List<Integer> inputColumnCounts,
+      IntFunction<String> parameterFormat) {
+    this.parameterFormat = parameterFormat;
     this.catalog = catalog;
     this.source = source;
     this.inputColumnCounts = inputColumnCounts;
@@ -133,7 +140,7 @@ final class SourceTarget implements SqlTarget {
     for (int count : inputColumnCounts.subList(0, inputIndex)) {
       number += count;
     }
-    return "$" + number;
+    return parameterFormat.apply(number);
   }
 
   @Override

@@ -68,6 +68,13 @@ public final class SiteMonitor {
 
     private boolean isReportedOverdue;
 
+    /** The stages that share its statement, including itself. */
+    private int memberCount = 1;
+
+    public boolean isMerged() {
+      return memberCount > 1;
+    }
+
     private TrackedStage(
         WorkEstimate work, LoadState dispatchLoad, long dispatchActivityChangeCount) {
       this.dispatchLoad = dispatchLoad;
@@ -160,6 +167,14 @@ public final class SiteMonitor {
     return stage;
   }
 
+  /**
+   * Notes that {@code stage} will run as one of {@code memberCount} in one statement. It stays in
+   * the backlog with all its work until it ends, and no model learns from it.
+   */
+  public void markMerged(TrackedStage stage, int memberCount) {
+    stage.memberCount = memberCount;
+  }
+
   public void recordProgress(double nowSeconds, TrackedStage stage, StageProgress progress) {
     boolean isRunning = progress.state() == StageProgress.State.RUNNING;
     if (!stages.contains(stage)) {
@@ -168,13 +183,14 @@ public final class SiteMonitor {
     advanceClock(nowSeconds);
     if (isRunning && !stage.isRunning) {
       double idleSeconds = stage.idleSeconds + 1e-6;
-      stage.weight = stage.isChunked ? 0 : idleSeconds / (idleSeconds + roundTripSeconds);
+      stage.weight =
+          stage.isChunked ? 0 : idleSeconds / (idleSeconds + roundTripSeconds) / stage.memberCount;
       prober.recordUse(nowSeconds);
       runningCount++;
       runningWeight += stage.weight;
       stage.hasRun = true;
       stage.exposure = stage.exposure.addScaled(exposure, -1);
-      if (!stage.isChunked) {
+      if (!stage.isChunked && !stage.isMerged()) {
         storage.recordStart(idleSeconds, stage.storageFraction);
       }
       if (load.mayHaveMoreCores(runningWeight)) {
@@ -191,7 +207,7 @@ public final class SiteMonitor {
       case FAILED, CANCELLED -> stages.remove(stage);
       case FINISHED -> {
         stages.remove(stage);
-        if (stage.hasRun) {
+        if (stage.hasRun && !stage.isMerged()) {
           double storageFraction = estimateStorageFraction(stage, progress);
           addSample(
               nowSeconds,
@@ -348,11 +364,11 @@ public final class SiteMonitor {
             * (sampledFraction - stage.storageFraction);
   }
 
-  /** Returns the CPU time that the stage has received, in idle seconds. */
+  /** Returns the CPU time that the stage has received, in idle seconds; 0 if it is merged. */
   public double getAttainedCpuSeconds(TrackedStage stage, StageProgress progress) {
     StageProgress.ScanProgress scan = progress.scan();
     Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
-    return scan == null
+    return scan == null || stage.isMerged()
         ? getAttainedService(stage) * (1 - stage.storageFraction)
         : scan.busySeconds() / attained.computeSlowdown(0);
   }
@@ -360,7 +376,9 @@ public final class SiteMonitor {
   /** Returns the idle seconds of work that the stage has received, as of the last update. */
   public double getAttainedService(TrackedStage stage) {
     Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
-    return attained.seconds() / attained.computeSlowdown(stage.storageFraction);
+    return stage.isMerged()
+        ? 0
+        : attained.seconds() / attained.computeSlowdown(stage.storageFraction);
   }
 
   private static double computeChunkSlowdown(LoadState state) {

@@ -17,12 +17,17 @@ public sealed interface Operation {
    *     -1. The results for the parts together are the result for the whole, for about the same
    *     work.
    * @param chunking null if one statement does all the work
+   * @param keyedScan null unless the statement can share its scan with others
    */
   record SourceSql(
-      String sql, List<TableName> tables, int splittableInput, @Nullable Chunking chunking)
+      String sql,
+      List<TableName> tables,
+      int splittableInput,
+      @Nullable Chunking chunking,
+      @Nullable KeyedScan keyedScan)
       implements Operation {
     public SourceSql(String sql, List<TableName> tables, int splittableInput) {
-      this(sql, tables, splittableInput, null);
+      this(sql, tables, splittableInput, null, null);
     }
 
     public SourceSql(String sql, List<TableName> tables) {
@@ -30,7 +35,17 @@ public sealed interface Operation {
     }
 
     public SourceSql withChunking(Chunking newChunking) {
-      return new SourceSql(sql, tables, -1, newChunking);
+      return new SourceSql(sql, tables, -1, newChunking, keyedScan);
+    }
+
+    public SourceSql withKeyedScan(@Nullable KeyedScan newKeyedScan) {
+      return new SourceSql(sql, tables, splittableInput, chunking, newKeyedScan);
+    }
+
+    /** Omits {@code keyedScan}, which depends on estimates, from the ID of the stage. */
+    @Override
+    public String toString() {
+      return "SourceSql[" + sql + ", " + tables + ", " + splittableInput + ", " + chunking + "]";
     }
   }
 
@@ -71,8 +86,13 @@ public sealed interface Operation {
      * columns.
      */
     public static String formatCondition(String quotedAlias, int parameterCount) {
-      return "(%1$s.ctid >= $%2$d::pg_catalog.tid AND %1$s.ctid < $%3$d::pg_catalog.tid)"
-          .formatted(quotedAlias, parameterCount + 1, parameterCount + 2);
+      return formatCondition(quotedAlias, "$" + (parameterCount + 1), "$" + (parameterCount + 2));
+    }
+
+    /** Returns the conjunct for the range from {@code startSql} up to {@code endSql}. */
+    public static String formatCondition(String quotedAlias, String startSql, String endSql) {
+      return "(%1$s.ctid >= %2$s::pg_catalog.tid AND %1$s.ctid < %3$s::pg_catalog.tid)"
+          .formatted(quotedAlias, startSql, endSql);
     }
   }
 

@@ -19,5 +19,7 @@ public enum LoadBalancingPolicy {
   LATE_BINDING,
 
   /** Queries that were queued when a snapshot was exported all read it. */
-  SHARED_SNAPSHOTS
+  SHARED_SNAPSHOTS,
+  /** Queued statements that scan one table for different keys share that scan. */
+  MERGED_SCANS
 }

@@ -9,6 +9,7 @@ import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.schema.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -59,6 +60,11 @@ public final class ScanSchedule {
   private double expectedReadEndSeconds;
   private double pollSeconds;
   private long grantCount;
+
+  /**
+   * The expected time of the chunks granted by arrival, less that of the chunks granted in turn.
+   */
+  private double arrivalOrderSeconds;
 
   /** One scan, from its arrival until it is closed. */
   public final class Scan implements AutoCloseable {
@@ -390,29 +396,38 @@ public final class ScanSchedule {
     chunkCount += count;
   }
 
-  /** Users take turns, and a user's scans likewise. */
+  /**
+   * The oldest ready scan gets half of the time, so later arrivals at most double the time that a
+   * scan would take in arrival order. The other scans share the rest.
+   */
   private void grantChunks() {
     while (!scans.isEmpty() && chunkCount < Math.max(1, chunkLimit - statementCount)) {
-      Map<String, Integer> runningCountsByUser = new HashMap<>();
-      Map<String, Long> lastGrantsByUser = new HashMap<>();
-      for (Scan scan : scans) {
-        runningCountsByUser.merge(scan.user, scan.runningCount, Integer::sum);
-        lastGrantsByUser.merge(scan.user, scan.lastGrant, Math::max);
-      }
-      Scan next =
-          scans.stream()
-              .filter(this::isReady)
-              .min(
-                  Comparator.<Scan>comparingInt(
-                          scan -> runningCountsByUser.getOrDefault(scan.user, 0))
-                      .thenComparingLong(scan -> lastGrantsByUser.getOrDefault(scan.user, 0L))
-                      .thenComparingLong(scan -> scan.lastGrant))
-              .orElse(null);
-      if (next == null) {
+      List<Scan> ready = scans.stream().filter(this::isReady).toList();
+      if (ready.isEmpty()) {
         return;
+      } else if (ready.size() == 1) {
+        grantChunk(ready.getFirst());
+      } else if (arrivalOrderSeconds <= 0) {
+        arrivalOrderSeconds += grantChunk(ready.getFirst());
+      } else {
+        arrivalOrderSeconds -= grantChunk(chooseInTurn(ready.subList(1, ready.size())));
       }
-      grantChunk(next);
     }
+  }
+
+  /** Users take turns, and a user's scans likewise. */
+  private Scan chooseInTurn(List<Scan> candidates) {
+    Map<String, Integer> runningCountsByUser = new HashMap<>();
+    Map<String, Long> lastGrantsByUser = new HashMap<>();
+    for (Scan scan : scans) {
+      runningCountsByUser.merge(scan.user, scan.runningCount, Integer::sum);
+      lastGrantsByUser.merge(scan.user, scan.lastGrant, Math::max);
+    }
+    return Collections.min(
+        candidates,
+        Comparator.<Scan>comparingInt(scan -> runningCountsByUser.getOrDefault(scan.user, 0))
+            .thenComparingLong(scan -> lastGrantsByUser.getOrDefault(scan.user, 0L))
+            .thenComparingLong(scan -> scan.lastGrant));
   }
 
   private boolean isReady(Scan scan) {
@@ -427,7 +442,8 @@ public final class ScanSchedule {
     return isCached(group) || chooseChunkEnd(scan.cursor) <= group.getCachedPosition();
   }
 
-  private void grantChunk(Scan scan) {
+  /** Returns the expected seconds of the chunk, bounded in case its estimate is absurd. */
+  private double grantChunk(Scan scan) {
     ScanCursor cursor = scan.cursor;
 
     PageRange range = cursor.takeChunk(chooseChunkEnd(cursor));
@@ -441,6 +457,8 @@ public final class ScanSchedule {
     scan.lastGrant = ++grantCount;
     CompletableFuture<Chunk> request = requireNonNull(scan.request);
     scan.request = null;
-    request.complete(new Chunk(scan, range, cursor.predictSeconds(range.pageCount())));
+    double seconds = cursor.predictSeconds(range.pageCount());
+    request.complete(new Chunk(scan, range, seconds));
+    return Math.min(seconds, 4 * Operation.Chunking.CHUNK_SECONDS);
   }
 }

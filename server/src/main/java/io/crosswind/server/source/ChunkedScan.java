@@ -2,14 +2,20 @@ package io.crosswind.server.source;
 
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.scheduling.PageRange;
 import io.crosswind.server.scheduling.ScanSchedule;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Runs a chunked stage: one statement for each range that the server's schedule issues. */
-final class ChunkedScan {
+final class ChunkedScan implements Turn {
   private static final String FIRST_ADDRESS = "(0,0)";
 
   /** Greater than the address of every row. */
@@ -18,37 +24,54 @@ final class ChunkedScan {
   static final List<String> WHOLE_RANGE = List.of(FIRST_ADDRESS, END_ADDRESS);
 
   private final OwnedServer server;
-  private final SourceStatement statement;
-  private final Operation.Chunking chunking;
-  private final StatementListener listener;
+  private final ParallelStatements.Executor executor;
+  private final List<String> fixedBoundaries;
   private final long startNanos = System.nanoTime();
+  private final ScanSchedule.Scan scan;
+  private final ScanSchedule.Chunk firstChunk;
+
+  /** When the statement of each running chunk was created. */
+  private final Map<ScanSchedule.Chunk, Long> creationNanosByChunk = new ConcurrentHashMap<>();
+
   private double queueSeconds = Double.POSITIVE_INFINITY;
   private double chunkSeconds;
   private double networkSeconds;
 
+  /** Waits for the first chunk. */
   ChunkedScan(
       OwnedServer server,
+      ParallelStatements.Executor executor,
       SourceStatement statement,
       Operation.Chunking chunking,
-      StatementListener listener) {
+      CancellationToken cancellation) {
     this.server = server;
-    this.statement = statement;
-    this.chunking = chunking;
-    this.listener = listener;
+    this.executor = executor;
+    fixedBoundaries = chunking.fixedBoundaries();
+    scan = server.getDisk().addScan(statement, chunking);
+    try {
+      firstChunk = cancellation.await(scan.requestChunk().orElseThrow());
+    } catch (RuntimeException failure) {
+      scan.close();
+      throw failure;
+    }
   }
 
-  /** Returns once all chunks have finished, and closes {@code statements}. */
-  SourceTiming executeChunks(ParallelStatements statements) {
-    if (chunking.fixedBoundaries().isEmpty()) {
-      try (ScanSchedule.Scan scan = server.getDisk().addScan(statement, chunking);
-          statements) {
+  @Override
+  public SourceTiming executeStatement(
+      Supplier<SourceStatement> statement,
+      int memberCount,
+      StatementListener listener,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
+    try (var statements = new ParallelStatements(executor, listener, output, cancellation)) {
+      if (fixedBoundaries.isEmpty()) {
+        startChunk(statements, statement, firstChunk, listener);
         for (var next = scan.requestChunk(); next.isPresent(); next = scan.requestChunk()) {
-          startChunk(statements, scan, statements.getToken().await(next.get()));
+          ScanSchedule.Chunk chunk = statements.getToken().await(next.get());
+          startChunk(statements, statement, chunk, listener);
         }
-      }
-    } else {
-      try (statements) {
-        startFixedChunks(statements);
+      } else {
+        startFixedChunks(statements, statement.get(), listener);
       }
     }
     double executionSeconds = getAgeSeconds() - queueSeconds;
@@ -59,17 +82,36 @@ final class ChunkedScan {
         Math.max(0, executionSeconds - chunkSeconds));
   }
 
+  @Override
+  public boolean hasStatementOlderThan(long nanos) {
+    return !fixedBoundaries.isEmpty()
+        || creationNanosByChunk.values().stream()
+            .anyMatch(creationNanos -> creationNanos - nanos <= 0);
+  }
+
+  @Override
+  public void close() {
+    scan.close();
+  }
+
   private void startChunk(
-      ParallelStatements statements, ScanSchedule.Scan scan, ScanSchedule.Chunk chunk) {
+      ParallelStatements statements,
+      Supplier<SourceStatement> statement,
+      ScanSchedule.Chunk chunk,
+      StatementListener listener) {
+    creationNanosByChunk.put(chunk, System.nanoTime());
     PageRange range = chunk.range;
     statements.startStatement(
-        statement.createChunk(
-            formatAddress(range.firstPage()),
-            range.isLast() ? END_ADDRESS : formatAddress(range.firstPage() + range.pageCount()),
-            chunk.expectedSeconds),
+        statement
+            .get()
+            .createChunk(
+                formatAddress(range.firstPage()),
+                range.isLast() ? END_ADDRESS : formatAddress(range.firstPage() + range.pageCount()),
+                chunk.expectedSeconds),
         timing -> {
+          creationNanosByChunk.remove(chunk);
           chunk.finish(Math.max(1e-6, timing.executionSeconds() - server.getRoundTripSeconds()));
-          recordChunk(timing, scan.getFinishedFraction());
+          recordChunk(timing, scan.getFinishedFraction(), listener);
           Metrics.counter(
                   "crosswind.source.scan.pages",
                   "server",
@@ -80,19 +122,21 @@ final class ChunkedScan {
         });
   }
 
-  private void startFixedChunks(ParallelStatements statements) {
-    List<String> addresses = new ArrayList<>(chunking.fixedBoundaries());
+  private void startFixedChunks(
+      ParallelStatements statements, SourceStatement statement, StatementListener listener) {
+    List<String> addresses = new ArrayList<>(fixedBoundaries);
     addresses.addFirst(FIRST_ADDRESS);
     addresses.add(END_ADDRESS);
     for (int index = 1; index < addresses.size(); index++) {
       statements.startStatement(
           statement.createChunk(
               addresses.get(index - 1), addresses.get(index), statement.expectedIdleSeconds()),
-          timing -> recordChunk(timing, 0));
+          timing -> recordChunk(timing, 0, listener));
     }
   }
 
-  private void recordChunk(SourceTiming timing, double finishedFraction) {
+  private void recordChunk(
+      SourceTiming timing, double finishedFraction, StatementListener listener) {
     queueSeconds = Math.min(queueSeconds, getAgeSeconds() - timing.executionSeconds());
     chunkSeconds += timing.executionSeconds();
     networkSeconds += timing.networkSeconds();

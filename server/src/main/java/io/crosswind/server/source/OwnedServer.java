@@ -51,6 +51,7 @@ final class OwnedServer implements AutoCloseable {
 
   private final CancellationToken shutdown = new CancellationToken();
   private final ServerDisk disk;
+  private final ScanMerger merger = new ScanMerger();
 
   /** Pending during the first attempt after a loss; failed while further attempts go on. */
   private volatile CompletableFuture<ServerSession> session = new CompletableFuture<>();
@@ -94,6 +95,10 @@ final class OwnedServer implements AutoCloseable {
 
   long getEpoch() {
     return epoch;
+  }
+
+  ScanMerger getMerger() {
+    return merger;
   }
 
   ServerDisk getDisk() {

@@ -28,6 +28,12 @@ public interface ServerSession extends AutoCloseable {
     /** Returns the report, which is present once a statement has produced a row or finished. */
     Optional<SnapshotReport> findReport();
 
+    /**
+     * Returns another reference to this snapshot, which must be closed too. The snapshot must be
+     * open, and not for a single statement.
+     */
+    Snapshot addReference();
+
     @Override
     void close();
   }

@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +76,17 @@ public final class SnapshotLease implements AutoCloseable {
         chunking == null
             ? server.getDisk().predictIdleSeconds(statement)
             : Operation.Chunking.CHUNK_SECONDS);
-    if (chunking != null) {
-      return new ChunkedScan(server, statement, chunking, listener)
-          .executeChunks(openParallelStatements(server, listener, output, cancellation));
+    Optional<SourceTiming> timing =
+        policies.contains(LoadBalancingPolicy.MERGED_SCANS)
+            ? server
+                .getMerger()
+                .addMember(this, statement, listener, cancellation)
+                .flatMap(member -> executeMember(server, member, output))
+            : Optional.empty();
+    if (timing.isPresent()) {
+      return timing.get();
     }
-
+    cancellation.throwIfCancelled();
     List<SourceStatement> parts =
         StatementSplitter.splitStatement(
             statement,
@@ -89,7 +94,9 @@ public final class SnapshotLease implements AutoCloseable {
             server.getScheduler().getFreeConnectionCount());
     return parts.size() == 1
         ? executePart(server, statement, listener, output, cancellation)
-        : executeParts(parts, openParallelStatements(server, listener, output, cancellation));
+        : executeParts(
+            parts,
+            new ParallelStatements(createPartExecutor(server), listener, output, cancellation));
   }
 
   /** Queues later statements as those of a query that arrived {@code ageNanos} before the lease. */
@@ -135,18 +142,59 @@ public final class SnapshotLease implements AutoCloseable {
     isClosed = true;
   }
 
-  private synchronized ParallelStatements openParallelStatements(
-      OwnedServer server,
-      StatementListener listener,
-      Consumer<Batch> output,
-      CancellationToken cancellation) {
+  /** Returns empty if a merged scan has failed, so that the statement must run alone. */
+  private Optional<SourceTiming> executeMember(
+      OwnedServer server, ScanMerger.Member member, Consumer<Batch> output) {
+    try (member) {
+      try (Turn turn = awaitTurn(server, member.statement, member.queueToken)) {
+        List<ScanMerger.Member> members = claimMembers(server, member);
+        if (!member.leaveQueue()) {
+          return Optional.of(
+              turn.executeStatement(
+                  () -> member.statement, 1, member.listener, output, member.cancellation));
+        }
+        if (!members.isEmpty()) {
+          new MergedScan(server, members).executeMembers(turn);
+        }
+      } catch (QueryException failure) {
+        if (!member.leaveQueue()) {
+          throw failure;
+        }
+      }
+    }
+    Optional<ScanMerger.Result> result = member.cancellation.await(member.result);
+    result.ifPresent(own -> own.batches().forEach(output));
+    return result.map(ScanMerger.Result::timing);
+  }
+
+  /**
+   * The members share a new snapshot, which is therefore taken after all their leases were opened.
+   */
+  private List<ScanMerger.Member> claimMembers(OwnedServer server, ScanMerger.Member leader) {
+    Optional<ServerSession> session = server.findSession();
+    if (!leader.hasCandidates() || session.isEmpty() || server.isLagging()) {
+      return List.of();
+    }
+    try (ServerSession.Snapshot shared = session.get().acquireSnapshot(System.nanoTime(), false)) {
+      return tryShareSnapshot(shared)
+          ? server.getMerger().claimMembers(leader, member -> member.lease.tryShareSnapshot(shared))
+          : List.of();
+    }
+  }
+
+  /** Returns false if the lease already has a snapshot, or is suspended or closed. */
+  private synchronized boolean tryShareSnapshot(ServerSession.Snapshot shared) {
+    if (snapshot != null || isClosed || !tryBind()) {
+      return false;
+    }
+    snapshot = shared.addReference();
+    isSingleStatement = false;
+    return true;
+  }
+
+  private synchronized ParallelStatements.Executor createPartExecutor(OwnedServer server) {
     isSingleStatement &= snapshot != null;
-    return new ParallelStatements(
-        (part, partListener, partOutput, token) ->
-            executePart(server, part, partListener, partOutput, token),
-        listener,
-        output,
-        cancellation);
+    return (part, listener, output, token) -> executePart(server, part, listener, output, token);
   }
 
   /** Returns the timing of the slowest part. */
@@ -167,45 +215,28 @@ public final class SnapshotLease implements AutoCloseable {
       StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
-    long startNanos = System.nanoTime();
-    AtomicBoolean isInOutput = new AtomicBoolean();
-    Consumer<Batch> trackedOutput =
-        batch -> {
-          isInOutput.set(true);
-          output.accept(batch);
-          isInOutput.set(false);
-        };
-    try {
-      SourceTiming timing = executeInSlot(server, statement, listener, trackedOutput, cancellation);
-      double queueSeconds = (System.nanoTime() - startNanos) / 1e9 - timing.executionSeconds();
-      return new SourceTiming(
-          queueSeconds,
-          timing.executionSeconds(),
-          timing.networkSeconds(),
-          timing.storageSeconds());
-    } catch (QueryException failure) {
-      cancellation.throwIfCancelled();
-      if (isInOutput.get()) {
-        throw failure;
-      }
-      throw new QueryException(
-          SourceErrors.nameSource(server.getConfig(), failure.getError()), failure);
+    try (Turn turn = awaitTurn(server, statement, cancellation)) {
+      return turn.executeStatement(() -> statement, 1, listener, output, cancellation);
     }
   }
 
-  private SourceTiming executeInSlot(
-      OwnedServer server,
-      SourceStatement statement,
-      StatementListener listener,
-      Consumer<Batch> output,
-      CancellationToken cancellation) {
-    try (var slot = awaitSlot(server, statement, cancellation);
-        var _ = server.getDisk().registerStatement(statement)) {
-      ServerSession.Snapshot current = getSnapshot(server, server.awaitSession(cancellation));
-      listener.markRunning();
-      SourceTiming timing = current.executeStatement(statement, listener, output, cancellation);
-      slot.markFinished(1);
-      return timing;
+  private Turn awaitTurn(
+      OwnedServer server, SourceStatement statement, CancellationToken cancellation) {
+    Operation.Chunking chunking = statement.chunking();
+    if (chunking != null) {
+      return new ChunkedScan(server, createPartExecutor(server), statement, chunking, cancellation);
+    }
+    long startNanos = System.nanoTime();
+    try {
+      return new SlotTurn(
+          server,
+          awaitSlot(server, statement, cancellation),
+          session -> getSnapshot(server, session),
+          startNanos);
+    } catch (QueryException failure) {
+      cancellation.throwIfCancelled();
+      throw new QueryException(
+          SourceErrors.nameSource(server.getConfig(), failure.getError()), failure);
     }
   }
 

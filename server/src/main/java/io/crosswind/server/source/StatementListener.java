@@ -16,6 +16,9 @@ public interface StatementListener {
    */
   default void recordSample(boolean isWaitingForPath) {}
 
+  /** Called before {@link #markRunning} if the statement runs as one of {@code memberCount}. */
+  default void markMerged(int memberCount) {}
+
   /** Called after each chunk of a chunked scan. */
   default void recordScanProgress(StageProgress.ScanProgress progress) {}
 }

@@ -46,31 +46,49 @@ final class ServerMonitor {
   synchronized StageTracker trackStage(Stage stage) {
     SiteMonitor.TrackedStage tracked = site.addStage(MonotonicClock.readSeconds(), stage.work());
     int partCount = StatementParts.countParts(stage, 0, path.getState(server).roundTripSeconds());
-    return progress -> {
-      double attainedSeconds;
-      synchronized (this) {
-        site.recordProgress(MonotonicClock.readSeconds(), tracked, progress);
-        attainedSeconds = site.getAttainedCpuSeconds(tracked, progress);
+    return new StageTracker() {
+      @Override
+      public double recordProgress(StageProgress progress) {
+        return recordStageProgress(stage, tracked, partCount, progress);
       }
-      if (progress.state() == StageProgress.State.FINISHED && progress.scan() == null) {
-        if (LOG.isDebugEnabled()) {
-          LOG.debug(
-              "a stage at {} attained {} idle seconds; {}; {}; {}; {}",
-              server,
-              attainedSeconds,
-              stage.work(),
-              progress,
-              path.getState(server),
-              readLoad());
+
+      @Override
+      public void markMerged(int memberCount) {
+        synchronized (ServerMonitor.this) {
+          site.markMerged(tracked, memberCount);
         }
-        path.recordResult(
-            ClusterCostModel.computeProtocolByteCount(
-                (double) progress.rowCount(), (double) progress.byteCount()),
-            partCount,
-            progress.networkSeconds());
       }
-      return attainedSeconds;
     };
+  }
+
+  private double recordStageProgress(
+      Stage stage, SiteMonitor.TrackedStage tracked, int partCount, StageProgress progress) {
+
+    double attainedSeconds;
+    boolean isMerged;
+    synchronized (this) {
+      site.recordProgress(MonotonicClock.readSeconds(), tracked, progress);
+      attainedSeconds = site.getAttainedCpuSeconds(tracked, progress);
+      isMerged = tracked.isMerged();
+    }
+    if (progress.state() == StageProgress.State.FINISHED && progress.scan() == null && !isMerged) {
+      if (LOG.isDebugEnabled()) {
+        LOG.debug(
+            "a stage at {} attained {} idle seconds; {}; {}; {}; {}",
+            server,
+            attainedSeconds,
+            stage.work(),
+            progress,
+            path.getState(server),
+            readLoad());
+      }
+      path.recordResult(
+          ClusterCostModel.computeProtocolByteCount(
+              (double) progress.rowCount(), (double) progress.byteCount()),
+          partCount,
+          progress.networkSeconds());
+    }
+    return attainedSeconds;
   }
 
   /** Records what a long transfer has shown since the last call, once that spans enough time. */

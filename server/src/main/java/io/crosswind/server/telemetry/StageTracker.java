@@ -9,4 +9,7 @@ public interface StageTracker {
    * {@link StageProgress#attainedSeconds}.
    */
   double recordProgress(StageProgress progress);
+
+  /** Notes that the stage shares one statement with others, so that its time is not its own. */
+  default void markMerged(int memberCount) {}
 }

@@ -96,6 +96,19 @@ class ScanScheduleTest {
   }
 
   @Test
+  void laterArrivalsAtMostDoubleTheTimeInArrivalOrder() {
+    schedule.updateServer(2, 0);
+    for (int index = 0; index < 100; index++) {
+      addScanAt(0.1 * index, new TableName("public", "cached"), 5_000, 1, 1_000);
+    }
+    runUntilIdle();
+
+    for (int index = 0; index < clients.size(); index++) {
+      assertThat(clients.get(index).seconds).isLessThan(2.2 * (index + 1) + 1);
+    }
+  }
+
+  @Test
   void usesLessThanHalfOfTheDeviceWhileItDelaysOtherSessions() {
     hasOtherSession = true;
     addScanAt(0, TABLE, PAGE_COUNT, 1, 1_000);

@@ -1,6 +1,5 @@
 package io.crosswind.testbed.experiment;
 
-import java.util.LinkedHashMap;
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
 import com.google.common.collect.ImmutableMultiset;
@@ -11,6 +10,7 @@ import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.process.Parallel;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,9 +28,9 @@ import java.util.stream.Stream;
 record OverloadExperiment(Session session) {
   private static final int CAPACITY_CLIENT_COUNT = 100;
   private static final int RETRYING_CLIENT_COUNT = 20;
-  
-/** A client gives up after this many refusals that follow the overload's end. */
-private static final int MAX_LATE_REFUSAL_COUNT = 2;
+
+  /** A client gives up after this many refusals that follow the overload's end. */
+  private static final int MAX_LATE_REFUSAL_COUNT = 2;
 
   private static final Pattern RETRY_HINT = Pattern.compile("retry_after_ms=(\\d+)");
   private static final Pattern ERROR_DETAILS = Pattern.compile("(?s)^ERROR: | \"[^\"]*\"|[:\n].*");
@@ -42,24 +42,23 @@ private static final int MAX_LATE_REFUSAL_COUNT = 2;
     List<CrosswindNode> nodes = session.getFleet().getNodes();
     System.out.println("without load: " + Session.formatSummary(session.warmUp(RECOVERY_SECONDS)));
     // The first run at full load lets the JVMs compile.
-measureCapacity(nodes, seconds / 2);
-double capacity = measureCapacity(nodes, seconds);
-System.out.printf("capacity %.1f queries/s%n", capacity);
-Map<Integer, Double> goodputsByMultiple = new LinkedHashMap<>();
+    measureCapacity(nodes, seconds / 2);
+    double capacity = measureCapacity(nodes, seconds);
+    System.out.printf("capacity %.1f queries/s%n", capacity);
+    Map<Integer, Double> goodputsByMultiple = new LinkedHashMap<>();
     // Each accepted query holds a connection while it waits.
     session.openConnections((int) (1.5 * capacity * MAX_QUEUE_MILLIS / 1000 / nodes.size()));
     for (int multiple : multiples) {
       Trace trace = session.generateTrace(Scenario.STEADY, seconds, 3600 * capacity * multiple);
       double startSeconds = session.readSeconds();
-CompletableFuture<List<Integer>> attemptCounts = startRetryingClients(startSeconds, seconds);
+      CompletableFuture<List<Integer>> attemptCounts = startRetryingClients(startSeconds, seconds);
       CompletableFuture<List<Session.Execution>> recovery =
           startRecoveryProbes(startSeconds + seconds);
       CompletableFuture<Double> busyCoreCount = startSourceCpuMeter(startSeconds, seconds);
       List<Session.Execution> executions = session.runTrace(nodes, trace);
       double goodput = computeGoodput(executions, startSeconds, seconds);
-goodputsByMultiple.put(multiple, goodput);
-printOverload(multiple, executions, goodput,
-          startSeconds + seconds / 3);
+      goodputsByMultiple.put(multiple, goodput);
+      printOverload(multiple, executions, goodput, startSeconds + seconds / 3);
       System.out.printf("  the busiest source server used %.2f cores%n", busyCoreCount.join());
       System.out.println(
           "  attempts of clients that honor the hint (0: not answered): " + attemptCounts.join());
@@ -67,14 +66,23 @@ printOverload(multiple, executions, goodput,
           "  from 10 s after the last arrival: " + Session.formatSummary(recovery.join()));
     }
     double finalCapacity = measureCapacity(nodes, seconds);
-    double peak = Stream.concat(Stream.of(capacity, finalCapacity), goodputsByMultiple.values().stream()).max(Double::compare).orElseThrow();
-    System.out.printf("capacity afterwards %.1f queries/s; peak %.1f; goodput in percent of the peak: %s%n", finalCapacity, peak,
+    double peak =
+        Stream.concat(Stream.of(capacity, finalCapacity), goodputsByMultiple.values().stream())
+            .max(Double::compare)
+            .orElseThrow();
+    System.out.printf(
+        "capacity afterwards %.1f queries/s; peak %.1f; goodput in percent of the peak: %s%n",
+        finalCapacity,
+        peak,
         Maps.transformValues(goodputsByMultiple, goodput -> Math.round(100 * goodput / peak)));
   }
 
   private double measureCapacity(List<CrosswindNode> nodes, double seconds) {
     double startSeconds = session.readSeconds();
-    return computeGoodput(session.runClosedLoop(nodes, CAPACITY_CLIENT_COUNT, seconds, session::drawQuery), startSeconds, seconds);
+    return computeGoodput(
+        session.runClosedLoop(nodes, CAPACITY_CLIENT_COUNT, seconds, session::drawQuery),
+        startSeconds,
+        seconds);
   }
 
   /** Measures over the interval of {@link #computeGoodput}. */
@@ -104,14 +112,16 @@ printOverload(multiple, executions, goodput,
   }
 
   /** Starts clients, evenly spread over the overload, that resubmit when the hint tells them to. */
-  private CompletableFuture<List<Integer>> startRetryingClients(double startSeconds, double seconds) {
+  private CompletableFuture<List<Integer>> startRetryingClients(
+      double startSeconds, double seconds) {
     return CompletableFuture.supplyAsync(
         () -> {
           var attemptCounts = new ConcurrentLinkedQueue<Integer>();
           Parallel.runForEach(
               IntStream.range(0, RETRYING_CLIENT_COUNT).boxed().toList(),
               index -> {
-                session.sleepUntil(startSeconds + seconds * (index + 0.5) / RETRYING_CLIENT_COUNT); attemptCounts.add(retryQuery(startSeconds + seconds));
+                session.sleepUntil(startSeconds + seconds * (index + 0.5) / RETRYING_CLIENT_COUNT);
+                attemptCounts.add(retryQuery(startSeconds + seconds));
               });
           return List.copyOf(attemptCounts);
         },
@@ -119,24 +129,24 @@ printOverload(multiple, executions, goodput,
   }
 
   private int retryQuery(double endSeconds) {
-int lateRefusalCount = 0;
-for (int attemptCount = 1; ; attemptCount++) {
-lateRefusalCount += session.readSeconds() > endSeconds ? 1 : 0;
+    int lateRefusalCount = 0;
+    for (int attemptCount = 1; ; attemptCount++) {
+      lateRefusalCount += session.readSeconds() > endSeconds ? 1 : 0;
       QueryOutcome outcome =
           session.executeQuery(session.getHomeNode(), session.drawQuery()).outcome();
       if (!(outcome instanceof QueryOutcome.Failed failed)) {
         return attemptCount;
       }
       Matcher hint = RETRY_HINT.matcher(failed.message());
-      if (!hint.find() || lateRefusalCount == MAX_LATE_REFUSAL_COUNT) { return 0; }
-      session.sleepUntil(session.readSeconds() + Double.parseDouble(hint.group(1)) / 1000); }
+      if (!hint.find() || lateRefusalCount == MAX_LATE_REFUSAL_COUNT) {
+        return 0;
+      }
+      session.sleepUntil(session.readSeconds() + Double.parseDouble(hint.group(1)) / 1000);
+    }
   }
 
   private void printOverload(
-      int multiple,
-      List<Session.Execution> executions,
-      double goodput,
-      double settledSeconds) {
+      int multiple, List<Session.Execution> executions, double goodput, double settledSeconds) {
     List<Session.Execution> refused =
         executions.stream().filter(Session.Execution::isRefused).toList();
     // The clients are in the home region, so other nodes' refusals include a WAN round trip.

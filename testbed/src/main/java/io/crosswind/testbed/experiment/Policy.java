@@ -13,7 +13,11 @@ enum Policy {
   UNSHARED(
       "Live backlog, random ties, drain rate, late binding",
       "live_backlog random_ties drain_rate late_binding"),
-  ALL("All remedies", "live_backlog random_ties drain_rate late_binding shared_snapshots");
+  UNMERGED(
+      "All but merged scans", "live_backlog random_ties drain_rate late_binding shared_snapshots"),
+  ALL(
+      "All remedies",
+      "live_backlog random_ties drain_rate late_binding shared_snapshots merged_scans");
 
   private final String title;
   private final String remedies;

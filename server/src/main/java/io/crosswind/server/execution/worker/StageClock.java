@@ -40,6 +40,11 @@ final class StageClock implements StatementListener {
     enterState(State.RUNNING);
   }
 
+  @Override
+  public void markMerged(int memberCount) {
+    tracker.markMerged(memberCount);
+  }
+
   /** Counts the time in which a running operator waits for rows as input wait. */
   void setWaiting(boolean isWaiting) {
     enterState(isWaiting ? State.WAITING : State.RUNNING);

@@ -231,8 +231,9 @@ final class StageRun {
                 stage.work().expected().idleSeconds(),
                 stage.work().expected().byteCount(),
                 context.timeoutMillis())
-            .withPlanDetails(
-                stage.work().expected().pageReads(), sql.chunking(), stage.columnTypes());
+            .withPages(stage.work().expected().pageReads(), sql.chunking())
+            .withColumnTypes(stage.columnTypes())
+            .withKeyedScan(sql.keyedScan());
     clock.applyTiming(lease.execute(statement, clock, this::appendBatch, cancellation));
     Objects.requireNonNull(snapshot).recordReport();
   }

@@ -45,6 +45,11 @@ final class ExporterPool {
     return latestExport;
   }
 
+  synchronized void retainExport(Export export) {
+    export.exporter().addLease();
+    shareCounter.increment();
+  }
+
   synchronized void releaseExport(Export export) {
     export.exporter().removeLease();
     if (latestExport != null && !latestExport.exporter().hasLeases()) {

@@ -6,7 +6,6 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
-import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
@@ -215,15 +214,11 @@ final class PostgresSession implements ServerSession {
 
   /** Returns whether the statement's time at the server is a small part of a round trip. */
   boolean canShareWorker(SourceStatement statement) {
-    long inputByteCount =
-        statement.inputs().stream()
-            .flatMap(input -> input.batches().stream())
-            .mapToLong(Batch::getByteCount)
-            .sum();
+
     return roundTripSeconds > FAR_ROUND_TRIP_SECONDS
         && !statement.isChunk()
         && statement.expectedIdleSeconds() < roundTripSeconds / Worker.MAX_PIPELINE_DEPTH
-        && inputByteCount + statement.sql().length() < MAX_SHARING_BYTE_COUNT;
+        && statement.countInputBytes() + statement.sql().length() < MAX_SHARING_BYTE_COUNT;
   }
 
   WorkerLease leaseWorker(boolean canShare, CancellationToken cancellation) {

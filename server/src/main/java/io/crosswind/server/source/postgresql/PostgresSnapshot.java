@@ -1,5 +1,7 @@
 package io.crosswind.server.source.postgresql;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +42,20 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   private final ExporterPool exporters;
   private final @Nullable Export export;
   private final ForeignTransaction foreignTransaction;
-  private volatile @Nullable SnapshotReport report;
+
+  /** Shared by all references to the snapshot. */
+  private final AtomicReference<@Nullable SnapshotReport> report;
 
   PostgresSnapshot(PostgresSession session, ExporterPool exporters, @Nullable Export export) {
+    this(session, exporters, export, new AtomicReference<>());
+  }
+
+  private PostgresSnapshot(
+      PostgresSession session,
+      ExporterPool exporters,
+      @Nullable Export export,
+      AtomicReference<@Nullable SnapshotReport> report) {
+    this.report = report;
     this.session = session;
     this.exporters = exporters;
     this.export = export;
@@ -95,13 +109,7 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
         worker.setListener(listener);
         var pipeline =
             new StatementPipeline(
-                session,
-                statement,
-                parameters,
-                export,
-                cancellation,
-                taken -> report = taken,
-                output);
+                session, statement, parameters, export, cancellation, report::set, output);
 
         try {
           executePipeline(pipeline, worker, foreignWorker != null);
@@ -145,7 +153,13 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
 
   @Override
   public Optional<SnapshotReport> findReport() {
-    return Optional.ofNullable(report);
+    return Optional.ofNullable(report.get());
+  }
+
+  @Override
+  public ServerSession.Snapshot addReference() {
+    exporters.retainExport(requireNonNull(export));
+    return new PostgresSnapshot(session, exporters, export, report);
   }
 
   @Override

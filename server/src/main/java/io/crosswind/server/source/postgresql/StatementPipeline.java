@@ -15,7 +15,6 @@ import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
 import io.crosswind.server.source.postgresql.SnapshotExporter.Confirmation;
 import io.crosswind.server.source.postgresql.SnapshotExporter.Export;
-import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -173,7 +172,7 @@ final class StatementPipeline {
                 ArrayLiterals.encodeStrings(settings.values()))
             .withCaching());
     Command select =
-        Command.of(formatComment() + statement.sql())
+        Command.of(statement.formatComment() + statement.sql())
             .withPortal(PORTAL_NAME)
             .withBinaryColumns(
                 RowReader.selectBinaryColumns(statement.columnTypes(), statement.settings()))
@@ -193,16 +192,6 @@ final class StatementPipeline {
 
   private String formatTimeout() {
     return Integer.toString(Math.clamp(statement.timeoutMillis(), 1, Integer.MAX_VALUE));
-  }
-
-  /**
-   * Names the query in the server's log. Encoding removes every slash, so no name ends the comment.
-   */
-  private String formatComment() {
-    return "/* query_id=%s user=%s */ "
-        .formatted(
-            URLEncoder.encode(statement.queryId(), StandardCharsets.UTF_8),
-            URLEncoder.encode(statement.user(), StandardCharsets.UTF_8));
   }
 
   private void addImportCommands(Export pending, List<Command> commands) {

@@ -1,0 +1,211 @@
+package io.crosswind.server.source;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.plan.KeyedScan;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.TextColumn;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * The {@link KeyedScan}s that are queued at one server. Each waits for its own turn, and the first
+ * to get one claims the others of its shape for a {@link MergedScan}. An idle server therefore adds
+ * no delay. See journal/source-merged-scans.md.
+ */
+final class ScanMerger {
+  private static final int MAX_MEMBER_COUNT = 32;
+
+  /**
+   * Every member reads the rows of all keys, at about half of a scan's cost for a row. The time for
+   * each member is lowest when they together read this many times the table's rows.
+   */
+  private static final double MAX_REREAD_FACTOR = 2;
+
+  /** A shorter statement takes no longer than its part of a merged one. */
+  private static final double MIN_IDLE_SECONDS = 0.004;
+
+  /** The limit of a member's inputs, and of its expected result. */
+  private static final double MAX_BYTE_COUNT = 64 * 1024;
+
+  /** A failure makes every member run again, so its shape is then not merged for this long. */
+  private static final Duration FAILURE_RETENTION = Duration.ofSeconds(10);
+
+  private static final QueryError CLAIMED =
+      QueryError.ofCancellation("the statement has been merged");
+
+  /** What the members of one statement have in common. */
+  private record Shape(
+      String scanSql,
+      List<ValueType> columnTypes,
+      List<ValueType> binaryColumnTypes,
+      List<TableVersion> tables,
+      SessionSettings settings,
+      List<String> range) {}
+
+  /** One member's part of a merged statement's result. */
+  record Result(List<Batch> batches, SourceTiming timing) {}
+
+  /** A statement from its arrival until it runs, alone or merged. Closing it leaves the queue. */
+  final class Member implements AutoCloseable {
+    final SnapshotLease lease;
+    final SourceStatement statement;
+    final KeyedScan scan;
+    final Set<String> keys;
+    final StatementListener listener;
+    final CancellationToken cancellation;
+
+    /** Ends the wait for a turn: it fires with {@code cancellation}, and on a claim. */
+    final CancellationToken queueToken = new CancellationToken();
+
+    /** Completes if the member is merged; empty if it must run alone after all. */
+    final CompletableFuture<Optional<Result>> result = new CompletableFuture<>();
+
+    private final Shape shape;
+    private final CancellationToken.Registration registration;
+    private boolean isMerged;
+
+    private Member(
+        SnapshotLease lease,
+        SourceStatement statement,
+        Set<String> keys,
+        StatementListener listener,
+        CancellationToken cancellation) {
+      this.lease = lease;
+      this.statement = statement;
+      this.keys = keys;
+      this.listener = listener;
+      this.cancellation = cancellation;
+      scan = requireNonNull(statement.keyedScan());
+      shape =
+          new Shape(
+              scan.scanSql(),
+              scan.columnTypes(),
+              statement.columnTypes(),
+              statement.tables(),
+              statement.settings(),
+              statement.range());
+      registration =
+          cancellation.onCancel(() -> queueToken.cancel(cancellation.findReason().orElseThrow()));
+    }
+
+    /** Leaves the queue, and returns whether the member has been merged. */
+    boolean leaveQueue() {
+      synchronized (ScanMerger.this) {
+        queuedMembers.remove(shape, this);
+        return isMerged;
+      }
+    }
+
+    /** Returns whether another member is queued that this one might claim. */
+    boolean hasCandidates() {
+      synchronized (ScanMerger.this) {
+        return queuedMembers.get(shape).size() > 1;
+      }
+    }
+
+    void recordFailure() {
+      failedShapes.put(shape, true);
+    }
+
+    @Override
+    public void close() {
+      leaveQueue();
+      registration.close();
+    }
+  }
+
+  private final Multimap<Shape, Member> queuedMembers = LinkedHashMultimap.create();
+  private final Cache<Shape, Boolean> failedShapes =
+      Caffeine.newBuilder().expireAfterWrite(FAILURE_RETENTION).executor(Runnable::run).build();
+
+  /** Queues {@code statement}, or returns empty if merging it would not pay. */
+  Optional<Member> addMember(
+      SnapshotLease lease,
+      SourceStatement statement,
+      StatementListener listener,
+      CancellationToken cancellation) {
+    KeyedScan scan = statement.keyedScan();
+    if (scan == null
+        || statement.expectedIdleSeconds() < MIN_IDLE_SECONDS
+        || statement.expectedByteCount() > MAX_BYTE_COUNT
+        || statement.countInputBytes() + statement.sql().length() > MAX_BYTE_COUNT) {
+      return Optional.empty();
+    }
+    Set<String> keys = listKeys(statement, scan);
+    if (keys.size() * scan.keyFraction() > KeyedScan.MAX_ROW_FRACTION) {
+      return Optional.empty();
+    }
+    var member = new Member(lease, statement, keys, listener, cancellation);
+    synchronized (this) {
+      if (failedShapes.getIfPresent(member.shape) == null) {
+        queuedMembers.put(member.shape, member);
+      }
+    }
+    return Optional.of(member);
+  }
+
+  /**
+   * Removes {@code leader} from the queue. Returns it with the oldest members that {@code
+   * snapshotSharer} accepts, or none if it was not queued.
+   */
+  synchronized List<Member> claimMembers(Member leader, Predicate<Member> snapshotSharer) {
+    if (!queuedMembers.remove(leader.shape, leader)) {
+      return List.of();
+    }
+    List<Member> members = new ArrayList<>(List.of(leader));
+    Set<String> keys = new HashSet<>(leader.keys);
+    for (var queue = queuedMembers.get(leader.shape).iterator();
+        queue.hasNext() && members.size() < MAX_MEMBER_COUNT; ) {
+      Member member = queue.next();
+      int keyCount = keys.size() + Sets.difference(member.keys, keys).size();
+      if ((members.size() + 1) * keyCount * leader.scan.keyFraction() > MAX_REREAD_FACTOR) {
+        break;
+      }
+      if (snapshotSharer.test(member)) {
+        queue.remove();
+        members.add(member);
+        keys.addAll(member.keys);
+        member.isMerged = true;
+        member.queueToken.cancel(CLAIMED);
+        leader.isMerged = true;
+      }
+    }
+    return members;
+  }
+
+  private static Set<String> listKeys(SourceStatement statement, KeyedScan scan) {
+    Set<String> keys = new HashSet<>(scan.constantKeys());
+    int columnIndex = scan.keyParameter() - 1;
+    for (SourceStatement.Input input : statement.inputs()) {
+      if (columnIndex >= 0 && columnIndex < input.columnCount()) {
+        for (Batch batch : input.batches()) {
+          TextColumn column = batch.columns().get(columnIndex);
+          for (int row = 0; row < batch.rowCount(); row++) {
+            if (!column.isNull(row)) {
+              keys.add(column.getString(row));
+            }
+          }
+        }
+      }
+      columnIndex -= input.columnCount();
+    }
+    return keys;
+  }
+}

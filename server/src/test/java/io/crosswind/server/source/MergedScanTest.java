@@ -1,0 +1,190 @@
+package io.crosswind.server.source;
+
+import static io.crosswind.server.postgres.TestPostgres.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.plan.KeyedScan;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.TestPostgres;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MergedScanTest {
+  private static final int STATEMENT_COUNT = 30;
+  private static final int ROWS_PER_KEY = 50;
+  private static final SimpleMeterRegistry REGISTRY = new SimpleMeterRegistry();
+
+  private static TestPostgres server;
+  private static TestGateway gateway;
+  private static TableVersion table;
+  private static int shapeCount;
+
+  private final List<CancellationToken> tokens = new ArrayList<>();
+
+  @BeforeAll
+  static void createTable(@TempDir Path directory, @TempDir Path serverDirectory)
+      throws IOException {
+    Metrics.addRegistry(REGISTRY);
+    server = new TestPostgres(serverDirectory);
+    server.executeScript(
+        "postgres",
+        """
+        CREATE TABLE t (key int, padding char(500) DEFAULT '') WITH (fillfactor = 10);
+        INSERT INTO t SELECT id % 100 FROM generate_series(1, 5000) id\
+        """);
+    gateway = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 8), 1);
+    table = gateway.readVersion("t");
+  }
+
+  @AfterAll
+  static void stopServer() {
+    gateway.close();
+    server.close();
+    Metrics.removeRegistry(REGISTRY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queuedStatementsShareOneScan(boolean isChunked) {
+    double mergedCount = countMergedStatements();
+
+    List<CompletableFuture<String>> results = startBurst(isChunked, _ -> "key");
+
+    assertThat(results).extracting(CompletableFuture::join).isEqualTo(listExpectedSums());
+    assertThat(countMergedStatements() - mergedCount).isGreaterThan(STATEMENT_COUNT / 2.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErrorReachesOnlyTheStatementThatCausesIt(boolean isChunked) {
+    List<CompletableFuture<String>> results =
+        startBurst(isChunked, key -> key == 20 ? "1 / (key - 20)" : "key");
+
+    List<String> expected = listExpectedSums();
+    expected.set(20, "division by zero");
+    assertThat(results).extracting(CompletableFuture::join).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelledMemberLeavesTheServerAndTheOthersFinish(boolean isChunked) {
+    List<CompletableFuture<String>> results =
+        startBurst(isChunked, key -> key == 20 ? "length(pg_sleep(600 + key)::text)" : "key");
+    waitUntil(() -> countSleepingSessions() > 0);
+    tokens.get(20).cancel(QueryError.ofCancellation("cancelled"));
+
+    List<String> expected = listExpectedSums();
+    expected.set(20, "cancelled");
+    assertThat(results).extracting(CompletableFuture::join).isEqualTo(expected);
+    waitUntil(() -> countSleepingSessions() == 0);
+  }
+
+  /** A lock holds the first statements at the server until the others are queued. */
+  private List<CompletableFuture<String>> startBurst(
+      boolean isChunked, IntFunction<String> expression) {
+    shapeCount++;
+    List<CompletableFuture<String>> results = new ArrayList<>();
+    try (PostgresConnection locker = server.openConnection("postgres")) {
+      locker.execute("BEGIN");
+      locker.execute("LOCK t");
+      for (int key = 0; key < STATEMENT_COUNT; key++) {
+        SourceStatement statement = createStatement(key, expression.apply(key), isChunked);
+        var token = new CancellationToken();
+        tokens.add(token);
+        results.add(
+            CompletableFuture.supplyAsync(
+                () -> sumRows(statement, token), Thread::startVirtualThread));
+        int startedCount = key + 1;
+        waitUntil(() -> countStatements(isChunked) == startedCount);
+      }
+    }
+    return results;
+  }
+
+  private static int countStatements(boolean isChunked) {
+    ServerActivity activity = gateway.gateway.listOwnedServers().getFirst();
+    return isChunked
+        ? activity.disk().scans().running().size()
+        : activity.runningCount() + activity.queuedCount();
+  }
+
+  private static SourceStatement createStatement(int key, String expression, boolean isChunked) {
+    String select =
+        "SELECT coalesce(sum(%s), 0) FROM %%s WHERE key = %d".formatted(expression, key);
+    String scanSql =
+        "SELECT key /* shape %d */ FROM public.t WHERE key = ANY (%s::int[]) AND %s"
+            .formatted(
+                shapeCount,
+                KeyedScan.formatPlaceholder(1),
+                isChunked
+                    ? Operation.Chunking.formatCondition(
+                        "t", KeyedScan.formatPlaceholder(2), KeyedScan.formatPlaceholder(3))
+                    : "true");
+    return new SourceStatement(
+            select.formatted("public.t")
+                + (isChunked ? " AND " + Operation.Chunking.formatCondition("t", 0) : ""),
+            List.of(table),
+            List.of(),
+            -1,
+            SessionSettings.createDefault("UTC"),
+            "user" + key % 3,
+            "query" + key,
+            0.05,
+            0,
+            600_000)
+        .withPages(
+            List.of(),
+            isChunked ? new Operation.Chunking(table.name(), 5_000, 100, List.of()) : null)
+        .withKeyedScan(
+            new KeyedScan(
+                scanSql,
+                select.formatted(KeyedScan.ROWS_NAME),
+                List.of(),
+                List.of(Integer.toString(key)),
+                0,
+                0.001));
+  }
+
+  private static String sumRows(SourceStatement statement, CancellationToken token) {
+    try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
+      List<List<String>> rows = TestGateway.executeStatement(lease, statement, token);
+      assertThat(lease.findReport()).isPresent();
+      return Long.toString(rows.stream().mapToLong(row -> Long.parseLong(row.getFirst())).sum());
+    } catch (QueryException failure) {
+      return failure.getMessage();
+    }
+  }
+
+  private static List<String> listExpectedSums() {
+    return new ArrayList<>(
+        IntStream.range(0, STATEMENT_COUNT)
+            .mapToObj(key -> Integer.toString(key * ROWS_PER_KEY))
+            .toList());
+  }
+
+  private static long countSleepingSessions() {
+    return server.queryLong("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+  }
+
+  private static double countMergedStatements() {
+    return REGISTRY.counter("crosswind.source.merged.statements", "server", "s").count();
+  }
+}
