@@ -1,5 +1,7 @@
 package io.crosswind.server.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -179,8 +181,8 @@ final class MergedScan implements StatementListener {
     TextColumn indexes = batch.columns().getFirst();
     Batch values = batch.selectColumns(IntStream.range(1, batch.vectors().size()).boxed().toList());
     for (int start = 0, end = 0; start < batch.rowCount(); start = end) {
-      String index = indexes.getString(start);
-      while (end < batch.rowCount() && indexes.getString(end).equals(index)) {
+      String index = requireNonNull(indexes.getString(start));
+      while (end < batch.rowCount() && index.equals(indexes.getString(end))) {
         end++;
       }
       Batch rows = values.sliceRows(start, end);
