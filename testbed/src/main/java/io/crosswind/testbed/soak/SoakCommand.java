@@ -32,6 +32,9 @@ public final class SoakCommand implements Callable<Integer> {
   @Option(names = "--layout", description = "${COMPLETION-CANDIDATES}")
   private Layout layout = Layout.CENTRAL;
 
+  @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}")
+  private WorkloadKind workloadKind = WorkloadKind.LOGISTICS;
+
   @Option(names = "--sources", description = "Number of sources.")
   private int sourceCount = 10;
 
@@ -65,7 +68,7 @@ public final class SoakCommand implements Callable<Integer> {
         sampleCount);
     try (Deployment deployment =
         deploymentOptions.startDeployment(
-            WorkloadKind.FREIGHT.createWorkload(sourceCount, scale),
+            workloadKind.createWorkload(sourceCount, scale),
             /* simulatesWan= */ false,
             outputDirectory)) {
       deployment
