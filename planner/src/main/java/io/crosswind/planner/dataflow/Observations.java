@@ -52,6 +52,10 @@ public final class Observations {
         (observedCount + pendingCount * ratio) * Math.min(1, (double) partCount / stages.size()));
   }
 
+  boolean isDispatched(long logicalKey) {
+    return stagesByKey.containsKey(logicalKey);
+  }
+
   /** Returns the fraction of a fragment's work that has not been done. */
   public double getRemainingFraction(long logicalKey) {
     return stagesByKey.getOrDefault(logicalKey, List.of()).stream()

@@ -48,6 +48,7 @@ public final class PlanEmitter {
   private final StageWork stageWork;
   private final CostModel costModel;
   private final int spillSeed;
+  private final Observations observations;
   private final SourceStatementEmitter statementEmitter;
 
   /** The columns that consumers read, for each dataset that the result depends on. */
@@ -56,6 +57,7 @@ public final class PlanEmitter {
 
   private final IdentityHashMap<Fragment, BoundFragment> boundFragments = new IdentityHashMap<>();
   private final Map<Dataset, List<Stage>> stagesByDataset = new HashMap<>();
+  private final Map<Dataset, List<Stage>> unitedStagesByDataset = new HashMap<>();
   private final Map<Dataset, PartitionSelection> selections = new HashMap<>();
   private final Map<Long, Stage> stages = new LinkedHashMap<>();
 
@@ -67,6 +69,7 @@ public final class PlanEmitter {
       Catalog catalog,
       Dialect dialect,
       CostModel costModel,
+      Observations observations,
       VariableAllocator allocator,
       ChunkingPolicy chunkingPolicy,
       int spillSeed) {
@@ -74,6 +77,7 @@ public final class PlanEmitter {
     this.catalog = catalog;
     stageWork = new StageWork(catalog, costModel);
     this.costModel = costModel;
+    this.observations = observations;
     statementEmitter = new SourceStatementEmitter(stageWork, dialect, allocator, chunkingPolicy);
   }
 
@@ -88,6 +92,8 @@ public final class PlanEmitter {
       stagesByDataset.put(dataset, own);
       PartitionSelection.find(dataset, catalog).ifPresent(each -> selections.put(dataset, each));
     }
+    // The coordinator pins and moves the producers of the result one by one.
+    unitedStagesByDataset.put(result, stagesByDataset.get(result));
     var feed = new Feed(0, result, columns, Routing.ALL, List.of(), false);
     Input input =
         createInput(
@@ -323,6 +329,8 @@ public final class PlanEmitter {
                   unitePartitions(
                       feed, projection, selection, consumers.get(consumerIndex).node()));
           projection = Projection.ofAllColumns(feed.columns().size());
+        } else {
+          producers = unitedStagesByDataset.computeIfAbsent(feed.producer(), this::uniteAtGateways);
         }
       }
       case SAME_INDEX -> producers = List.of(producers.get(consumerIndex));
@@ -350,6 +358,14 @@ public final class PlanEmitter {
         feed.columns().stream().map(Variable::type).toList(),
         isRequired,
         lookupColumns);
+  }
+
+  private List<Stage> uniteAtGateways(Dataset dataset) {
+    List<Stage> producers =
+        GatewayUnions.uniteStages(
+            dataset, requireNonNull(stagesByDataset.get(dataset)), getLayout(dataset), observations);
+    producers.forEach(stage -> stages.putIfAbsent(stage.id(), stage));
+    return producers;
   }
 
   private Stage unitePartitions(

@@ -109,6 +109,12 @@ public record ArchiveQuery(
             id -> computeSegment(data.computeCustomerId(id)),
             ArchiveWorkload::computeAmount),
         new ArchiveQuery(
+            formatQuery("carrier_revenue", "s.carrier", "o.amount", WITH_SHIPMENTS),
+            orderCount,
+            _ -> true,
+            ArchiveWorkload::computeCarrier,
+            ArchiveWorkload::computeAmount),
+        new ArchiveQuery(
             formatQuery(
                 "wide_key_join",
                 "s.carrier",

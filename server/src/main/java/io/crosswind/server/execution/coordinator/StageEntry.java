@@ -25,6 +25,7 @@ final class StageEntry {
   final List<List<StreamEntry>> inputs;
   final List<StreamEntry> outputs = new ArrayList<>();
   final Prediction.@Nullable StagePrediction prediction;
+  private final List<StageEntry> producers;
   private AdoptableStages.@Nullable Run adoptedRun;
   private long maxInputRowCount = Long.MAX_VALUE;
   private boolean isCancelRequested;
@@ -46,6 +47,7 @@ final class StageEntry {
     this.number = number;
     this.stage = stage;
     this.inputs = inputs;
+    producers = inputs.stream().flatMap(List::stream).map(stream -> stream.producer).toList();
     this.prediction = prediction;
     serviceRate =
         prediction == null || prediction.executionSeconds() == 0
@@ -140,7 +142,6 @@ final class StageEntry {
     if (maxInputRowCount == Long.MAX_VALUE || progress.state() != State.WAITING) {
       return false;
     }
-    List<StageEntry> producers = listProducers();
     if (!producers.stream().allMatch(StageEntry::isFinished)
         || producers.stream().mapToLong(producer -> producer.progress.rowCount()).sum()
             <= maxInputRowCount) {
@@ -151,7 +152,7 @@ final class StageEntry {
   }
 
   List<StageEntry> listProducers() {
-    return inputs.stream().flatMap(List::stream).map(stream -> stream.producer).toList();
+    return producers;
   }
 
   static List<TableVersion> listTableVersions(Stage stage, Catalog catalog) {

@@ -42,15 +42,20 @@ final class StageRun {
   private final InputHold hold;
   private final StageRange range;
   private volatile int number;
-  private volatile Runnable onChange;
+  private volatile ChangeListener onChange;
   private volatile @Nullable QueryError error;
+
+  /** Hears that the stage has finished, has failed or has left its range of rows. */
+  interface ChangeListener {
+    void handleChange(boolean hasFinished);
+  }
 
   StageRun(
       Assignment.StageTask task,
       Assignment.QueryContext context,
       @Nullable SiteSnapshot siteSnapshot,
       WorkerServices services,
-      Runnable onChange) {
+      ChangeListener onChange) {
     number = task.number();
     stage = task.stage();
     tableVersions = task.tableVersions();
@@ -75,7 +80,7 @@ final class StageRun {
   }
 
   /** Continues under another execution's number and listener. */
-  void reassign(int newNumber, Runnable newOnChange) {
+  void reassign(int newNumber, ChangeListener newOnChange) {
     number = newNumber;
     onChange = newOnChange;
   }
@@ -134,7 +139,7 @@ final class StageRun {
     }
     error = cause;
     clock.markFailed();
-    onChange.run();
+    onChange.handleChange(/* hasFinished= */ false);
   }
 
   void close() {
@@ -151,7 +156,7 @@ final class StageRun {
       }
       executeOperation(inputs);
       clock.markFinished();
-      onChange.run();
+      onChange.handleChange(/* hasFinished= */ true);
       output.finish();
 
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
@@ -322,7 +327,7 @@ final class StageRun {
   private void appendBatch(Batch batch) {
     output.append(batch);
     if (range.checkRowCount(output.getRowCount())) {
-      onChange.run();
+      onChange.handleChange(/* hasFinished= */ false);
     }
   }
 }

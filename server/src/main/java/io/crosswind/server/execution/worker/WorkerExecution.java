@@ -116,7 +116,11 @@ final class WorkerExecution {
     lastAssignment = assignment;
 
     openSnapshots(newTasks, activeReporter.getCoordinator(), assignment.ageNanos());
+    Map<Long, FragmentReportTrigger> triggers = new HashMap<>();
     for (Assignment.StageTask task : newTasks) {
+      FragmentReportTrigger trigger =
+          triggers.computeIfAbsent(
+              task.stage().work().logicalKey(), _ -> new FragmentReportTrigger(activeReporter));
       runs.put(
           task.number(),
           new StageRun(
@@ -124,7 +128,7 @@ final class WorkerExecution {
               assignment.context(),
               snapshots.get(task.stage().site()),
               services,
-              activeReporter::requestReport));
+              trigger.addStage()));
     }
     applyTransfers(assignment.transfers());
     for (Assignment.StageTask task : newTasks) {
@@ -243,7 +247,7 @@ final class WorkerExecution {
       StageRun run =
           runId == null || runId.executionId() != executionId ? null : runs.remove(runId.number());
       if (run != null) {
-        run.reassign(task.number(), successorReporter::requestReport);
+        run.reassign(task.number(), _ -> successorReporter.requestReport());
         successor.runs.put(task.number(), run);
         adoptedOutputs.add(run.getOutput());
       }
