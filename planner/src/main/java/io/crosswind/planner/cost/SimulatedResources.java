@@ -1,5 +1,7 @@
 package io.crosswind.planner.cost;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Site;
@@ -25,7 +27,7 @@ final class SimulatedResources {
   private record RegionPair(String fromRegion, String toRegion, @Nullable String relayNode) {}
 
   private final ClusterCostModel model;
-  private final ExecutionProgress progress;
+  private final ListMultimap<Site, ExecutionProgress.DispatchedStage> dispatchedBySite;
   private final EventQueue events;
   private final Map<Site, SiteResource> sites = new HashMap<>();
   private final Map<RegionPair, SharedResource> pipes = new HashMap<>();
@@ -35,7 +37,7 @@ final class SimulatedResources {
 
   SimulatedResources(ClusterCostModel model, ExecutionProgress progress, EventQueue events) {
     this.model = model;
-    this.progress = progress;
+    dispatchedBySite = Multimaps.index(progress.stages().values(), each -> each.stage().site());
     this.events = events;
   }
 
@@ -152,12 +154,10 @@ final class SimulatedResources {
     double waitedSeconds = 0;
     boolean hasRunningStage = false;
     boolean hasUnstartedStage = false;
-    for (ExecutionProgress.DispatchedStage dispatched : progress.stages().values()) {
+    for (ExecutionProgress.DispatchedStage dispatched : dispatchedBySite.get(site)) {
       StageProgress stage = dispatched.progress();
       WorkEstimate.Work work = dispatched.stage().work().expected();
-      if (dispatched.stage().site().equals(site)
-          && !stage.state().isFinal()
-          && load.findScheduledScan(work).isEmpty()) {
+      if (!stage.state().isFinal() && load.findScheduledScan(work).isEmpty()) {
         backlog = backlog.removeStage(load.computeIdleSeconds(work));
         waitedSeconds = Math.max(waitedSeconds, stage.queueSeconds());
         hasRunningStage |= stage.state() == StageProgress.State.RUNNING;

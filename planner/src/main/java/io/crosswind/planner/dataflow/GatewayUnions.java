@@ -34,19 +34,18 @@ final class GatewayUnions {
   private GatewayUnions() {}
 
   /**
-   * Returns stages whose UNION ALL equals that of {@code stages}, which yield {@code layout} of
-   * {@code dataset}.
+   * Returns stages whose UNION ALL equals that of {@code stages}, which yield the dataset {@code
+   * datasetKey} in columns of {@code types}.
    */
   static List<Stage> uniteStages(
-      Dataset dataset, List<Stage> stages, List<Variable> layout, Observations observations) {
-    long logicalKey = Fingerprints.mix(dataset.getLogicalKey(), UNION_KEY);
+      long datasetKey, List<Stage> stages, List<ValueType> types, Observations observations) {
+    long logicalKey = Fingerprints.mix(datasetKey, UNION_KEY);
     if (stages.size() < MIN_STATEMENT_COUNT || !isUnited(stages, logicalKey, observations)) {
       return stages;
     }
     Map<String, List<Stage>> stagesByNode = new LinkedHashMap<>();
     stages.forEach(
         each -> stagesByNode.computeIfAbsent(each.site().node(), _ -> new ArrayList<>()).add(each));
-    List<ValueType> types = layout.stream().map(Variable::type).toList();
     List<Stage> producers = new ArrayList<>();
     stagesByNode.forEach((node, own) -> {
       if (own.size() < MIN_STATEMENT_COUNT) {

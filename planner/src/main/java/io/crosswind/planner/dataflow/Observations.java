@@ -12,6 +12,7 @@ import java.util.OptionalDouble;
 /** What the dispatched stages of an attempt have shown, by {@link WorkEstimate#logicalKey}. */
 public final class Observations {
   private final Map<Long, List<ExecutionProgress.DispatchedStage>> stagesByKey = new HashMap<>();
+  private final Map<Long, Double> remainingFractions = new HashMap<>();
 
   public Observations(ExecutionProgress progress) {
     for (ExecutionProgress.DispatchedStage dispatched : progress.stages().values()) {
@@ -58,6 +59,10 @@ public final class Observations {
 
   /** Returns the fraction of a fragment's work that has not been done. */
   public double getRemainingFraction(long logicalKey) {
+    return remainingFractions.computeIfAbsent(logicalKey, this::computeRemainingFraction);
+  }
+
+  private double computeRemainingFraction(long logicalKey) {
     return stagesByKey.getOrDefault(logicalKey, List.of()).stream()
         .mapToDouble(each -> isFinished(each) ? 0 : 1)
         .average()

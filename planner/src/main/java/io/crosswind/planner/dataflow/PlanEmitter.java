@@ -363,7 +363,10 @@ public final class PlanEmitter {
   private List<Stage> uniteAtGateways(Dataset dataset) {
     List<Stage> producers =
         GatewayUnions.uniteStages(
-            dataset, requireNonNull(stagesByDataset.get(dataset)), getLayout(dataset), observations);
+            dataset.getLogicalKey(),
+            requireNonNull(stagesByDataset.get(dataset)),
+            getLayout(dataset).stream().map(Variable::type).toList(),
+            observations);
     producers.forEach(stage -> stages.putIfAbsent(stage.id(), stage));
     return producers;
   }

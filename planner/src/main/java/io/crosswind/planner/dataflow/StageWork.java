@@ -2,6 +2,9 @@ package io.crosswind.planner.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cost.CostModel;
@@ -13,6 +16,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable.Partition;
 import io.crosswind.planner.schema.SourceTable;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 
 /** Divides a fragment's work among its stages. */
@@ -28,6 +32,8 @@ final class StageWork {
 
   private final Catalog catalog;
   private final CostModel costModel;
+  private final IdentityHashMap<Scan, ListMultimap<String, SourceTable>> tablesByScan =
+      new IdentityHashMap<>();
 
   StageWork(Catalog catalog, CostModel costModel) {
     this.catalog = catalog;
@@ -80,13 +86,13 @@ final class StageWork {
 
   /** Returns the tables of {@code scan} at {@code source}. */
   List<SourceTable> listTables(Scan scan, String source) {
+    return tablesByScan.computeIfAbsent(scan, this::groupTablesBySource).get(source);
+  }
+
+  private ListMultimap<String, SourceTable> groupTablesBySource(Scan scan) {
     List<Partition> partitions = requireNonNull(catalog.tables().get(scan.table())).partitions();
-    List<SourceTable> tables = new ArrayList<>(1);
-    for (int index : scan.partitionIndexes()) {
-      if (partitions.get(index).table().source().equals(source)) {
-        tables.add(partitions.get(index).table());
-      }
-    }
-    return tables;
+    return Multimaps.index(
+        Lists.transform(scan.partitionIndexes(), index -> partitions.get(index).table()),
+        SourceTable::source);
   }
 }

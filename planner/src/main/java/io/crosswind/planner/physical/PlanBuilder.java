@@ -97,7 +97,13 @@ public final class PlanBuilder {
             ? Long.hashCode(query.request.options().randomPlanSeed())
             : 0;
     return new PlanEmitter(
-            query.request.catalog(), query.dialect, costModel, observations, query.allocator, chunking, spillSeed)
+            query.request.catalog(),
+            query.dialect,
+            costModel,
+            observations,
+            query.allocator,
+            chunking,
+            spillSeed)
         .emitPlan(result, root.columns());
   }
 
