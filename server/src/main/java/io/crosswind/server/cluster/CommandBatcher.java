@@ -1,5 +1,7 @@
 package io.crosswind.server.cluster;
 
+import java.time.Duration;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.exchange.RecordCodec;
 import java.util.ArrayDeque;
@@ -73,8 +75,7 @@ final class CommandBatcher {
   }
 
   private static void scheduleTask(Runnable task, long delayNanos) {
-    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(task);
+    var _ = Timeouts.scheduleTask(Duration.ofNanos(delayNanos), task);
   }
 
   private synchronized void sendBatches() {

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.server.concurrent.Timeouts;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
@@ -425,10 +426,7 @@ final class ReplicatedQueryLog implements QueryLog {
     do {
       new CancellationToken()
           .await(
-              answer
-                  .copy()
-                  .completeOnTimeout(
-                      false, LEADER_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+              Timeouts.completeOnTimeout(answer.copy(), false, LEADER_CHECK_INTERVAL));
     } while (!answer.isDone()
         && membership.findLeader().equals(leader)
         && System.nanoTime() - deadlineNanos < 0);

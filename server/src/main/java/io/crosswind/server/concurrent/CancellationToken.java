@@ -1,5 +1,7 @@
 package io.crosswind.server.concurrent;
 
+import java.util.concurrent.Future;
+import java.time.Duration;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import java.util.LinkedHashSet;
@@ -78,7 +80,10 @@ public final class CancellationToken {
 
   /** Waits for {@code future}, and throws its failure or the cancellation as a QueryException. */
   public <T> T await(CompletableFuture<T> future) {
-    CompletableFuture<T> cancellable = future.copy();
+    if (future.state() == Future.State.SUCCESS) {
+return future.resultNow();
+}
+CompletableFuture<T> cancellable = future.copy();
     try (var _ = onCancel(() -> cancellable.cancel(false))) {
       return cancellable.join();
     } catch (RuntimeException failure) {
@@ -96,19 +101,9 @@ public final class CancellationToken {
       Supplier<QueryError> timeoutError,
       Function<CancellationToken, T> action) {
     var child = new CancellationToken();
-    var hasExpired =
-        new CompletableFuture<Boolean>()
-            .completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS);
-    var _ =
-        hasExpired.thenAccept(isExpired -> {
-          if (isExpired) {
-            child.cancel(timeoutError.get());
-          }
-        });
-    try (var _ = onCancel(() -> child.cancel(Objects.requireNonNull(reason)))) {
+    try (var _ = Timeouts.scheduleTask(Duration.ofMillis(timeoutMillis), () -> child.cancel(timeoutError.get()));
+ var _ = onCancel(() -> child.cancel(Objects.requireNonNull(reason)))) {
       return action.apply(child);
-    } finally {
-      hasExpired.complete(false);
     }
   }
 

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  */
 public final class FairExecutor {
   private static final Duration MIN_QUEUE_TIMEOUT = Duration.ofSeconds(1);
-  private static final long CHECK_INTERVAL_MILLIS = 50;
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
   private static final Duration MAX_TASK_TIME = Duration.ofSeconds(30);
   private static final QueryError STATEMENT_TIMEOUT =
       QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
@@ -88,9 +88,7 @@ public final class FairExecutor {
     try {
       long startNanos = System.nanoTime();
       while (!cancellation.await(
-          result
-              .handle((_, _) -> true)
-              .completeOnTimeout(false, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS))) {
+          Timeouts.completeOnTimeout(result.handle((_, _) -> true), false, CHECK_INTERVAL))) {
         checkLimits(
             Duration.ofNanos(System.nanoTime() - startNanos),
             Objects.requireNonNull(exhaustsHeap.get()));

@@ -114,11 +114,12 @@ public final class FairSemaphore {
 
   private void grantPermits() {
     while (heldPermitCount < maxPermitCount) {
-      UserState next =
-          users.values().stream()
-              .filter(state -> !state.waitingPermits.isEmpty())
-              .min(Comparator.comparingInt(state -> state.heldPermitCount))
-              .orElse(null);
+      UserState next = null;
+for (UserState state : users.values()) {
+if (!state.waitingPermits.isEmpty() && (next == null || state.heldPermitCount < next.heldPermitCount)) {
+next = state;
+}
+}
       if (next == null || (next.heldPermitCount > 0 && !hasSharedPermit())) {
         return;
       }

@@ -1,5 +1,6 @@
 package io.crosswind.server.exchange;
 
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -163,8 +164,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
       String node, Object request, Class<R> type, Duration timeout) {
     CompletableFuture<R> result =
         isLocal(node) ? callLocally(request, type) : callRemotely(node, request, type);
-    return result
-        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+    return Timeouts.failOnTimeout(result, timeout)
         .exceptionallyAsync(
             failure -> {
               throw new QueryException(

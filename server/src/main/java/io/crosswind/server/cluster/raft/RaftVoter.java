@@ -1,5 +1,7 @@
 package io.crosswind.server.cluster.raft;
 
+import java.time.Duration;
+import io.crosswind.server.concurrent.Timeouts;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.crosswind.server.exchange.Exchange;
@@ -43,8 +45,8 @@ public final class RaftVoter {
   public static final int MAX_COMMAND_BYTE_COUNT = 3 << 20;
 
   private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
-  private static final long REQUEST_TIMEOUT_MILLIS = 5_000;
-  private static final long MAX_PENDING_SECONDS = 30;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MAX_PENDING_TIME = Duration.ofSeconds(30);
   private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
 
   /**
@@ -292,7 +294,7 @@ public final class RaftVoter {
     } catch (IOException | RuntimeException failure) {
       reply.completeExceptionally(failure);
     }
-    var _ = reply.orTimeout(MAX_PENDING_SECONDS, TimeUnit.SECONDS);
+    var _ = Timeouts.failOnTimeout(reply, MAX_PENDING_TIME);
   }
 
   public void transferLeadership(String node) throws IOException {
@@ -327,10 +329,7 @@ public final class RaftVoter {
       throws IOException {
     try {
       RaftClientReply reply =
-          submitter
-              .apply(getInstance().server())
-              .copy()
-              .orTimeout(REQUEST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          Timeouts.failOnTimeout(submitter.apply(getInstance().server()).copy(), REQUEST_TIMEOUT)
               .join();
       if (!reply.isSuccess()) {
         throw new IOException(reply.getException());

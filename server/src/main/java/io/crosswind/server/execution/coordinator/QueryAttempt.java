@@ -1,5 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
+import java.time.Duration;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -42,10 +44,11 @@ final class QueryAttempt {
   private final RequestBuilder requestBuilder;
   private final RetryBudget retryBudget = new RetryBudget(System::nanoTime);
   private final CancellationToken cancellation = new CancellationToken();
-  private final CompletableFuture<Boolean> timeout = new CompletableFuture<>();
+  
   private final CompletableFuture<QueryReport> publication = new CompletableFuture<>();
   private final Assignment.QueryContext context;
-  private volatile PlannedQuery query;
+  private Timeouts.@Nullable Timeout timeout;
+private volatile PlannedQuery query;
   private volatile Execution execution;
   private volatile ExecutionSummary abandonedWork = ExecutionSummary.EMPTY;
   private volatile long rowCount;
@@ -84,18 +87,8 @@ final class QueryAttempt {
   synchronized void start(AdoptableStages adoptable) {
     cancellation.throwIfCancelled();
     execution.start(adoptable);
-    var _ =
-        timeout
-            .completeOnTimeout(
-                true,
-                Math.max(1, context.timeoutMillis() - getElapsedMillis()),
-                TimeUnit.MILLISECONDS)
-            .thenAccept(hasTimedOut -> {
-              if (hasTimedOut) {
-                Thread.startVirtualThread(() -> fail(TIMED_OUT));
-              }
-            });
-  }
+    timeout = Timeouts.scheduleTask(Duration.ofMillis(Math.max(1, context.timeoutMillis() - getElapsedMillis())), () -> Thread.startVirtualThread(() -> fail(TIMED_OUT)));
+}
 
   QueryReport getSavedReport() {
     return savedReport;
@@ -305,7 +298,9 @@ final class QueryAttempt {
       return false;
     }
     outcome = new Outcome(state, error, getElapsedMillis());
-    timeout.complete(false);
+    if (timeout != null) {
+timeout.close();
+}
     reservation.close();
     if (error != null) {
       cancellation.cancel(error.withKind(QueryError.Kind.PERMANENT));

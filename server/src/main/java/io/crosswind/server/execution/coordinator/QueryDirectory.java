@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.server.concurrent.Timeouts;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -177,10 +178,7 @@ final class QueryDirectory {
   }
 
   private static boolean awaitPublication(QueryAttempt attempt, long waitMillis) {
-    return attempt
-        .getPublication()
-        .thenApply(_ -> true)
-        .completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS)
+    return Timeouts.completeOnTimeout(attempt.getPublication().thenApply(_ -> true), false, Duration.ofMillis(waitMillis))
         .join();
   }
 }

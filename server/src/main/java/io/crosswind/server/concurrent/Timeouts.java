@@ -1,0 +1,138 @@
+package io.crosswind.server.concurrent;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Timeouts for a query's path, where nearly all are cancelled. The JDK wakes its timer thread for
+ * each timeout and again for its cancellation, also in a virtual thread's timed wait. This thread
+ * is woken only by a deadline before the one that it already waits for. See
+ * journal/cpu-per-query.md.
+ */
+public final class Timeouts {
+  private static final Logger LOG = LoggerFactory.getLogger(Timeouts.class);
+
+  /** Deadlines that are closer together than this share a wake-up. */
+  private static final long MIN_SLEEP_NANOS = 1_000_000;
+
+  /** Keeps deadlines far from overflow. */
+  private static final Duration MAX_DELAY = Duration.ofDays(36_500);
+
+  private static final long ORIGIN_NANOS = System.nanoTime();
+  private static final NavigableSet<Timeout> PENDING = new TreeSet<>();
+  private static final Thread THREAD =
+      Thread.ofPlatform().daemon().name("timeouts").start(Timeouts::runExpiredTasks);
+
+  // Guarded by PENDING.
+  private static long lastSequenceNumber;
+  private static long wakeUpNanos;
+
+  /** A scheduled task. Closing it cancels the task, unless that is about to run. */
+  public static final class Timeout implements AutoCloseable, Comparable<Timeout> {
+    private final long deadlineNanos;
+    private final long sequenceNumber = ++lastSequenceNumber;
+    private final Runnable task;
+
+    private Timeout(long deadlineNanos, Runnable task) {
+      this.deadlineNanos = deadlineNanos;
+      this.task = task;
+    }
+
+    @Override
+    public int compareTo(Timeout other) {
+      return deadlineNanos == other.deadlineNanos
+          ? Long.compare(sequenceNumber, other.sequenceNumber)
+          : Long.compare(deadlineNanos, other.deadlineNanos);
+    }
+
+    @Override
+    public void close() {
+      synchronized (PENDING) {
+        PENDING.remove(this);
+      }
+    }
+  }
+
+  private Timeouts() {}
+
+  /** Runs {@code task}, which must not block, after {@code delay}. */
+  public static Timeout scheduleTask(Duration delay, Runnable task) {
+    long deadlineNanos =
+        readNanos() + (delay.compareTo(MAX_DELAY) > 0 ? MAX_DELAY : delay).toNanos();
+    Timeout timeout;
+    synchronized (PENDING) {
+      timeout = new Timeout(deadlineNanos, task);
+      PENDING.add(timeout);
+      if (deadlineNanos >= wakeUpNanos - MIN_SLEEP_NANOS) {
+        return timeout;
+      }
+      wakeUpNanos = deadlineNanos;
+    }
+    LockSupport.unpark(THREAD);
+    return timeout;
+  }
+
+  /** Like {@link CompletableFuture#completeOnTimeout}. */
+  public static <T extends @Nullable Object> CompletableFuture<T> completeOnTimeout(
+      CompletableFuture<T> future, T value, Duration delay) {
+    return scheduleUnlessDone(future, delay, () -> future.complete(value));
+  }
+
+  /** Like {@link CompletableFuture#orTimeout}. */
+  public static <T extends @Nullable Object> CompletableFuture<T> failOnTimeout(
+      CompletableFuture<T> future, Duration delay) {
+    return scheduleUnlessDone(
+        future, delay, () -> future.completeExceptionally(new TimeoutException()));
+  }
+
+  private static <T extends @Nullable Object> CompletableFuture<T> scheduleUnlessDone(
+      CompletableFuture<T> future, Duration delay, Runnable task) {
+    if (!future.isDone()) {
+      Timeout timeout = scheduleTask(delay, task);
+      var _ = future.whenComplete((_, _) -> timeout.close());
+    }
+    return future;
+  }
+
+  private static long readNanos() {
+    return System.nanoTime() - ORIGIN_NANOS;
+  }
+
+  private static void runExpiredTasks() {
+    while (true) {
+      List<Timeout> expired = new ArrayList<>();
+      long nextNanos;
+      synchronized (PENDING) {
+        long nowNanos = readNanos();
+        while (!PENDING.isEmpty() && PENDING.first().deadlineNanos <= nowNanos) {
+          expired.add(PENDING.removeFirst());
+        }
+        nextNanos = PENDING.isEmpty() ? Long.MAX_VALUE : PENDING.first().deadlineNanos;
+        // Keeping a cancelled deadline spares the timeouts that follow it a wake-up.
+        nextNanos = wakeUpNanos > nowNanos ? Math.min(nextNanos, wakeUpNanos) : nextNanos;
+        wakeUpNanos = Math.max(nextNanos, nowNanos + MIN_SLEEP_NANOS);
+        nextNanos = wakeUpNanos;
+      }
+      for (Timeout timeout : expired) {
+        try {
+          timeout.task.run();
+        } catch (RuntimeException failure) {
+          LOG.error("the task of a timeout failed", failure);
+        }
+      }
+      // A task may have consumed the permit of an unpark, so only a pass without tasks may park.
+      if (expired.isEmpty()) {
+        LockSupport.parkNanos(nextNanos - readNanos());
+      }
+    }
+  }
+}
