@@ -1,5 +1,7 @@
 package io.crosswind.server.exchange;
 
+import java.util.ArrayList;
+import java.util.RandomAccess;
 import java.lang.reflect.Array;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -24,13 +26,13 @@ final class Containers {
   }
 
   /** A map's items are its entries. */
-  static Collection<?> listItems(@Nullable Object container) {
-    return switch (container) {
-      case null -> List.of();
-      case Collection<?> items -> items;
-      case Map<?, ?> map -> map.entrySet();
-      case Optional<?> optional -> optional.stream().toList();
-      default ->
+  static List<?> listItems(Object container) {
+return switch (container) {
+case List<?> items when items instanceof RandomAccess -> items;
+case Collection<?> items -> new ArrayList<>(items);
+case Map<?, ?> map -> new ArrayList<>(map.entrySet());
+case Optional<?> optional -> optional.stream().toList();
+default ->
           IntStream.range(0, Array.getLength(container))
               .mapToObj(index -> Array.get(container, index))
               .toList();
@@ -39,7 +41,10 @@ final class Containers {
 
   /** Sets and maps keep the order of {@code items}. */
   static Object buildContainer(Class<?> type, List<@Nullable Object> items) {
-    if (type == Set.class) {
+    if (type == List.class) {
+return items;
+}
+if (type == Set.class) {
       return new LinkedHashSet<>(items);
     }
     if (type == Optional.class) {

@@ -6,10 +6,8 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,31 +17,39 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageSchema implements ValueSchema {
   /**
-   * @param getter returns a value, null for none, or the items if the field is repeated
-   * @param finisher turns what was read, in the same form, into the Java value
+   * @param containerType the Java type that holds the items of a repeated field; otherwise null
+   * @param absentValue the value that is not written, and that a missing field has
    */
   record Field(
       String name,
       ValueSchema schema,
-      boolean isRepeated,
-      Function<Object, @Nullable Object> getter,
-      Function<@Nullable Object, @Nullable Object> finisher) {}
+      int wireType,
+      @Nullable Class<?> containerType,
+      @Nullable Object absentValue) {
+    Field(
+        String name,
+        ValueSchema schema,
+        @Nullable Class<?> containerType,
+        @Nullable Object absentValue) {
+      this(name, schema, schema.getFieldType().getWireType(), containerType, absentValue);
+    }
+
+    boolean isRepeated() {
+      return containerType != null;
+    }
+  }
 
   private final String name;
   private final boolean isUnion;
-  private final Supplier<List<Field>> fields;
-  private final Function<@Nullable Object[], @Nullable Object> constructor;
+  private final Supplier<Field[]> fields;
+  private final MessageLayout layout;
 
   /** {@code fields} is called on first use, because types are recursive. */
-  MessageSchema(
-      String name,
-      boolean isUnion,
-      Supplier<List<Field>> fields,
-      Function<@Nullable Object[], @Nullable Object> constructor) {
+  MessageSchema(String name, boolean isUnion, Supplier<List<Field>> fields, MessageLayout layout) {
     this.name = name;
     this.isUnion = isUnion;
-    this.fields = Suppliers.memoize(fields::get);
-    this.constructor = constructor;
+    this.fields = Suppliers.memoize(() -> fields.get().toArray(Field[]::new));
+    this.layout = layout;
   }
 
   String getName() {
@@ -56,7 +62,7 @@ final class MessageSchema implements ValueSchema {
   }
 
   List<Field> getFields() {
-    return fields.get();
+    return List.of(fields.get());
   }
 
   @Override
@@ -66,26 +72,31 @@ final class MessageSchema implements ValueSchema {
 
   @Override
   public void writeValue(CodedOutputStream output, @Nullable Object message) throws IOException {
-    List<Field> allFields = getFields();
-    for (int index = 0; message != null && index < allFields.size(); index++) {
-      Field field = allFields.get(index);
-      Object value = field.getter().apply(message);
-      if (value != null && field.isRepeated()) {
-        for (Object item : (Collection<?>) value) {
-          writeField(output, index + 1, field, item);
+    if (message == null) {
+      return;
+    }
+    Field[] allFields = fields.get();
+    @Nullable Object[] values = layout.listValues(message);
+    for (int index = 0; index < values.length; index++) {
+      Object value = values[index];
+      if (value == null) {
+        continue;
+      }
+      Field field = allFields[index];
+      if (field.isRepeated()) {
+        List<?> items = Containers.listItems(value);
+        for (int itemIndex = 0; itemIndex < items.size(); itemIndex++) {
+          writeField(output, index + 1, field, items.get(itemIndex));
         }
-      } else if (value != null) {
+      } else if (field.absentValue() == null || !field.absentValue().equals(value)) {
         writeField(output, index + 1, field, value);
-        if (isUnion) {
-          return;
-        }
       }
     }
   }
 
   private void writeField(CodedOutputStream output, int number, Field field, @Nullable Object value)
       throws IOException {
-    output.writeTag(number, field.schema().getFieldType().getWireType());
+    output.writeTag(number, field.wireType());
     if (field.schema() instanceof MessageSchema nested) {
       nested.writeValue(output, value);
       output.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
@@ -102,8 +113,8 @@ final class MessageSchema implements ValueSchema {
   @Override
   @SuppressWarnings("unchecked")
   public @Nullable Object readValue(CodedInputStream input) throws IOException {
-    List<Field> allFields = getFields();
-    @Nullable Object[] values = new Object[allFields.size()];
+    Field[] allFields = fields.get();
+    @Nullable Object[] values = new Object[allFields.length];
     for (int tag = input.readTag();
         tag != 0 && WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_END_GROUP;
         tag = input.readTag()) {
@@ -112,27 +123,45 @@ final class MessageSchema implements ValueSchema {
         input.skipField(tag);
         continue;
       }
-      Field field = allFields.get(index);
-      if (WireFormat.getTagWireType(tag) != field.schema().getFieldType().getWireType()) {
+      Field field = allFields[index];
+      if (WireFormat.getTagWireType(tag) != field.wireType()) {
         throw new IOException(
             "%s.%s has the wire type %d"
                 .formatted(name, field.name(), WireFormat.getTagWireType(tag)));
       }
-      Object value = field.schema().readValue(input);
-      if (field.schema() instanceof MessageSchema) {
+      Object value;
+      if (field.schema() instanceof MessageSchema nested) {
+        value = nested.readValue(input);
         input.checkLastTagWas((index + 1) << 3 | WireFormat.WIRETYPE_END_GROUP);
+      } else {
+        value = field.schema().readValue(input);
       }
       if (field.isRepeated()) {
         var items =
-            (List<@Nullable Object>) Objects.requireNonNullElseGet(values[index], ArrayList::new);
+            (ArrayList<@Nullable Object>)
+                Objects.requireNonNullElseGet(values[index], ArrayList::new);
         items.add(value);
         value = items;
       }
       values[index] = value;
     }
-    for (int index = 0; index < values.length; index++) {
-      values[index] = allFields.get(index).finisher().apply(values[index]);
+    for (int index = 0; !isUnion && index < values.length; index++) {
+      values[index] = completeValue(allFields[index], values[index]);
     }
-    return constructor.apply(values);
+    try {
+      return layout.createMessage(values);
+    } catch (RuntimeException failure) {
+      throw new IOException("%s is invalid: %s".formatted(name, failure.getMessage()), failure);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static @Nullable Object completeValue(Field field, @Nullable Object value) {
+    if (field.containerType() != null) {
+      return Containers.buildContainer(
+          field.containerType(),
+          value == null ? new ArrayList<>(0) : (ArrayList<@Nullable Object>) value);
+    }
+    return value == null ? field.absentValue() : value;
   }
 }

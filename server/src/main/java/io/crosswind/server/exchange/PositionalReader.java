@@ -80,7 +80,7 @@ final class PositionalReader {
                   ? Containers.buildContainer(raw, new ArrayList<>())
                   : Defaults.defaultValue(raw);
     }
-    return SchemaFactory.constructRecord(SchemaFactory.getCanonicalConstructor(type), values);
+    return Objects.requireNonNull(RecordLayouts.getLayout(type).createMessage(values));
   }
 
   /** A map has two {@code itemTypes}, and its count includes both keys and values. */

@@ -32,11 +32,59 @@ final class SchemaFactory {
             return createUnion(type);
           }
           return createWrapper(
-              formatName(type) + "Value", () -> createScalarField("value", type, value -> value));
+              formatName(type) + "Value", () -> createScalarField("value", type));
         }
       };
 
-  private SchemaFactory() {}
+  /** A value that is the only field of its message. */
+private static final class WrapperLayout implements MessageLayout {
+@Override
+public @Nullable Object[] listValues(Object message) { return new Object[] {message}; }
+
+@Override
+public @Nullable Object createMessage(@Nullable Object[] values) { return values[0]; }
+}
+
+private static final class MapEntryLayout implements MessageLayout {
+@Override
+public @Nullable Object[] listValues(Object message) {
+var entry = (Map.Entry<?, ?>) message;
+return new Object[] {entry.getKey(), entry.getValue()};
+}
+
+@Override
+public Object createMessage(@Nullable Object[] values) { return new AbstractMap.SimpleEntry<>(values[0], values[1]); }
+}
+
+/** Only the field of the value's subtype is set. */
+private static final class UnionLayout implements MessageLayout {
+private final Class<?>[] subtypes;
+
+UnionLayout(Class<?> type) { subtypes = type.getPermittedSubclasses(); }
+
+@Override
+public @Nullable Object[] listValues(Object message) {
+int index = 0;
+while (!subtypes[index].isInstance(message)) {
+index++;
+}
+@Nullable Object[] values = new Object[subtypes.length];
+values[index] = message;
+return values;
+}
+
+@Override
+public Object createMessage(@Nullable Object[] values) {
+for (Object value : values) {
+if (value != null) {
+return value;
+}
+}
+throw new IllegalArgumentException("received an unknown subtype");
+}
+}
+
+private SchemaFactory() {}
 
   /** A type that is no message itself is the only field of one. */
   static MessageSchema getMessage(Class<?> type) {
@@ -52,133 +100,57 @@ final class SchemaFactory {
   }
 
   private static MessageSchema createRecord(Class<?> type) {
-    List<RecordComponent> components = List.of(type.getRecordComponents());
-    Constructor<?> constructor = getCanonicalConstructor(type);
-    return new MessageSchema(
-        formatName(type),
-        false,
-        () ->
-            components.stream()
-                .map(component -> {
-                  Method accessor = component.getAccessor();
-                  accessor.setAccessible(true);
-                  return createField(
-                      formatName(type),
-                      component.getName(),
-                      component.getAnnotatedType(),
-                      record -> callAccessor(accessor, record));
-                })
-                .toList(),
-        values -> constructRecord(constructor, values));
-  }
+String name = formatName(type);
+return new MessageSchema(name, false,
+() -> Stream.of(type.getRecordComponents()).map(component -> createField(name, component.getName(), component.getAnnotatedType())).toList(),
+RecordLayouts.getLayout(type));
+}
 
-  private static MessageSchema createUnion(Class<?> type) {
-    return new MessageSchema(
-        formatName(type),
-        true,
-        () ->
-            Stream.of(type.getPermittedSubclasses())
-                .map(subtype ->
-                    createScalarField(
-                        CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_CAMEL, subtype.getSimpleName()),
-                        subtype,
-                        value -> subtype.isInstance(value) ? value : null))
-                .toList(),
-        values -> {
-          for (Object value : values) {
-            if (value != null) {
-              return value;
-            }
-          }
-          throw new IllegalArgumentException("received an unknown subtype of " + type.getName());
-        });
-  }
+private static MessageSchema createUnion(Class<?> type) {
+return new MessageSchema(formatName(type), true,
+() -> Stream.of(type.getPermittedSubclasses()).map(subtype -> createScalarField(CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_CAMEL, subtype.getSimpleName()), subtype)).toList(),
+new UnionLayout(type));
+}
 
-  private static MessageSchema createWrapper(String name, Supplier<Field> field) {
-    return new MessageSchema(name, false, () -> List.of(field.get()), values -> values[0]);
-  }
+private static MessageSchema createWrapper(String name, Supplier<Field> field) {
+return new MessageSchema(name, false, () -> List.of(field.get()), new WrapperLayout());
+}
 
-  /** {@code owner} names the messages that this field needs for its items. */
-  private static Field createField(
-      String owner, String name, AnnotatedType type, Function<Object, @Nullable Object> getter) {
-    Class<?> raw = getRawType(type);
-    String path = owner + "_" + name;
-    if (Containers.isContainer(raw) && type.isAnnotationPresent(Nullable.class)) {
-      // An empty repeated field looks like an absent one.
-      return new Field(
-          name,
-          createWrapper(path, () -> createContainerField(path, "items", type, value -> value)),
-          false,
-          getter,
-          value -> value);
-    }
-    return Containers.isContainer(raw)
-        ? createContainerField(owner, name, type, getter)
-        : createScalarField(name, raw, getter);
-  }
+/** {@code owner} names the messages that this field needs for its items. */
+private static Field createField(String owner, String name, AnnotatedType type) {
+Class<?> raw = getRawType(type);
+String path = owner + "_" + name;
+if (Containers.isContainer(raw) && type.isAnnotationPresent(Nullable.class)) {
+// An empty repeated field looks like an absent one.
+return new Field(name, createWrapper(path, () -> createContainerField(path, "items", type)), null, null);
+}
+return Containers.isContainer(raw) ? createContainerField(owner, name, type) : createScalarField(name, raw);
+}
 
-  private static Field createScalarField(
-      String name, Class<?> type, Function<Object, @Nullable Object> getter) {
-    Object absent = Defaults.defaultValue(type);
-    return new Field(
-        name,
-        getValueSchema(type),
-        false,
-        absent == null
-            ? getter
-            : owner -> {
-              Object value = getter.apply(owner);
-              return absent.equals(value) ? null : value;
-            },
-        value -> value == null ? absent : value);
-  }
+private static Field createScalarField(String name, Class<?> type) {
+return new Field(name, getValueSchema(type), null, Defaults.defaultValue(type));
+}
 
-  @SuppressWarnings("unchecked")
-  private static Field createContainerField(
-      String owner, String name, AnnotatedType type, Function<Object, @Nullable Object> getter) {
-    Class<?> raw = getRawType(type);
-    String itemName = owner + "_" + name + "Item";
-    AnnotatedType[] itemTypes =
-        type instanceof AnnotatedArrayType array
-            ? new AnnotatedType[] {array.getAnnotatedGenericComponentType()}
-            : ((AnnotatedParameterizedType) type).getAnnotatedActualTypeArguments();
-    ValueSchema itemSchema;
-    if (raw == Map.class) {
-      itemSchema =
-          new MessageSchema(
-              itemName,
-              false,
-              () ->
-                  List.of(
-                      createField(
-                          itemName,
-                          "key",
-                          itemTypes[0],
-                          entry -> ((Map.Entry<?, ?>) entry).getKey()),
-                      createField(
-                          itemName,
-                          "value",
-                          itemTypes[1],
-                          entry -> ((Map.Entry<?, ?>) entry).getValue())),
-              values -> new AbstractMap.SimpleEntry<>(values[0], values[1]));
-    } else if (Containers.isContainer(getRawType(itemTypes[0]))
-        || itemTypes[0].isAnnotationPresent(Nullable.class)) {
-      itemSchema =
-          createWrapper(itemName, () -> createField(itemName, "value", itemTypes[0], item -> item));
-    } else {
-      itemSchema = getValueSchema(getRawType(itemTypes[0]));
-    }
-    return new Field(
-        name,
-        itemSchema,
-        true,
-        getter.andThen(Containers::listItems),
-        items ->
-            Containers.buildContainer(
-                raw, items == null ? new ArrayList<>(0) : (List<@Nullable Object>) items));
-  }
+private static Field createContainerField(String owner, String name, AnnotatedType type) {
+Class<?> raw = getRawType(type);
+String itemName = owner + "_" + name + "Item";
+AnnotatedType[] itemTypes =
+type instanceof AnnotatedArrayType array
+? new AnnotatedType[] {array.getAnnotatedGenericComponentType()}
+: ((AnnotatedParameterizedType) type).getAnnotatedActualTypeArguments();
+ValueSchema itemSchema;
+if (raw == Map.class) {
+itemSchema = new MessageSchema(itemName, false,
+() -> List.of(createField(itemName, "key", itemTypes[0]), createField(itemName, "value", itemTypes[1])), new MapEntryLayout());
+} else if (Containers.isContainer(getRawType(itemTypes[0])) || itemTypes[0].isAnnotationPresent(Nullable.class)) {
+itemSchema = createWrapper(itemName, () -> createField(itemName, "value", itemTypes[0]));
+} else {
+itemSchema = getValueSchema(getRawType(itemTypes[0]));
+}
+return new Field(name, itemSchema, raw, null);
+}
 
-  private static ValueSchema getValueSchema(Class<?> type) {
+private static ValueSchema getValueSchema(Class<?> type) {
     if (type.isEnum()) {
       return new EnumSchema(type, List.of(type.getEnumConstants()));
     }
@@ -195,33 +167,5 @@ final class SchemaFactory {
     return TypeToken.of(type.getType()).getRawType();
   }
 
-  static Constructor<?> getCanonicalConstructor(Class<?> type) {
-    try {
-      Constructor<?> constructor =
-          type.getDeclaredConstructor(
-              Stream.of(type.getRecordComponents())
-                  .map(RecordComponent::getType)
-                  .toArray(Class<?>[]::new));
-      constructor.setAccessible(true);
-      return constructor;
-    } catch (NoSuchMethodException failure) {
-      throw new IllegalArgumentException(type + " is not a record", failure);
-    }
-  }
-
-  static Object constructRecord(Constructor<?> constructor, @Nullable Object[] values) {
-    try {
-      return constructor.newInstance(values);
-    } catch (ReflectiveOperationException failure) {
-      throw new IllegalArgumentException("cannot construct " + constructor.getName(), failure);
-    }
-  }
-
-  private static @Nullable Object callAccessor(Method accessor, Object record) {
-    try {
-      return accessor.invoke(record);
-    } catch (ReflectiveOperationException failure) {
-      throw new IllegalArgumentException("cannot call " + accessor, failure);
-    }
-  }
+  
 }
