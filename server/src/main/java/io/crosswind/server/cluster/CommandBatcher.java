@@ -1,15 +1,14 @@
 package io.crosswind.server.cluster;
 
-import java.time.Duration;
-import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.exchange.RecordCodec;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**

@@ -1,6 +1,5 @@
 package io.crosswind.server.cluster;
 
-import io.crosswind.server.concurrent.Timeouts;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
@@ -9,6 +8,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.QueryReport;
@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -425,8 +424,7 @@ final class ReplicatedQueryLog implements QueryLog {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     do {
       new CancellationToken()
-          .await(
-              Timeouts.completeOnTimeout(answer.copy(), false, LEADER_CHECK_INTERVAL));
+          .await(Timeouts.completeOnTimeout(answer.copy(), false, LEADER_CHECK_INTERVAL));
     } while (!answer.isDone()
         && membership.findLeader().equals(leader)
         && System.nanoTime() - deadlineNanos < 0);

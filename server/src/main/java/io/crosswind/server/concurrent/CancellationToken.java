@@ -1,16 +1,15 @@
 package io.crosswind.server.concurrent;
 
-import java.util.concurrent.Future;
-import java.time.Duration;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +80,9 @@ public final class CancellationToken {
   /** Waits for {@code future}, and throws its failure or the cancellation as a QueryException. */
   public <T> T await(CompletableFuture<T> future) {
     if (future.state() == Future.State.SUCCESS) {
-return future.resultNow();
-}
-CompletableFuture<T> cancellable = future.copy();
+      return future.resultNow();
+    }
+    CompletableFuture<T> cancellable = future.copy();
     try (var _ = onCancel(() -> cancellable.cancel(false))) {
       return cancellable.join();
     } catch (RuntimeException failure) {
@@ -101,8 +100,10 @@ CompletableFuture<T> cancellable = future.copy();
       Supplier<QueryError> timeoutError,
       Function<CancellationToken, T> action) {
     var child = new CancellationToken();
-    try (var _ = Timeouts.scheduleTask(Duration.ofMillis(timeoutMillis), () -> child.cancel(timeoutError.get()));
- var _ = onCancel(() -> child.cancel(Objects.requireNonNull(reason)))) {
+    try (var _ =
+            Timeouts.scheduleTask(
+                Duration.ofMillis(timeoutMillis), () -> child.cancel(timeoutError.get()));
+        var _ = onCancel(() -> child.cancel(Objects.requireNonNull(reason)))) {
       return action.apply(child);
     }
   }

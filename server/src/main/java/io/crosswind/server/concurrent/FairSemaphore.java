@@ -3,7 +3,6 @@ package io.crosswind.server.concurrent;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -115,11 +114,12 @@ public final class FairSemaphore {
   private void grantPermits() {
     while (heldPermitCount < maxPermitCount) {
       UserState next = null;
-for (UserState state : users.values()) {
-if (!state.waitingPermits.isEmpty() && (next == null || state.heldPermitCount < next.heldPermitCount)) {
-next = state;
-}
-}
+      for (UserState state : users.values()) {
+        if (!state.waitingPermits.isEmpty()
+            && (next == null || state.heldPermitCount < next.heldPermitCount)) {
+          next = state;
+        }
+      }
       if (next == null || (next.heldPermitCount > 0 && !hasSharedPermit())) {
         return;
       }

@@ -1,8 +1,7 @@
 package io.crosswind.server.exchange;
 
-import java.util.ArrayList;
-import java.util.RandomAccess;
 import java.lang.reflect.Array;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.RandomAccess;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +27,12 @@ final class Containers {
 
   /** A map's items are its entries. */
   static List<?> listItems(Object container) {
-return switch (container) {
-case List<?> items when items instanceof RandomAccess -> items;
-case Collection<?> items -> new ArrayList<>(items);
-case Map<?, ?> map -> new ArrayList<>(map.entrySet());
-case Optional<?> optional -> optional.stream().toList();
-default ->
+    return switch (container) {
+      case List<?> items when items instanceof RandomAccess -> items;
+      case Collection<?> items -> new ArrayList<>(items);
+      case Map<?, ?> map -> new ArrayList<>(map.entrySet());
+      case Optional<?> optional -> optional.stream().toList();
+      default ->
           IntStream.range(0, Array.getLength(container))
               .mapToObj(index -> Array.get(container, index))
               .toList();
@@ -42,9 +42,9 @@ default ->
   /** Sets and maps keep the order of {@code items}. */
   static Object buildContainer(Class<?> type, List<@Nullable Object> items) {
     if (type == List.class) {
-return items;
-}
-if (type == Set.class) {
+      return items;
+    }
+    if (type == Set.class) {
       return new LinkedHashSet<>(items);
     }
     if (type == Optional.class) {

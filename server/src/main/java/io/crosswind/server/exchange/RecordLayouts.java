@@ -56,7 +56,8 @@ final class RecordLayouts {
                         INIT_NAME,
                         MTD_void,
                         ClassFile.ACC_PUBLIC,
-                        code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
+                        code ->
+                            code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
                     .withMethodBody(
                         "listValues",
                         MethodTypeDesc.of(CD_Object.arrayType(), CD_Object),

@@ -1,9 +1,9 @@
 package io.crosswind.server.exchange;
 
-import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import java.time.Duration;

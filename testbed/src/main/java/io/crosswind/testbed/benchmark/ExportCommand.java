@@ -4,12 +4,14 @@ import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
 import io.crosswind.testbed.client.BulkClient;
 import io.crosswind.testbed.client.HttpQueryClient;
 import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadKind;
+import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.Layout;
@@ -18,6 +20,8 @@ import io.crosswind.testbed.wan.Link;
 import io.crosswind.testbed.wan.LinkCounters;
 import io.crosswind.testbed.workload.Workload;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,6 +29,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +64,12 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Option(names = "--repeats", description = "Exports through each client.")
   private int repeatCount = 3;
+
+  @Option(
+      names = "--launcher",
+      split = ",",
+      description = "The bin/crosswind of each build to run in turn (default: this one).")
+  private List<Path> launchers = new ArrayList<>();
 
   @Option(names = "--output", description = "Directory for logs.")
   private Path outputDirectory = Path.of("target", "export");
@@ -102,27 +113,34 @@ public final class ExportCommand implements Callable<Integer> {
     try (Deployment deployment =
         deploymentOptions.startDeployment(workload, /* simulatesWan= */ true, outputDirectory)) {
       Fleet fleet = deployment.fleet();
-      fleet.startCluster(
+      ClusterSpec cluster =
           deployment
               .createClusterSpec(layout)
-              .withEnvironmentVariable("JAVA_OPTS", nodeJavaOptions));
-      CrosswindNode node = fleet.getNodes().getFirst();
+              .withEnvironmentVariable("JAVA_OPTS", nodeJavaOptions);
+      var probe = new ClientPathProbe(fleet);
       String expected =
           measureExport(
               fleet,
+              probe,
               "reference",
               checksum ->
                   streamThroughJdbc(fleet.getReference()::openAdminConnection, sql, checksum));
-      Map<String, Exporter> exporters =
-          ImmutableMap.of(
-              "JDBC", checksum -> streamThroughJdbc(node::openConnection, sql, checksum),
-              "SQL port", _ -> BulkClient.downloadThroughSql(URI.create(node.getSqlUrl()), sql),
-              "HTTP", _ -> downloadThroughHttp(node, sql));
       boolean isCorrect = true;
-      for (int count = 0; count < repeatCount; count++) {
-        for (Map.Entry<String, Exporter> exporter : exporters.entrySet()) {
-          isCorrect &=
-              expected.equals(measureExport(fleet, exporter.getKey(), exporter.getValue()));
+      for (Path launcher : launchers.isEmpty() ? List.of(cluster.launcher()) : launchers) {
+        System.out.println(launcher);
+        fleet.startCluster(cluster.withLauncher(launcher.toAbsolutePath()));
+        CrosswindNode node = fleet.getNodes().getFirst();
+        Map<String, Exporter> exporters =
+            ImmutableMap.of(
+                "JDBC", checksum -> streamThroughJdbc(node::openConnection, sql, checksum),
+                "SQL port", _ -> BulkClient.downloadThroughSql(URI.create(node.getSqlUrl()), sql),
+                "HTTP", _ -> downloadThroughHttp(node, sql));
+        for (int count = 0; count < repeatCount; count++) {
+          for (Map.Entry<String, Exporter> exporter : exporters.entrySet()) {
+            isCorrect &=
+                expected.equals(
+                    measureExport(fleet, probe, exporter.getKey(), exporter.getValue()));
+          }
         }
       }
       System.out.println(isCorrect ? "All exports match the reference" : "An export is WRONG");
@@ -130,8 +148,9 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  /** Prints the export's time beside its two lower bounds, and returns its checksum as text. */
-  private static String measureExport(Fleet fleet, String name, Exporter exporter)
+  /** Prints the export's time beside its lower bounds, and returns its checksum as text. */
+  private static String measureExport(
+      Fleet fleet, ClientPathProbe probe, String name, Exporter exporter)
       throws SQLException, IOException, InterruptedException {
     Map<PostgresServer, Double> startCpuSeconds =
         fleet.getServers().stream()
@@ -140,9 +159,21 @@ public final class ExportCommand implements Callable<Integer> {
         fleet.getNetwork().readCounters().stream()
             .collect(toMap(LinkCounters::link, LinkCounters::deliveredBytes));
     var checksum = new RowChecksum();
+    List<Double> startNodeSeconds =
+        fleet.getNodes().stream().map(CrosswindNode::readCpuSeconds).toList();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startClientNanos = threads.getCurrentThreadCpuTime();
     long startNanos = System.nanoTime();
     BulkClient.Download download = exporter.exportRows(checksum);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
+    double clientSeconds = (threads.getCurrentThreadCpuTime() - startClientNanos) / 1e9;
+    List<String> nodeSeconds =
+        Streams.zip(
+                fleet.getNodes().stream(),
+                startNodeSeconds.stream(),
+                (node, start) -> "%.1f".formatted(node.readCpuSeconds() - start))
+            .toList();
+
     double linkSeconds = 0;
     String busiestLink = "none";
     for (LinkCounters counters : fleet.getNetwork().readCounters()) {
@@ -160,10 +191,20 @@ public final class ExportCommand implements Callable<Integer> {
             .mapToDouble(entry -> entry.getKey().readCpuSeconds() - entry.getValue())
             .max()
             .orElseThrow();
-    download.parseRows(checksum);
+    download.parser().parseRows(checksum);
+    long byteCount = download.byteCount();
     System.out.printf(
-        "%s: %s in %.2f s; busiest link (%s) %.2f s at capacity, busiest source %.2f s of CPU%n",
-        name, checksum, seconds, busiestLink, linkSeconds, sourceSeconds);
+        "%s: %s in %.2f s; busiest link (%s) %.2f s at capacity, busiest source %.2f s of CPU, client %.2f s of CPU, its path %.2f s for %d MB; nodes %s s of CPU%n",
+        name,
+        checksum,
+        seconds,
+        busiestLink,
+        linkSeconds,
+        sourceSeconds,
+        clientSeconds,
+        probe.measureSeconds(byteCount),
+        byteCount / 1_000_000,
+        nodeSeconds);
     return checksum.toString();
   }
 
@@ -183,7 +224,7 @@ public final class ExportCommand implements Callable<Integer> {
         checksum.accept(Arrays.asList(values));
       }
     }
-    return _ -> {};
+    return new BulkClient.Download(0, _ -> {});
   }
 
   private static BulkClient.Download downloadThroughHttp(CrosswindNode node, String sql)

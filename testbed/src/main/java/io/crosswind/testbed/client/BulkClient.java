@@ -31,7 +31,10 @@ public final class BulkClient {
   private static final Pattern NEXT_CURSOR = Pattern.compile("\"next_cursor\":\"([\\w-]+)\"}$");
 
   /** The bytes of a result as the server sent them. */
-  public interface Download {
+  public record Download(long byteCount, RowParser parser) {}
+
+  /** Passes on the rows of a {@link Download}. */
+  public interface RowParser {
     void parseRows(Consumer<List<@Nullable String>> rowConsumer) throws IOException;
   }
 
@@ -50,8 +53,8 @@ public final class BulkClient {
       request.put((byte) 'Q').putInt(4 + query.length).put(query);
       request.put((byte) 'X').putInt(4);
       socket.getOutputStream().write(request.array());
-      ByteSource response = ByteSource.concat(readBlocks(socket.getInputStream()));
-      return rowConsumer -> parseMessages(response, rowConsumer);
+      ByteSource response = readAll(socket.getInputStream());
+      return new Download(response.size(), rowConsumer -> parseMessages(response, rowConsumer));
     }
   }
 
@@ -62,20 +65,21 @@ public final class BulkClient {
     while (true) {
       URI uri = baseUri.resolve("/v1/queries/" + queryId + "/results" + parameters);
       try (InputStream input = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
-        pages.add(ByteSource.concat(readBlocks(input)));
+        pages.add(readAll(input));
       }
       ByteSource page = pages.getLast();
       ByteSource tail =
           page.slice(Math.max(0, page.size() - PAGE_TAIL_BYTE_COUNT), PAGE_TAIL_BYTE_COUNT);
       Matcher cursor = NEXT_CURSOR.matcher(tail.asCharSource(US_ASCII).read());
       if (!cursor.find()) {
-        return rowConsumer -> parsePages(pages, rowConsumer);
+        return new Download(
+            ByteSource.concat(pages).size(), rowConsumer -> parsePages(pages, rowConsumer));
       }
       parameters = "?cursor=" + cursor.group(1);
     }
   }
 
-  private static List<ByteSource> readBlocks(InputStream input) throws IOException {
+  public static ByteSource readAll(InputStream input) throws IOException {
     List<ByteSource> blocks = new ArrayList<>();
     int length;
     do {
@@ -83,7 +87,7 @@ public final class BulkClient {
       length = input.readNBytes(block, 0, block.length);
       blocks.add(ByteSource.wrap(block).slice(0, length));
     } while (length == BLOCK_BYTE_COUNT);
-    return blocks;
+    return ByteSource.concat(blocks);
   }
 
   private static void parseMessages(

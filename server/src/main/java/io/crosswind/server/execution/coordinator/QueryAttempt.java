@@ -1,7 +1,5 @@
 package io.crosswind.server.execution.coordinator;
 
-import java.time.Duration;
-import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -9,6 +7,7 @@ import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
@@ -17,11 +16,11 @@ import io.crosswind.server.query.RequestBuilder;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.StageReport;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,11 +43,11 @@ final class QueryAttempt {
   private final RequestBuilder requestBuilder;
   private final RetryBudget retryBudget = new RetryBudget(System::nanoTime);
   private final CancellationToken cancellation = new CancellationToken();
-  
+
   private final CompletableFuture<QueryReport> publication = new CompletableFuture<>();
   private final Assignment.QueryContext context;
   private Timeouts.@Nullable Timeout timeout;
-private volatile PlannedQuery query;
+  private volatile PlannedQuery query;
   private volatile Execution execution;
   private volatile ExecutionSummary abandonedWork = ExecutionSummary.EMPTY;
   private volatile long rowCount;
@@ -87,8 +86,11 @@ private volatile PlannedQuery query;
   synchronized void start(AdoptableStages adoptable) {
     cancellation.throwIfCancelled();
     execution.start(adoptable);
-    timeout = Timeouts.scheduleTask(Duration.ofMillis(Math.max(1, context.timeoutMillis() - getElapsedMillis())), () -> Thread.startVirtualThread(() -> fail(TIMED_OUT)));
-}
+    timeout =
+        Timeouts.scheduleTask(
+            Duration.ofMillis(Math.max(1, context.timeoutMillis() - getElapsedMillis())),
+            () -> Thread.startVirtualThread(() -> fail(TIMED_OUT)));
+  }
 
   QueryReport getSavedReport() {
     return savedReport;
@@ -299,8 +301,8 @@ private volatile PlannedQuery query;
     }
     outcome = new Outcome(state, error, getElapsedMillis());
     if (timeout != null) {
-timeout.close();
-}
+      timeout.close();
+    }
     reservation.close();
     if (error != null) {
       cancellation.cancel(error.withKind(QueryError.Kind.PERMANENT));

@@ -1,11 +1,11 @@
 package io.crosswind.server.execution.coordinator;
 
-import io.crosswind.server.concurrent.Timeouts;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.cluster.SavedQuery;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.query.QueryReport;
 import java.time.Duration;
 import java.util.List;
@@ -178,7 +178,8 @@ final class QueryDirectory {
   }
 
   private static boolean awaitPublication(QueryAttempt attempt, long waitMillis) {
-    return Timeouts.completeOnTimeout(attempt.getPublication().thenApply(_ -> true), false, Duration.ofMillis(waitMillis))
+    return Timeouts.completeOnTimeout(
+            attempt.getPublication().thenApply(_ -> true), false, Duration.ofMillis(waitMillis))
         .join();
   }
 }
