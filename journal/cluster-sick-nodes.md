@@ -52,5 +52,14 @@ the gateway's connection limit, and the finished chunks are in the failed node's
 This hit 51 of 8,018 SQL queries under faults, because the final state is committed after the last row. Waiting for that commit would add a
 round trip to every query. Instead the coordinator sends the leader a one-way message before the last row, which a takeover honors, and
 asks the log first if it has been paused or cut off. The message alone left 2 in 1,861 queries, in a run with hung disks; with both there
-were none in 3,660, but 9 in 13,699 under overlapping faults on an overloaded machine. Those were not traced. Two cases remain by
-design: the log cannot be asked within 2 s, or the message is lost with the leader.
+were none in 3,660, but 9 in 13,699 under overlapping faults on an overloaded machine. In a traced run of 60 faults there were 3, each
+answered at most 0.3 s before all nodes were killed, so that no memory held the message. The coordinator now also appends the outcome to a
+file, unsynced and on another thread, and the leader asks a restarted owner before it fails that owner's queries. Two cases remain by
+design: the log cannot be asked within 2 s, or the message is lost and the owner is not back in time.
+
+## "No reachable server" for a source that was up
+
+The same run had one such 08006. A gateway that had been replaced recorded the fence's refusal as the source's error, and a recorded error
+ended a new query's wait for the next gateway. An error now ends that wait only if the current gateway reported it, and the fence's never does.
+Reading the code showed a second path, which no run confirmed: while a retry waited for a gateway, the first MiB of the surviving streams
+could leave, after which no retry is possible. Those rows now wait for the retry.

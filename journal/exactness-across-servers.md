@@ -32,13 +32,23 @@ Each statement at a source is its own transaction, so `now()` in a view had a va
 |---|---|
 | Refuse a query that reads such a view and calls `now()` | Exact, but it breaks ordinary reports over a view of recent rows. Rejected. |
 | Take the query's `now()` from the view's statement | Works for one view at one source only. Rejected. |
-| Send the view's definition with the query's value | Chosen. It needs the privilege on the view's tables, and does not reach into functions or nested views. |
+| Send the view's definition with the query's value | Chosen. It needs the privilege on the view's tables, and does not reach into functions. Inner views are replaced by their definitions too. |
+| For the remaining views, refuse only a query that has a second clock | Chosen. Such a view is read once, like a volatile one. A function counts only if its text, or that of a function that it names, has a clock call; counting every stable function would have refused most reports. Policies only filter rows, and each partition keeps its own source's time, as it keeps its own snapshot. |
+
+## A subquery that no row needs
+
+An uncorrelated subquery was a stage even if PostgreSQL would never run it. At a source of another version, where its cast cannot run,
+the case with a quadratic join fetched rows until its 120 s timeout.
+
+| Option | Outcome |
+|---|---|
+| A stage that starts on its consumer's first read | Not built. A private PostgreSQL gets its inputs before it starts. |
+| An expression that raises an error in the subquery's place | Not built. Rows could leave before the error. |
+| Derive from `OR`, `AND`, `CASE` and `coalesce` which rows may reach it, and guard that there is none | Chosen. It reuses the guard of row goals. A failed guard costs one more planning, so it is chosen if the subquery costs ten times its input plus 2 s, and always after a data error. |
+
+A subquery in a join condition or inside a correlated subquery still starts at once.
 
 ## Still open
-
-An uncorrelated subquery that PostgreSQL would never run is still a stage. Its error is avoided by a second attempt, but its time is
-not: at a source of another version, where its cast cannot run, the case with a quadratic join fetched rows until its 120 s timeout. The
-case therefore keeps its table at a source of the node's version. The remedy is a stage that starts on its consumer's first read.
 
 Of 110,000 generated executions on one commit, none returned other rows than the reference, and five exceeded 30 s on a machine
 with a load average above 100. The reference needed under 0.25 s for each. Those that were printed have a product of large tables or a

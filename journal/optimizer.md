@@ -75,6 +75,22 @@ The first two rows landed together, so their separate gains were not measured.
   statement is correlated again when the keys are few.
 - **`x >= (SELECT max(x) ...) - interval`** at the default third of the table started scans of three other tables. One computed bound on a time now counts as selective (applied to every bound, the rule misjudged `l_receiptdate > l_commitdate` 100-fold): a wrong guess in that direction shows in the row count before any key is sent.
 
+## TPC-H against 0.1.0, and a second set of analyst queries
+
+Scale 0.2, five sources in five regions. Rows fetched are exact; the times are in the benchmarks page.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Query 7 sent all 2,000 supplier keys to `lineitem`, expecting 1,833 rows of 366,000, and then switched | A rejected split of its OR had been estimated as a union over the join's own variables, which overwrote their statistics | Only the branches are estimated. The split then won by a factor of 2 and ran both scans twice, so it now needs 4. |
+| Its two nations were 0.1 rows | The OR was counted at the join, and again in the filters derived from it | An OR is estimated among the rows that the scans kept |
+| Query 18 scanned `orders` for a batch, failed its guard and started again | `HAVING sum(...) > 300` counted as a third of the groups; it keeps 9 of 300,000 | A count or sum has a Rayleigh distribution around the mean that the statistics give: 0.8%. That alone made the batch larger, and the query slower (2.5 s). A batch without an index is now limited to 1% of its table. |
+| Query 22 computed a table's average once for each outer value | `substr(phone, 1, 2)` counted as unique, and under one outer row made the repeated scan look cheaper than one | Truncating functions have at most 200 values, and a domain join runs at least once |
+| `= ANY (outer array)` and `unnest(outer array)` in a subquery, and a subquery whose value is another one's key: 1.2 million, 1.2 million and 146,000 rows | Keys came only from independent inputs | A repeatable correlated subtree is evaluated for all outer rows in a stage of its own, as a source of keys: 610, 610 and 194 rows |
+| `row_number()`, `lag` or a running sum under LIMIT, or `rn BETWEEN 41 AND 60`: 300,000 to 330,000 rows | A row goal stopped at a window | The window's input gets a limit with ties: 100 to 1,437 rows |
+
+Of 61 queries, the others that fetch a whole table are aggregates whose arguments span two tables or divide, and a key that is the
+product of an outer column and a series.
+
 ## Removed
 
 Late fetch saved no time in its own measurements, and was not rebuilt; its rewrite name is accepted and does nothing. The gateway's exact

@@ -1,5 +1,9 @@
 package io.crosswind.planner.algebra;
 
+import io.crosswind.planner.algebra.Scalar.Constant;
+import com.google.common.primitives.Longs;
+import java.util.OptionalLong;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -293,7 +297,20 @@ public final class Relations {
     }
   }
 
-  /** Returns whether the right input uses a column of the left one. */
+    /** Returns OFFSET plus LIMIT if both are valid constants. */
+  public static OptionalLong findRowGoal(Limit limit) {
+    Long offset = limit.offset() instanceof Constant(var text, var _) ? parseCount(text, 0) : null;
+    Long count = limit.count() instanceof Constant(var text, var _) ? parseCount(text, -1) : null;
+    return offset == null || count == null || offset < 0 || count < 0 || offset + count < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(offset + count);
+  }
+
+  private static @Nullable Long parseCount(@Nullable String text, long nullValue) {
+    return text == null ? Long.valueOf(nullValue) : Longs.tryParse(text);
+  }
+
+/** Returns whether the right input uses a column of the left one. */
   public static boolean isDependent(Join join) {
     Set<Variable> free = listFreeVariables(join.right());
     return !free.isEmpty() && join.left().columns().stream().anyMatch(free::contains);

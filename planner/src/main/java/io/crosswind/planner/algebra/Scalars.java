@@ -1,5 +1,7 @@
 package io.crosswind.planner.algebra;
 
+import java.util.Optional;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.crosswind.planner.algebra.Scalar.And;
@@ -241,6 +243,23 @@ public final class Scalars {
     return disjuncts.size() > 1
         ? new Or(List.copyOf(disjuncts))
         : disjuncts.isEmpty() ? Constant.FALSE : disjuncts.iterator().next();
+  }
+
+  /** Returns a constant that {@code variable} does not exceed where {@code conjunct} is true. */
+  public static Optional<Constant> findUpperBound(Scalar conjunct, Variable variable) {
+    if (conjunct instanceof Comparison(var comparator, Constant bound, Variable right)) {
+      return findUpperBound(new Comparison(comparator.commute(), right, bound), variable);
+    }
+    return conjunct instanceof Comparison(var comparator, var left, Constant bound)
+            && left.equals(variable)
+            && Set.of(Comparator.EQUAL, Comparator.LESS, Comparator.LESS_OR_EQUAL).contains(comparator)
+        ? Optional.of(bound)
+        : Optional.empty();
+  }
+
+  /** Returns {@code condition IS NOT TRUE}. */
+  public static Scalar createIsNotTrue(Scalar condition) {
+    return new Not(new Coalesce(List.of(condition, Constant.FALSE), Scalar.BOOLEAN));
   }
 
   /** Returns the routines that {@code node} itself calls. */

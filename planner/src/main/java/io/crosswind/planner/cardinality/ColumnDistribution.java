@@ -126,6 +126,15 @@ final class ColumnDistribution {
     return bounds.size() < 2 ? Double.NaN : bounds.getLast().number() - bounds.getFirst().number();
   }
 
+  /** Returns the mean of the values on their scale, or NaN if that is unknown. */
+  double computeMean() {
+    double sum = bounds.isEmpty() ? 0 : histogramFraction * bounds.stream().mapToDouble(Value::number).average().orElseThrow();
+    for (int index = 0; index < commonValues.size(); index++) {
+      sum += commonFrequencies.get(index) * commonValues.get(index).number();
+    }
+    return sum;
+  }
+
   /** Returns the smallest sampled value on its scale, or NaN if there is no histogram. */
   double getLowerBound() {
     return bounds.isEmpty() ? Double.NaN : bounds.getFirst().number();

@@ -1,5 +1,10 @@
 package io.crosswind.planner.cardinality;
 
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Or;
+import io.crosswind.planner.algebra.Relations;
+
 import static java.util.Comparator.comparingDouble;
 
 import com.google.common.collect.Lists;
@@ -41,7 +46,10 @@ public final class OperatorEstimator {
 
   private static final double DEFAULT_LIMIT_FRACTION = 0.1;
 
-  private OperatorEstimator() {}
+  /** Skewed data has some groups far above any mean. */
+ private static final double MIN_TAIL_FRACTION = 1e-3;
+
+ private OperatorEstimator() {}
 
   /** {@code operator} has at least one input, and is no {@code With} or {@code Recursion}. */
   public static Estimate estimateOperator(Relation operator, List<Estimate> inputs) {
@@ -84,14 +92,6 @@ public final class OperatorEstimator {
     };
   }
 
-  /** Returns OFFSET plus LIMIT if both are valid constants. */
-  public static OptionalLong findRowGoal(Limit limit) {
-    Long offset = limit.offset() instanceof Constant(var text, var _) ? parseCount(text, 0) : null;
-    Long count = limit.count() instanceof Constant(var text, var _) ? parseCount(text, -1) : null;
-    return offset == null || count == null || offset < 0 || count < 0 || offset + count < 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(offset + count);
-  }
 
   static double countFunctionRows(Scalar item) {
     if (item instanceof Call(var routine, var arguments, var _) && !arguments.isEmpty()) {
@@ -116,16 +116,50 @@ public final class OperatorEstimator {
         .orElse(DEFAULT_FUNCTION_ROW_COUNT);
   }
 
-  private static @Nullable Long parseCount(@Nullable String text, long nullValue) {
-    return text == null ? Long.valueOf(nullValue) : Longs.tryParse(text);
-  }
 
   private static double estimateSelectivity(Scalar condition, Estimate input) {
-    return new SelectivityEstimator(
+    var estimator =
+        new SelectivityEstimator(
             input.columns(),
             input.statistics()::findStoredColumn,
-            operand -> input.countValues(operand).distinctCount())
-        .estimateConjunction(Scalars.listConjuncts(condition));
+            operand -> input.countValues(operand).distinctCount());
+    List<Scalar> remaining = new ArrayList<>();
+    double selectivity = 1;
+    for (Scalar conjunct : Scalars.listConjuncts(condition)) {
+      double tailFraction = estimateTail(conjunct, input);
+      if (!Double.isNaN(tailFraction)) {
+        selectivity *= tailFraction;
+      } else if (conjunct instanceof Or) {
+        selectivity *= Math.min(1, estimator.estimateConjunction(List.of(conjunct)) / computeKeptFraction(conjunct, input));
+      } else {
+        remaining.add(conjunct);
+      }
+    }
+    return selectivity * estimator.estimateConjunction(remaining);
+  }
+
+  /** The scans have already applied what an OR over several tables implies for each. */
+  private static double computeKeptFraction(Scalar disjunction, Estimate input) {
+    return Scalars.listVariables(disjunction).stream()
+        .filter(input.columns()::contains)
+        .flatMap(variable -> input.statistics().findOrigin(variable).stream())
+        .mapToDouble(VariableStatistics.Origin::keptFraction)
+        .filter(fraction -> fraction > 0)
+        .reduce(1, (first, second) -> first * second);
+  }
+
+  /**
+   * Returns the fraction of groups whose count or sum exceeds a constant, or NaN for any other
+   * condition. Totals are assumed to have a Rayleigh distribution around their mean.
+   */
+  private static double estimateTail(Scalar conjunct, Estimate input) {
+    if (conjunct instanceof Comparison(var comparator, var left, var right)
+        && (comparator == Comparator.GREATER || comparator == Comparator.GREATER_OR_EQUAL)
+        && ConstantFolder.foldConstant(right) instanceof ConstantFolder.Value bound) {
+      double ratio = Math.max(0, bound.number()) / input.statistics().getMeanTotal(left);
+      return Math.max(MIN_TAIL_FRACTION, Math.exp(-Math.PI / 4 * ratio * ratio));
+    }
+    return Double.NaN;
   }
 
   private static Estimate estimateProject(Project project, Estimate input) {
@@ -161,6 +195,9 @@ public final class OperatorEstimator {
             : aggregate.groupingSets().stream()
                 .mapToDouble(keys -> input.countGroups(keys, partCount))
                 .sum();
+    if (partCount == 1 && !aggregate.keys().isEmpty()) {
+      aggregate.calls().forEach(call -> input.statistics().defineTotal(call, input.rowCount() / groupCount));
+    }
     double sortCount =
         (double)
             aggregate.calls().stream()
@@ -176,7 +213,7 @@ public final class OperatorEstimator {
   }
 
   private static Estimate estimateLimit(Limit limit, Estimate input, int partCount) {
-    OptionalLong goal = findRowGoal(limit);
+    OptionalLong goal = Relations.findRowGoal(limit);
     double rowCount =
         goal.isPresent()
             ? (double) goal.getAsLong() * partCount

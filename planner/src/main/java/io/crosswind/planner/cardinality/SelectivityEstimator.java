@@ -1,5 +1,7 @@
 package io.crosswind.planner.cardinality;
 
+import java.util.Set;
+
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.And;
@@ -37,6 +39,9 @@ final class SelectivityEstimator {
   private static final double DEFAULT_PREDICATE = 0.5;
   static final int DEFAULT_ARRAY_LENGTH = 10;
   private static final int MAX_SAMPLED_ELEMENT_COUNT = 16;
+
+  /** Their results have far fewer values than their arguments. */
+  private static final Set<String> TRUNCATING_FUNCTIONS = Set.of("substr", "substring", "left", "right", "split_part", "length", "%", "mod");
 
   private final Function<Variable, @Nullable StoredColumn> storedColumns;
   private final ToDoubleFunction<Scalar> distinctCounts;
@@ -203,9 +208,12 @@ final class SelectivityEstimator {
 
   private double estimateEquality(Scalar operand, @Nullable Value value) {
     ColumnDistribution column = findDistribution(operand);
-    return column == null
-        ? 1 / Math.max(1, distinctCounts.applyAsDouble(operand))
-        : column.estimateEqual(value);
+    if (column != null) {
+      return column.estimateEqual(value);
+    }
+    double distinctCount = Math.max(1, distinctCounts.applyAsDouble(operand));
+    boolean isTruncated = value != null && operand instanceof Call call && TRUNCATING_FUNCTIONS.contains(call.routine().name());
+    return 1 / (isTruncated ? Math.min(distinctCount, StoredColumn.DEFAULT_DISTINCT_COUNT) : distinctCount);
   }
 
   /** Equalities with different constants are disjoint, so their fractions add up. */

@@ -1,5 +1,7 @@
 package io.crosswind.planner.cardinality;
 
+import io.crosswind.planner.algebra.AggregateCall;
+
 import static java.util.Comparator.comparingDouble;
 
 import io.crosswind.planner.algebra.Routine;
@@ -31,6 +33,7 @@ public final class VariableStatistics {
 
   private final Map<Variable, ValueCounts> counts = new HashMap<>();
   private final Map<Variable, Origin> origins = new HashMap<>();
+ private final Map<Variable, Double> meanTotals = new HashMap<>();
 
   /**
    * The stored column that a variable has its values from.
@@ -52,6 +55,28 @@ public final class VariableStatistics {
   void defineVariable(Variable variable, Scalar value, ValueCounts values) {
     counts.put(variable, values);
     findOrigin(value).ifPresent(origin -> origins.put(variable, origin));
+  }
+
+  /** Records the mean of a count or sum, if it is known to be positive. */
+  void defineTotal(AggregateCall call, double rowsPerGroup) {
+    double meanValue = Double.NaN;
+    if (call.routine().name().equals("count")) {
+      meanValue = 1;
+    } else if (call.routine().name().equals("sum")) {
+      meanValue =
+          findOrigin(call.arguments().getFirst())
+              .map(origin -> origin.column().findDistribution())
+              .map(ColumnDistribution::computeMean)
+              .orElse(Double.NaN);
+    }
+    if (meanValue > 0 && call.filter() == null && !call.isDistinct()) {
+      meanTotals.putIfAbsent(call.variable(), meanValue * rowsPerGroup);
+    }
+  }
+
+  /** Returns NaN unless {@code scalar} is a count or sum with a known mean. */
+  double getMeanTotal(Scalar scalar) {
+    return removeCasts(scalar) instanceof Variable variable ? meanTotals.getOrDefault(variable, Double.NaN) : Double.NaN;
   }
 
   Optional<Origin> findOrigin(Scalar scalar) {

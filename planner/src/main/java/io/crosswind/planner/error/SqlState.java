@@ -25,6 +25,7 @@ public final class SqlState {
   public static final String SYNTAX_ERROR = "42601";
   public static final String UNDEFINED_COLUMN = "42703";
   public static final String UNDEFINED_OBJECT = "42704";
+  public static final String GROUPING_ERROR = "42803";
   public static final String DATATYPE_MISMATCH = "42804";
   public static final String UNDEFINED_TABLE = "42P01";
   public static final String UNDEFINED_PARAMETER = "42P02";

@@ -67,7 +67,7 @@ final class CommonTablePlanner {
         tableId, builder.planRenamed(definition, Demand.ALL_ROWS, definition.columns()));
   }
 
-  private Dataset defineTable(int tableId, Dataset rows) {
+  Dataset defineTable(int tableId, Dataset rows) {
     Dataset table = rows.share();
     tables.put(tableId, table);
     builder.estimator.defineCommonTable(tableId, table.getEstimate());
@@ -139,8 +139,7 @@ final class CommonTablePlanner {
       iterations.add(defineTable(recursion.tableId(), rows));
     }
     Dataset all = uniteIterations(iterations, recursion.columns());
-    return builder.guards.addGuard(
-        new Operation.Guard(guardId, Long.MAX_VALUE, 1), all, iterations.getLast());
+    return builder.guards.requireEmpty(guardId, all, iterations.getLast());
   }
 
   /** The coordinator holds each iteration, so that an empty one ends all later ones at once. */

@@ -33,7 +33,10 @@ final class DisjunctionSplitter {
   /** A cheaper subtree does not repay the statements that the branches add. */
   private static final double MIN_SECONDS = 0.01;
 
-  private final LogicalQuery query;
+  /** Each branch repeats the round trips of the join, which its estimated work omits. */
+ private static final double MIN_GAIN_FACTOR = 4;
+
+ private final LogicalQuery query;
 
   DisjunctionSplitter(LogicalQuery query) {
     this.query = query;
@@ -55,7 +58,9 @@ final class DisjunctionSplitter {
         double seconds = query.estimator.estimateRows(relation).cost().getSeconds();
         if (operands.size() <= MAX_BRANCH_COUNT && seconds > MIN_SECONDS) {
           Relation union = createUnion(relation, conjunct, operands);
-          if (2 * query.estimator.estimateRows(union).cost().getSeconds() < seconds) {
+          // An estimate of the union itself would redefine the statistics of its columns.
+          double branchSeconds = Relations.listInputs(union).stream().mapToDouble(branch -> query.estimator.estimateRows(branch).cost().getSeconds()).sum();
+          if (MIN_GAIN_FACTOR * branchSeconds < seconds) {
             return union;
           }
         }
@@ -93,7 +98,7 @@ final class DisjunctionSplitter {
               Relations.copyWithNewVariables(branch, query.allocator),
               query.request,
               query.allocator));
-      exclusions.add(new Not(new Coalesce(List.of(operand, Constant.FALSE), Types.BOOLEAN)));
+      exclusions.add(Scalars.createIsNotTrue(operand));
     }
     return new SetOperation(SetOperator.UNION_ALL, branches, List.copyOf(operator.columns()));
   }

@@ -183,7 +183,7 @@ final class DomainJoin {
         once.rowCount() * valueCount,
         restricted,
         once.sourceShares(),
-        once.cost().addSeconds(ITERATION_SECONDS * sourceCount).multiply(valueCount),
+        once.cost().addSeconds(ITERATION_SECONDS * sourceCount).multiply(Math.max(1, valueCount)),
         once.statistics());
   }
 }

@@ -31,6 +31,11 @@ final class Guards {
     return passRows(guard, rows, List.of(witness));
   }
 
+  /** Returns {@code rows} if {@code witness} has none. */
+  Dataset requireEmpty(long guardId, Dataset rows, Dataset witness) {
+    return addGuard(new Operation.Guard(guardId, Long.MAX_VALUE, 1), rows, witness);
+  }
+
   /**
    * A branch of a UNION ALL could otherwise stream to the client before another one's guard fails.
    */

@@ -91,6 +91,11 @@ public final class LogicalQuery implements Capabilities {
     return allowsNodeStages;
   }
 
+  /** Returns false after a data error, which an evaluation that no row needs may have raised. */
+  boolean allowsEarlyErrors() {
+    return !request.options().disabledRewrites().contains(Normalizer.FALLIBLE_PUSHDOWN);
+  }
+
   boolean isEnabled(Rewrite rewrite) {
     Set<String> disabled = request.options().disabledRewrites();
     return disabled.isEmpty()

@@ -66,7 +66,7 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
       case DistinctOn distinct when keepsFirstRows ->
           Optional.of(new PartialSteps(distinct, distinct, null));
       case Limit limit when keepsFirstRows ->
-          OperatorEstimator.findRowGoal(limit).stream()
+          Relations.findRowGoal(limit).stream()
               .mapToObj(goal ->
                   new Limit(
                       limit.input(),
@@ -108,16 +108,7 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
 
   private static Optional<Scalar> findRankBound(Window window, Scalar conjunct) {
     Variable rank = window.calls().getFirst().variable();
-    if (conjunct instanceof Comparison(var comparator, Constant bound, var right)
-        && right.equals(rank)) {
-      return findRankBound(window, new Comparison(comparator.commute(), rank, bound));
-    }
-    return conjunct instanceof Comparison(var comparator, var left, Constant bound)
-            && left.equals(rank)
-            && Set.of(Comparator.EQUAL, Comparator.LESS, Comparator.LESS_OR_EQUAL)
-                .contains(comparator)
-        ? Optional.of(new Comparison(Comparator.LESS_OR_EQUAL, rank, bound))
-        : Optional.empty();
+    return Scalars.findUpperBound(conjunct, rank).map(bound -> new Comparison(Comparator.LESS_OR_EQUAL, rank, bound));
   }
 
   /** The columns of the calls that ignore duplicates and cannot be split become partial keys. */

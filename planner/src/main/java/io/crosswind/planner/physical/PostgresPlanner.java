@@ -1,5 +1,12 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.algebra.Scalar.ArrayComparison;
+import io.crosswind.planner.rules.ArrayJoins;
+import io.crosswind.planner.algebra.Relation.CommonTableScan;
+import io.crosswind.planner.locality.Locator;
+import java.util.Optional;
+import io.crosswind.planner.algebra.Scalar.Variable;
+
 import static java.util.Comparator.comparingDouble;
 
 import io.crosswind.planner.algebra.Relation;
@@ -158,6 +165,9 @@ final class PostgresPlanner {
       }
 
       rewritten.set(index, rewriteSubtree(input, own));
+      if (step == 0 && operator instanceof Join && !datasets.containsKey(input)) {
+        evaluateForOuterRows(input, rewritten.get(index)).ifPresent(inputs::addFirst);
+      }
       Dataset dataset = datasets.get(input);
       if (index == 0 && dataset != null && !isNullable(operator)) {
         exactInputs.add(dataset);
@@ -213,7 +223,55 @@ final class PostgresPlanner {
       filters.addAll(
           KeyFilter.deriveFilters(conjuncts, target.columns(), input, exactInputs.contains(input)));
     }
+    for (Scalar conjunct : conjuncts) {
+      if (ArrayJoins.isMembershipTest(conjunct)
+          && conjunct instanceof ArrayComparison(var _, var _, var key, var array)
+          && KeyFilter.isExpressionOf(key, target.columns())) {
+        Relation elements =
+            query.derive(target, array, () -> ArrayJoins.appendElements(Values.SINGLE_ROW, array, query.allocator.createVariable(Types.getElementType(array.type()))));
+        List<Scalar> equality = List.of(new Comparison(Comparator.EQUAL, key, elements.columns().getFirst()));
+        evaluateForOuterRows(elements, elements)
+            .ifPresent(keys -> filters.addAll(KeyFilter.deriveFilters(equality, target.columns(), keys, false)));
+      }
+    }
     return filters;
+  }
+
+  /**
+   * Returns the rows of a correlated subtree for all outer rows together, as a source of keys. It is
+   * evaluated only if a statement waits for them.
+   *
+   * @param rewritten {@code subtree} over this stage's feeds
+   */
+  private Optional<Dataset> evaluateForOuterRows(Relation subtree, Relation rewritten) {
+    Set<Variable> outerVariables = query.listFreeVariables(subtree);
+    Dataset outer =
+        inputs.stream()
+            .filter(each -> exactInputs.contains(each) && each.columns().containsAll(outerVariables))
+            .findFirst()
+            .orElse(null);
+    if (outer == null
+        || outerVariables.isEmpty()
+        || !query.allowsNodeStages()
+        || !query.allowsEarlyErrors()
+        || !isTransportable(subtree)
+        || !Locator.isRepeatable(subtree)
+        || Relations.contains(rewritten, each -> each instanceof Recursion || each instanceof CommonTableScan)) {
+      return Optional.empty();
+    }
+    Feed outerFeed = builder.dataflow.createFeed(outer, List.copyOf(outerVariables), Routing.ALL);
+    List<Feed> ownFeeds = new ArrayList<>(List.of(outerFeed));
+    feeds.stream().filter(feed -> Relations.contains(rewritten, feed.toRelation()::equals)).forEach(ownFeeds::add);
+    Estimate once = builder.estimator.estimateRows(subtree);
+    double rowCount = outer.rowCount() * once.rowCount();
+    double seconds = WorkFormulas.estimateJoinSeconds(outer.rowCount(), rowCount, rowCount);
+    Dataset rows =
+        builder.dataflow.evaluateAtCoordinator(
+            Relations.project(new Join(JoinKind.INNER, outerFeed.toRelation(), rewritten, Constant.TRUE), subtree.columns()),
+            ownFeeds,
+            builder.estimator.createEstimate(subtree, rowCount).withCost(Cost.ZERO.addSeconds(seconds)),
+            query.getKey(subtree, "keys"));
+    return Optional.of(builder.dataflow.forgetOrigins(rows).share());
   }
 
   /** Returns a correlated subtree over the result of a {@link DomainJoin}, or null. */
@@ -260,7 +318,7 @@ final class PostgresPlanner {
   }
 
   /** Its condition is above it, where only PostgreSQL's planner can make it a join's. */
-  private static boolean isProduct(Relation relation) {
+  static boolean isProduct(Relation relation) {
     return relation instanceof Join join
         && join.kind() == JoinKind.INNER
         && join.condition().equals(Constant.TRUE);
@@ -270,7 +328,7 @@ final class PostgresPlanner {
     return limit.order().isEmpty() && Relations.contains(limit, Recursion.class::isInstance);
   }
 
-  private static boolean isTransportable(Relation relation) {
+  static boolean isTransportable(Relation relation) {
     return relation.columns().stream().allMatch(column -> Types.isTransportable(column.type()));
   }
 }

@@ -45,6 +45,8 @@ final class RowGoalPlanner {
 
   private static final double MIN_BATCH_ROW_COUNT = 50;
   private static final double BATCH_GROWTH_FACTOR = 16;
+ private static final double MAX_SMALL_BATCH_ROW_COUNT = 2_000;
+ private static final double MAX_SCANNED_BATCH_FRACTION = 0.01;
 
   /** What waiting for a batch costs, against fetching all members at once. */
   private static final double BATCH_SECONDS = 0.02;
@@ -79,7 +81,7 @@ final class RowGoalPlanner {
   }
 
   Dataset planLimit() {
-    long goal = OperatorEstimator.findRowGoal(limit).orElse(0);
+    long goal = Relations.findRowGoal(limit).orElse(0);
     if (goal == 0
         || !query.isEnabled(Rewrite.TOP_N_PUSHDOWN)
         || query.locator.isLocal(limit.input())) {
@@ -91,16 +93,8 @@ final class RowGoalPlanner {
     double[] costs = new double[alternatives.size() + 1];
     costs[0] = estimateSeconds(limit.input());
     for (int index = 1; index < costs.length; index++) {
-      With input = alternatives.get(index - 1).input();
-      // Without an index for its order, each further batch would scan its table again.
-      boolean repeatsScan =
-          failureCount > 0
-              && builder.estimator.estimateRows(input.definition()).cost().reads().stream()
-                  .anyMatch(Cost.TableRead::isFullScan);
-      costs[index] =
-          repeatsScan
-              ? Chooser.INVALID
-              : (failureCount + 1) * (BATCH_SECONDS + estimateSeconds(input));
+      Alternative alternative = alternatives.get(index - 1);
+      costs[index] = isTooRisky(alternative, failureCount) ? Chooser.INVALID : (failureCount + 1) * (BATCH_SECONDS + estimateSeconds(alternative.input()));
     }
 
     int index = builder.choose(guardId + failureCount, costs);
@@ -120,6 +114,17 @@ final class RowGoalPlanner {
         ? result
         : builder.guards.addGuard(
             new Operation.Guard(guardId, count, alternative.batchRowCount()), result, batch);
+  }
+
+  /**
+   * Without an index for its order, each batch scans its table, so there is one attempt. A large
+   * batch means that matches are rare, and then an error of their estimate makes the guard fail.
+   */
+  private boolean isTooRisky(Alternative alternative, int failureCount) {
+    Relation batch = alternative.input().definition();
+    return builder.estimator.estimateRows(batch).cost().reads().stream().anyMatch(Cost.TableRead::isFullScan)
+        && (failureCount > 0
+            || (alternative.batchRowCount() > Math.max(MAX_SMALL_BATCH_ROW_COUNT, MAX_SCANNED_BATCH_FRACTION * builder.estimator.countLargestTable(batch))));
   }
 
   /** The rows of every scan cross a link, which costs a few times what finding them does. */

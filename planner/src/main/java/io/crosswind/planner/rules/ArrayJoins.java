@@ -30,7 +30,7 @@ import java.util.Set;
  * Turns a join on {@code key = ANY (array)} into an equijoin with the array's distinct elements. If
  * the join must yield the array's row once, the elements only reduce the other input.
  */
-record ArrayJoins(VariableAllocator allocator) {
+public record ArrayJoins(VariableAllocator allocator) {
   private static final Routine UNNEST =
       new Routine(
           Routine.Syntax.FUNCTION,
@@ -67,12 +67,7 @@ record ArrayJoins(VariableAllocator allocator) {
       return Optional.empty();
     }
     for (Scalar conjunct : conjuncts) {
-      if (conjunct instanceof ArrayComparison(var comparator, boolean isAny, var key, var array)
-          && comparator == Comparator.EQUAL
-          && isAny
-          && Types.isOrderedScalar(Types.getElementType(array.type()))
-          && Types.hasSameEquality(key.type(), Types.getElementType(array.type()))
-          && ProjectionMerger.isRepeatable(conjunct)
+      if (isMembershipTest(conjunct) && conjunct instanceof ArrayComparison(var _, var _, var key, var array)
           && ((readsOnly(key, join.left()) && readsOnly(array, join.right()))
               || (readsOnly(key, join.right()) && readsOnly(array, join.left())))
           && !Relations.isDependent(join)) {
@@ -80,6 +75,16 @@ record ArrayJoins(VariableAllocator allocator) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether {@code conjunct} is true exactly if its key equals an element of its array. */
+  public static boolean isMembershipTest(Scalar conjunct) {
+    return conjunct instanceof ArrayComparison(var comparator, boolean isAny, var key, var array)
+        && comparator == Comparator.EQUAL
+        && isAny
+        && Types.isOrderedScalar(Types.getElementType(array.type()))
+        && Types.hasSameEquality(key.type(), Types.getElementType(array.type()))
+        && ProjectionMerger.isRepeatable(conjunct);
   }
 
   private static boolean readsOnly(Scalar scalar, Relation input) {
@@ -138,7 +143,7 @@ record ArrayJoins(VariableAllocator allocator) {
         join.condition());
   }
 
-  private static Relation appendElements(Relation input, Scalar array, Variable element) {
+  public static Relation appendElements(Relation input, Scalar array, Variable element) {
     return Relations.extend(
         input, List.of(new Assignment(element, new Call(UNNEST, List.of(array), element.type()))));
   }

@@ -1,5 +1,7 @@
 package io.crosswind.planner.rules;
 
+import io.crosswind.planner.algebra.Relation.Window;
+
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.With;
@@ -85,6 +87,9 @@ public final class Normalizer {
     simplifyOperators();
     applyRule(new ColumnPruner(constraints)::pruneColumns);
     simplifyOperators();
+    if (isEnabled(Rewrite.TOP_N_PUSHDOWN) && hasOperator(Window.class::isInstance)) {
+      applyRule(WindowLimits::limitWindows);
+    }
     return relation;
   }
 

@@ -1,5 +1,12 @@
 package io.crosswind.planner.rules;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableTraits;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -67,6 +74,11 @@ public final class QueryBinder {
   /** The subqueries that read a shared parameter. */
   private final Set<Scalar> sharedValues = Sets.newIdentityHashSet();
 
+  /** One element for each scan of a table that reads the clock of its statement at a source. */
+  private final List<TableName> sourceClockTables = new ArrayList<>();
+
+  private boolean readsQueryClock;
+
   private QueryBinder(PlanningRequest request, VariableAllocator allocator) {
     this.request = request;
     this.allocator = allocator;
@@ -79,7 +91,8 @@ public final class QueryBinder {
     Relation relation =
         Relations.rewrite(
             Relations.rewriteScalars(request.relation(), binder::bindNode), binder::bindScan);
-    for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
+    binder.checkClocks();
+ for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
       Scalar value = binder.bindParameter(shared.getKey());
       var row =
           new Values(List.of(allocator.createVariable(value.type())), List.of(List.of(value)));
@@ -91,6 +104,23 @@ public final class QueryBinder {
   /** Returns whether a parameter's text stands for the query's {@code now()}. */
   public static boolean isClockParameter(String text, ValueType type) {
     return CLOCK_CAST_FUNCTIONS.containsKey(type.name()) && text.strip().equalsIgnoreCase("now");
+  }
+
+  /** Refuses a query that would see two values of {@code now()}. */
+  private void checkClocks() {
+    for (TableName table : sourceClockTables) {
+      if (readsQueryClock || Collections.frequency(sourceClockTables, table) > 1) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "%s reads its source's now() in a function, or in a view that has security_barrier or whose tables the source role cannot read, so the query would see two times; read it once, in a WITH query, and write the query's own time as a constant"
+                .formatted(table.name()));
+      }
+    }
+  }
+
+  private Constant readClock() {
+    readsQueryClock = true;
+    return now;
   }
 
   private void findSharedParameters() {
@@ -127,7 +157,7 @@ public final class QueryBinder {
       case Parameter parameter -> bindParameter(parameter);
       case Call(var routine, var arguments, var type) when routine.schema() == null -> {
         if (NOW_FUNCTIONS.contains(routine.name())) {
-          yield now;
+          yield readClock();
         }
         yield routine.name().equals("age") && arguments.size() == 1 && type.equals(Types.INTERVAL)
             ? bindAge(arguments.getFirst())
@@ -171,7 +201,7 @@ public final class QueryBinder {
   private Scalar bindParameter(Parameter parameter) {
     String text = findText(parameter);
     return text != null && isClockParameter(text, parameter.type())
-        ? castTime(now, parameter.type())
+        ? castTime(readClock(), parameter.type())
         : new Constant(text, parameter.type());
   }
 
@@ -187,7 +217,7 @@ public final class QueryBinder {
             Volatility.STABLE,
             true);
     return new Call(
-        age, List.of(castTime(castTime(now, Types.DATE), type), operand), Types.INTERVAL);
+        age, List.of(castTime(castTime(readClock(), Types.DATE), type), operand), Types.INTERVAL);
   }
 
   private static Scalar castTime(Scalar operand, ValueType type) {
@@ -204,8 +234,13 @@ public final class QueryBinder {
     if (!(operator instanceof Scan scan)) {
       return operator;
     }
-    List<LogicalTable.Partition> partitions =
-        requireNonNull(request.catalog().tables().get(scan.table())).partitions();
+    List<TableTraits> partitions = requireNonNull(request.catalog().tables().get(scan.table())).partitions().stream().map(each -> each.table().traits()).toList();
+    boolean readsSourceClock = partitions.stream().anyMatch(TableTraits::readsClock);
+    if (readsSourceClock) {
+      sourceClockTables.add(scan.table());
+    } else if (partitions.stream().anyMatch(each -> each.clockDefinition() != null)) {
+      readsQueryClock = true;
+    }
     return new Scan(
         scan.table(),
         scan.columnNames(),
@@ -213,6 +248,6 @@ public final class QueryBinder {
         IntStream.range(0, partitions.size()).boxed().toList(),
         scan.isOnly(),
         scan.sample(),
-        partitions.stream().anyMatch(each -> !each.table().traits().isDeterministic()));
+        readsSourceClock || !partitions.stream().allMatch(TableTraits::isDeterministic));
   }
 }

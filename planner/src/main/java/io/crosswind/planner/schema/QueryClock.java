@@ -40,7 +40,7 @@ public final class QueryClock {
     for (TableName name : names) {
       LogicalTable table = catalog.tables().get(name);
       if (table != null
-          && table.partitions().stream().anyMatch(each -> each.table().traits().readsClock())) {
+          && table.partitions().stream().anyMatch(each -> each.table().traits().clockDefinition() != null)) {
         tables = tables == null ? new HashMap<>(catalog.tables()) : tables;
         tables.put(
             name,
@@ -67,7 +67,7 @@ public final class QueryClock {
         CLOCK_CALL
             .matcher(definition)
             .replaceAll(match -> Matcher.quoteReplacement(formatValue(match, now)));
-    return table.withTraits(table.traits().withClockDefinition(bound));
+    return table.withClockDefinition(bound);
   }
 
   /** CAST, unlike {@code ::}, is also valid where the call was a FROM item. */

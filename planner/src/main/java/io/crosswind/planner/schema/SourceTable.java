@@ -1,5 +1,7 @@
 package io.crosswind.planner.schema;
 
+import org.jspecify.annotations.Nullable;
+
 import static io.crosswind.planner.schema.SqlText.quoteIdentifier;
 import static io.crosswind.planner.schema.SqlText.quoteTableName;
 
@@ -142,7 +144,8 @@ public record SourceTable(
         comments);
   }
 
-  SourceTable withTraits(TableTraits newTraits) {
+  /** See {@link TableTraits#withClockDefinition}. */
+ public SourceTable withClockDefinition(@Nullable String definition) {
     return new SourceTable(
         source,
         name,
@@ -155,8 +158,7 @@ public record SourceTable(
         columnStatistics,
         definitionHash,
         allVisibleFraction,
-        newTraits,
-        mapping,
+        traits.withClockDefinition(definition), mapping,
         comments);
   }
 }

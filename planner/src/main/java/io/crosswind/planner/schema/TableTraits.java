@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  *     runs under the source role's own {@code search_path} and settings.
  * @param isDeterministic whether every scan in one snapshot yields the same rows: false for a
  *     foreign table, and for a volatile function, LIMIT, DISTINCT ON, a window or TABLESAMPLE
- * @param readsClock whether they may call {@code now()} or one of its variants
+ * @param readsClock whether it is a view that calls {@code now()} or one of its variants, and gets the start of its statement at the source
  * @param callsUserFunctions whether they call a function that is neither built in nor written in C,
  *     which may read any table
  * @param readsForeignTable whether some rows come from outside the source's snapshot
  * @param isInheritanceParent whether {@code ONLY} would omit the rows of child tables
  * @param isPartitioned whether it is a partitioned table, of which {@code ONLY} reads no row
  * @param clockDefinition the source's SELECT that replaces a view which calls {@code now()}; null
- *     if the source role cannot run it. See {@link QueryClock}.
+ *     if there is none or {@code readsClock}. See {@link QueryClock}.
  */
 public record TableTraits(
     boolean isView,
@@ -33,11 +33,8 @@ public record TableTraits(
   public static final TableTraits STORED =
       new TableTraits(false, true, false, false, false, false, false, null);
 
-  TableTraits withClockDefinition(String definition) {
-    return new TableTraits(
-        isView,
-        isDeterministic,
-        readsClock,
+  /** A null {@code definition} leaves the view with the clock of its statement. */
+ TableTraits withClockDefinition(@Nullable String definition) { return new TableTraits( isView, isDeterministic, definition == null,
         callsUserFunctions,
         readsForeignTable,
         isInheritanceParent,

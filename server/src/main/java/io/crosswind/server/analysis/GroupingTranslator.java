@@ -1,4 +1,5 @@
 package io.crosswind.server.analysis;
+import io.crosswind.planner.error.SqlState;
 
 import static java.util.Objects.requireNonNull;
 
@@ -122,7 +123,7 @@ final class GroupingTranslator {
     if (Types.isOrderedScalar(Types.getElementType(type))) {
       return column;
     }
-    if (PartitionKeyCheck.findUnprovenTable(translator, scope).isPresent()) {
+    if (PartitionKeyCheck.findUnprovenTable(translator, scope, input, List.of(column)).isPresent()) {
       scope.aggregateInputs.add(
           translator.createAssignment(Scalars.createCast(column, ValueType.of("text"))));
       textKeys.add(scope.aggregateInputs.getLast().variable());
@@ -161,14 +162,13 @@ final class GroupingTranslator {
             || scope.aggregateCalls.stream()
                 .anyMatch(call -> call.routine().equals(Routine.GROUPING));
     Optional<TableName> unprovenTable =
-        PartitionKeyCheck.findUnprovenTable(translator, scope)
-            .filter(_ -> !dependentKeys.isEmpty());
+        PartitionKeyCheck.findUnprovenTable(translator, scope, input, dependentKeys);
     List<Variable> checkedKeys = new ArrayList<>(scope.groupKeys.values());
     if (unprovenTable.isPresent() && hasSets) {
       if (Set.copyOf(sets).size() < sets.size()
           || checkedKeys.size() > MAX_GROUPING_ARGUMENT_COUNT) {
         throw new QueryException(
-            "42803",
+            SqlState.GROUPING_ERROR,
             "the primary key of %s is unique only within each partition; add the other columns to GROUP BY"
                 .formatted(unprovenTable.get().name()));
       }

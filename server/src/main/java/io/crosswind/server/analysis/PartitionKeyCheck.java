@@ -1,4 +1,9 @@
 package io.crosswind.server.analysis;
+import java.util.stream.Collectors;
+import java.util.Collection;
+import java.util.Set;
+import io.crosswind.planner.error.RaisedError;
+import io.crosswind.planner.error.SqlState;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Window;
@@ -23,9 +28,10 @@ final class PartitionKeyCheck {
 
   private PartitionKeyCheck() {}
 
-  /** Returns a table of the query that has such a key, if the query relies on any key. */
-  static Optional<TableName> findUnprovenTable(TreeTranslator translator, Scope scope) {
-    if (!scope.query.hasField("constraintDeps")) {
+  /** Returns a table of the query with such a key, which may be what determines {@code dependentColumns} of {@code input}. */
+  static Optional<TableName> findUnprovenTable(TreeTranslator translator, Scope scope, Relation input, Collection<Variable> dependentColumns) {
+    Set<Variable> provenColumns = Relations.listScans(input).stream().filter(scan -> !translator.schema.hasUnprovenKey(scan.table())).flatMap(scan -> scan.columns().stream()).collect(Collectors.toSet());
+    if (!scope.query.hasField("constraintDeps") || provenColumns.containsAll(dependentColumns)) {
       return Optional.empty();
     }
     return scope.query.getNodes("rtable").stream()
@@ -41,15 +47,12 @@ final class PartitionKeyCheck {
       TreeTranslator translator, Relation groups, List<Variable> keys, TableName table) {
     Variable groupCount = translator.allocator.createVariable(ValueType.of("bigint"));
     var count = new WindowCall(groupCount, Routine.ofFunction("count"), List.of(), null);
-    String message =
-        "two partitions of %s have the same primary key; add the other columns to GROUP BY"
-            .formatted(table.name());
-    // Plain SQL raises an error only through an invalid cast.
+    String error = RaisedError.encodeError(SqlState.GROUPING_ERROR, "two partitions of %s have the same primary key; add the other columns to GROUP BY".formatted(table.name()));
     Scalar condition =
         new TemplateBuilder("(CASE WHEN ")
             .addOperand(groupCount)
             .addText(" = 1 THEN 'true' ELSE ")
-            .addOperand(new Scalar.Constant(message, ValueType.of("text")))
+            .addOperand(new Scalar.Constant(error, ValueType.of("text")))
             .addText(" END)::boolean")
             .addRoutine(TreeTranslator.PRIVATE_SYNTAX)
             .build(ValueType.of("boolean"));

@@ -54,6 +54,7 @@ final class ReplicatedQueryLog implements QueryLog {
   private final Exchange exchange;
   private final GossipMembership membership;
   private final ClusterState localState;
+ private final DeliveryJournal deliveries;
   private final CommandBatcher batcher =
       new CommandBatcher(batch -> commitCommand(batch, CALL_TIMEOUT, createElectionWait()));
   private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
@@ -79,7 +80,8 @@ final class ReplicatedQueryLog implements QueryLog {
   private volatile long outageNanos = tickNanos;
   private volatile boolean isClosed;
 
-  ReplicatedQueryLog(Exchange exchange, GossipMembership membership, ClusterState localState) {
+  ReplicatedQueryLog(Exchange exchange, GossipMembership membership, ClusterState localState, DeliveryJournal deliveries) {
+ this.deliveries = deliveries;
     this.exchange = exchange;
     this.membership = membership;
     this.localState = localState;
@@ -150,7 +152,8 @@ final class ReplicatedQueryLog implements QueryLog {
   public void announceDelivery(QueryReport finalReport) {
     String localNode = membership.getLocalNode();
     var delivery = new TakeoverScheduler.Delivery(Reports.shrinkSummary(finalReport, ""));
-    Set<String> nextLeaders =
+    deliveries.appendReport(delivery.report());
+ Set<String> nextLeaders =
         membership
             .findLeader()
             .filter(leader -> !leader.equals(localNode))
@@ -268,7 +271,7 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   void close() {
-    isClosed = true;
+    isClosed = true; deliveries.close();
   }
 
   /** Blocks. After a refusal the command may still be applied. */

@@ -1,4 +1,7 @@
 package io.crosswind.server.cluster;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.groupingBy;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -68,13 +71,9 @@ final class TakeoverScheduler {
         .keySet()
         .removeIf(id -> state.findQuery(id).map(LoggedQuery::isFinished).orElse(true));
     List<NodeConfig> available = membership.listAvailableNodes();
-    List<QueryReport> orphans =
-        state.listUnfinishedQueries().stream()
-            .filter(query -> isOrphaned(query) && !isOwnerAwaited(query))
-            .map(LoggedQuery::getReport)
-            .filter(report -> !tryFinishDelivered(report))
-            .limit(MAX_BATCH_CLAIM_COUNT)
-            .toList();
+    List<LoggedQuery> abandoned = state.listUnfinishedQueries().stream().filter(query -> isOrphaned(query) && !isOwnerAwaited(query)).toList();
+    recoverDeliveries(abandoned);
+    List<QueryReport> orphans = abandoned.stream().map(LoggedQuery::getReport).filter(report -> !tryFinishDelivered(report)).limit(MAX_BATCH_CLAIM_COUNT).toList();
     if (!orphans.isEmpty() && !available.isEmpty()) {
       claimQueries(orphans, available);
     }
@@ -104,6 +103,24 @@ final class TakeoverScheduler {
     return membership.getIncarnation(report.node()) == query.ownerIncarnation()
         && membership.isWorthWaitingFor(
             report.node(), System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+  }
+
+  /** Asks each owner that has restarted which of its streamed queries it had answered. */
+  private void recoverDeliveries(List<LoggedQuery> orphans) {
+    Map<String, List<String>> idsByOwner =
+        orphans.stream()
+            .filter(query -> !query.summary().isStored())
+            .map(LoggedQuery::getReport)
+            .filter(report -> membership.isAlive(report.node()))
+            .collect(groupingBy(QueryReport::node, mapping(QueryReport::id, toList())));
+    idsByOwner.forEach(
+        (owner, ids) ->
+            exchange
+                .call(owner, new DeliveryJournal.Find(ids), DeliveryJournal.Found.class, CALL_TIMEOUT)
+                .exceptionally(_ -> new DeliveryJournal.Found(List.of()))
+                .join()
+                .reports()
+                .forEach(report -> deliveries.put(report.id(), report)));
   }
 
   /** Returns whether the failed owner had announced that the client got the whole result. */

@@ -1,4 +1,5 @@
 package io.crosswind.server.local;
+import io.crosswind.planner.error.RaisedError;
 
 import static java.util.Objects.requireNonNull;
 
@@ -232,8 +233,8 @@ public final class LocalDatabase implements AutoCloseable {
         connection -> {
           long startNanos = System.nanoTime();
           onStart.run();
-          new StageStatement(connection, cancellation, tableBudget)
-              .execute(operation, definitions, finishedInputs, columnTypes, settings, output);
+          try { new StageStatement(connection, cancellation, tableBudget)
+              .execute(operation, definitions, finishedInputs, columnTypes, settings, output); } catch (QueryException failure) { throw RaisedError.decodeError(failure); }
           return new LocalTiming(
               (startNanos - queuedNanos) / 1e9, (System.nanoTime() - startNanos) / 1e9);
         });

@@ -104,6 +104,30 @@ class SourceSemanticsTest {
   }
 
   @Test
+  void queryWithTwoClocksIsRefused() {
+    server.executeScript(
+        "a",
+        """
+        CREATE FUNCTION read_clock() RETURNS timestamptz LANGUAGE plpgsql STABLE AS 'BEGIN RETURN NOW (); END';
+        CREATE FUNCTION wrap_clock() RETURNS timestamptz LANGUAGE sql STABLE RETURN read_clock();
+        CREATE FUNCTION get_epoch() RETURNS timestamptz LANGUAGE sql STABLE RETURN 'epoch'::timestamptz;
+        CREATE VIEW called_clock AS SELECT wrap_clock() AS at, now() AS own;
+        CREATE VIEW barrier_clock WITH (security_barrier) AS SELECT now() AS at;
+        CREATE VIEW outer_clock AS TABLE barrier_clock;
+        CREATE VIEW no_clock AS SELECT get_epoch() AS at\
+        """);
+    node.awaitTable("a.no_clock");
+    for (String view : List.of("a.called_clock", "a.barrier_clock", "a.outer_clock")) {
+      expectRows("WITH v AS (TABLE %s) SELECT count(*) FROM v JOIN v w USING (at)".formatted(view), "1");
+      for (String sql : List.of("SELECT at = now() FROM %s", "SELECT count(*) FROM %1$s v JOIN %1$s w USING (at)")) {
+        assertions.assertThat(node.query(sql.formatted(view))).matches("0A000 .*two times.*");
+      }
+    }
+    expectRows("SELECT at = own FROM a.called_clock", "t");
+    expectRows("SELECT at < now() FROM a.no_clock", "t");
+  }
+
+  @Test
   void parameterMayBeANewEnumLabel() throws SQLException {
     server.executeScript(
         "a",
@@ -338,7 +362,7 @@ class SourceSemanticsTest {
             "SELECT doc FROM members GROUP BY id",
             "SELECT id FROM members GROUP BY id HAVING name = 'n1'",
             joined)) {
-      expectError(sql, "22P02", "two partitions of members have the same primary key");
+      expectError(sql, "42803", "two partitions of members have the same primary key");
     }
   }
 

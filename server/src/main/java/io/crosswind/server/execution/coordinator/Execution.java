@@ -102,6 +102,18 @@ final class Execution {
     return runningPlan.pinStreams(view, indexes);
   }
 
+  /** Blocks while a failure awaits its retry, which is possible only until a row has left. */
+  synchronized void awaitRecovery() {
+    while (recovery.hasPendingFailure() && !isStopped) {
+      try {
+        wait(TICK_MILLIS);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        return;
+      }
+    }
+  }
+
   /** Returns a token that fires if the execution fails, but not if its plan is switched. */
   CancellationToken getCancellation() {
     return cancellation;

@@ -54,7 +54,8 @@ final class ResultReader implements BatchSource {
     if (prefix.isWhole()) {
       return execution.pinStreams(view, indexes) ? prefix.batches()::poll : null;
     }
-    if (!execution.pinStreams(view, List.of())) {
+    execution.awaitRecovery();
+ if (!execution.pinStreams(view, List.of())) {
       return null;
     }
     return SpoolUnion.combineReaders(

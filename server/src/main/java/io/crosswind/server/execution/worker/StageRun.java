@@ -208,7 +208,7 @@ final class StageRun {
     if (!guard.isSatisfied(rowCounts)) {
       throw new QueryException(
           Operation.Guard.SQL_STATE,
-          "a batch or the last iteration of %d rows left the result incomplete at %d rows"
+          "the plan's assumption failed: its witness has %d rows, and its result %d"
               .formatted(rowCounts.getLast(), rowCounts.getFirst()));
     }
     inputs

@@ -1,16 +1,26 @@
 package io.crosswind.server.source.postgresql;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
+import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.SourceTable;
+import com.google.common.collect.Maps;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.List;
 
 /**
- * Reads the definition of a view that calls {@code now()}, so that a statement can evaluate it with
- * the query's value. In all SQL, {@code c} is the view and {@code r} its rule.
+ * Reads the definitions of the views that call {@code now()}, themselves or through other views, so
+ * that a statement can evaluate them with the query's value. In all SQL, {@code r} is a view's rule.
  */
 final class ClockViews {
   /**
    * The functions 1299, 2647 and 2648 are {@code now}, {@code transaction_timestamp} and {@code
    * statement_timestamp}. Operations 0 to 8 are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}.
    */
-  static final String READS_CLOCK_SQL =
-      "r.ev_action::text ~ ' :funcid (1299|2647|2648) |[{]SQLVALUEFUNCTION :op [0-8] '";
+  static final String CLOCK_NODE_REGEX = " :funcid (1299|2647|2648) |[{]SQLVALUEFUNCTION :op [0-8] ";
 
   /**
    * The objects that the definition names, and whether the source role can use each with the view
@@ -27,15 +37,84 @@ final class ClockViews {
       WHERE d.classid = 'pg_rewrite'::regclass AND d.objid = r.oid\
       """;
 
-  /** Null unless the definition can replace the view. A security barrier would be lost. */
-  static final String DEFINITION_SQL =
+  /**
+   * One {@link View} for each. A security barrier would be lost in a definition, and an alias that
+   * equals a schema makes a column look like a view.
+   */
+  static final String VIEWS_SQL =
       """
-      SELECT rtrim(pg_get_viewdef(c.oid), ';') FROM pg_rewrite r
-      WHERE c.relkind = 'v' AND r.ev_class = c.oid AND r.rulename = '_RETURN' AND %s
-        AND concat(c.reloptions) !~ 'security_barrier'
-        AND NOT EXISTS (SELECT FROM (%s) AS used WHERE NOT is_usable)\
+      WITH RECURSIVE rule AS (
+        SELECT r.* FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
+        WHERE c.relkind = 'v' AND c.oid >= 16384 AND rulename = '_RETURN'
+      ), reader (id, inner_id) AS (
+        SELECT ev_class, NULL::oid FROM rule WHERE ev_action::text ~ '%s'
+        UNION
+        SELECT ev_class, id FROM reader
+          JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = id AND classid = 'pg_rewrite'::regclass
+          JOIN rule ON rule.oid = objid AND ev_class <> id)
+      SELECT json_build_object('name', json_build_object('schema', nspname, 'name', relname),
+        'qualifiedName', c.oid::regclass::text,
+        'definition', CASE WHEN concat(c.reloptions) !~ 'security_barrier'
+          AND NOT EXISTS (SELECT FROM (%s) AS used WHERE NOT is_usable)
+          AND NOT EXISTS (SELECT FROM pg_class i JOIN pg_namespace s ON s.oid = i.relnamespace
+            WHERE i.oid = ANY (inner_ids)
+              AND strpos(replace(r.ev_action::text, chr(92), ''), ':aliasname ' || s.nspname || ' ') > 0)
+          THEN rtrim(pg_get_viewdef(c.oid), ';') END,
+        'innerViews', inner_ids::regclass[]::text[])
+      FROM (SELECT id, array_remove(array_agg(inner_id), NULL) AS inner_ids FROM reader GROUP BY id) AS views
+        JOIN rule r ON r.ev_class = id JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = c.relnamespace\
       """
-          .formatted(READS_CLOCK_SQL, USED_OBJECTS_SQL);
+          .formatted(CLOCK_NODE_REGEX, USED_OBJECTS_SQL);
 
-  private ClockViews() {}
+  private static final int MAX_DEPTH = 16;
+  private static final int MAX_DEFINITION_LENGTH = 1 << 20;
+  private static final String IDENTIFIER = "(?:(?:\"[^\"]*+\")++|[a-z_][a-z0-9_]*+)";
+
+  /** A qualified name with its alias, a cast, or quoted text. Deparsed keywords are upper case. */
+  private static final Pattern FROM_ITEM =
+      Pattern.compile(
+          "(?<!::)(%1$s\\.%1$s)(?![.(])( %1$s)?|'[^']*+'|%1$s".formatted(IDENTIFIER));
+
+  private final Map<String, View> viewsByQualifiedName;
+  private final Map<TableName, View> viewsByName;
+
+  /**
+   * @param definition null unless it can replace the view
+   * @param innerViews the qualified names of the views that it reads and that call {@code now()}
+   */
+  record View(TableName name, String qualifiedName, @Nullable String definition, List<String> innerViews) {}
+
+  ClockViews(List<View> views) {
+    viewsByQualifiedName = Maps.uniqueIndex(views, View::qualifiedName);
+    viewsByName = Maps.uniqueIndex(views, View::name);
+  }
+
+  /** A view that also reads the clock where no value can be bound keeps one clock, the source's. */
+  SourceTable addDefinition(SourceTable table) {
+    View view = viewsByName.get(table.name());
+    return view == null || table.traits().readsClock()
+        ? table
+        : table.withClockDefinition(expandDefinition(view, 0));
+  }
+
+  /** Returns null if the view, or one of its inner views, cannot be replaced. */
+  private @Nullable String expandDefinition(View view, int depth) {
+    if (view.definition() == null || depth > MAX_DEPTH) {
+      return null;
+    }
+    var expanded = new StringBuilder();
+    Matcher item = FROM_ITEM.matcher(view.definition());
+    while (item.find()) {
+      if (view.innerViews().contains(item.group(1))) {
+        View inner = requireNonNull(viewsByQualifiedName.get(item.group(1)));
+        String definition = expandDefinition(inner, depth + 1);
+        if (definition == null || expanded.length() + definition.length() > MAX_DEFINITION_LENGTH) {
+          return null;
+        }
+        String alias = requireNonNullElse(item.group(2), SqlText.quoteIdentifier(inner.name().name()));
+        item.appendReplacement(expanded, Matcher.quoteReplacement("(" + definition + ") " + alias));
+      }
+    }
+    return item.appendTail(expanded).toString();
+  }
 }

@@ -66,13 +66,14 @@ final class DefinitionHash {
                   SELECT (SELECT xmin::text FROM pg_proc WHERE oid = refobjid) FROM pg_depend
                   WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid
                     AND refclassid = 'pg_proc'::regclass ORDER BY refobjid),
-                CASE WHEN member.id = c.oid AND %s THEN concat(c.reloptions, ARRAY(
+                CASE WHEN EXISTS (SELECT FROM member JOIN pg_rewrite ON ev_class = id WHERE ev_action::text ~ '%s')
+                THEN concat(pg_class.reloptions, ARRAY(
                   SELECT ROW(identity, is_usable) FROM (%s) AS used ORDER BY identity COLLATE "C")) END)
                 FROM pg_rewrite r WHERE ev_class = member.id AND rulename = '_RETURN'))
             FROM pg_class WHERE oid = member.id) COLLATE "C"
           FROM member ORDER BY 1\
           """
-              .formatted(ClockViews.READS_CLOCK_SQL, ClockViews.USED_OBJECTS_SQL);
+              .formatted(ClockViews.CLOCK_NODE_REGEX, ClockViews.USED_OBJECTS_SQL);
 
   /** The hash of the {@code pg_class} row {@code c}. */
   static final String SQL =

@@ -1,4 +1,5 @@
 package io.crosswind.server.source.postgresql;
+import io.crosswind.planner.error.QueryError;
 
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.error.QueryException;
@@ -66,7 +67,7 @@ final class Fence {
           SourceErrors.createTransientError(
               SqlState.CANNOT_CONNECT_NOW,
               "a gateway at epoch %s has replaced this one at epoch %d"
-                  .formatted(higherEpoch, epoch)));
+                  .formatted(higherEpoch, epoch)).withCause(QueryError.Cause.NO_REACHABLE_SERVER));
     }
   }
 }

@@ -96,11 +96,8 @@ final class SchemaQueries {
       """;
 
   /**
-   * The {@link TableTraits} of {@code c}, from the node trees of its views and policies. The
-   * functions 1299, 2647, 2648, 1386 and 2059 are {@code now}, {@code transaction_timestamp},
-   * {@code statement_timestamp} and {@code age} of one argument. Operations 0 to 8 of a value
-   * function are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}.
-   */
+   * The {@link TableTraits} of {@code c}, from the node trees of its views and policies. The functions 1386 and 2059 are {@code age} of one argument. {@code body} has the user-defined functions that they call, and those that the text of these names. {@link ClockViews} adds the views' own calls of {@code now()}.
+ */
   private static final String TRAITS =
       DefinitionHash.MEMBERS_SQL
           + """
@@ -113,6 +110,13 @@ final class SchemaQueries {
             FROM pg_proc p WHERE p.oid = ANY (ARRAY(
               SELECT match[1]::oid FROM tree,
                 regexp_matches(text, ' :(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') AS match))
+          ), body (id, text) AS (
+            SELECT oid, concat(prosrc, pg_get_function_sqlbody(oid)) FROM pg_proc
+            WHERE oid = ANY (ARRAY(SELECT oid FROM called WHERE is_user_code))
+            UNION
+            SELECT p.oid, concat(prosrc, pg_get_function_sqlbody(p.oid))
+            FROM body, regexp_matches(text, '([[:alnum:]_]+)"?[[:space:]]*[(]', 'g') AS match, pg_proc p
+            WHERE proname = ANY (ARRAY[match[1], lower(match[1])]::name[]) AND p.oid >= 16384 AND prolang NOT IN (12, 13)
           ), planned (class_id, object_id) AS (
             SELECT 'pg_class'::regclass, indexrelid FROM member JOIN pg_index ON indrelid = id
             UNION ALL SELECT 'pg_class'::regclass, id FROM member
@@ -129,16 +133,13 @@ final class SchemaQueries {
               AND NOT EXISTS (SELECT FROM called WHERE provolatile = 'v')
               AND NOT EXISTS (SELECT FROM tree WHERE text ~
                 ' :(limitCount|limitOffset|tablesample) [{]| :has(DistinctOn|WindowFuncs) true'),
-            'readsClock', EXISTS (SELECT FROM called WHERE oid IN (1299, 2647, 2648, 1386, 2059)
-                OR (is_user_code AND provolatile <> 'i'))
-              OR EXISTS (SELECT FROM tree WHERE text ~ '[{]SQLVALUEFUNCTION :op [0-8] '),
+            'readsClock', c.relkind = 'v' AND (EXISTS (SELECT FROM called WHERE oid IN (1386, 2059))
+              OR EXISTS (SELECT FROM body WHERE text ~* '[[:<:]]((now|(transaction|statement)_timestamp)[[:space:]]*[(]|(current_date|(current_|local)time(stamp)?)[[:>:]])')),
             'callsUserFunctions', EXISTS (SELECT FROM called WHERE is_user_code),
             'readsForeignTable', EXISTS (SELECT FROM foreign_table),
             'isInheritanceParent', c.relkind = 'r' AND c.relhassubclass,
-            'isPartitioned', c.relkind = 'p',
-            'clockDefinition', (%s))\
-          """
-              .formatted(ClockViews.DEFINITION_SQL);
+            'isPartitioned', c.relkind = 'p')\
+          """;
 
   /** A key of an inheritance parent says nothing about the rows of its children. */
   private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";

@@ -105,6 +105,7 @@ SELECT count(*) FROM readings WHERE ('1_' || n)::numeric > 0;
 
 -- A view's clock is the query's.
 SELECT count(*) FROM stamped WHERE at = now();
+SELECT count(*), min(label) FROM nested_clock WHERE at = now() AND latest = now();
 SELECT count(*) FROM stamped a JOIN other USING (id) JOIN stamped b USING (id, at);
 SELECT count(DISTINCT at), count(*), min(label) FROM clocks WHERE local = localtimestamp(3) AND day = current_date;
 
@@ -125,7 +126,35 @@ SELECT k, k, count(*) FROM people GROUP BY ROLLUP (1, 2);
 SELECT count(*) FROM (SELECT gen_random_uuid() x, gen_random_uuid() y FROM people ORDER BY x, y) s WHERE x = y;
 
 -- A subquery that PostgreSQL never runs raises no error.
+SELECT id FROM people WHERE id > 0 OR id = (SELECT sum(val::int) FROM attributes);
+
+-- A subquery that no row reaches takes no time.
+-- except RANDOM, which may start it
+-- except FORCED_SWITCHES, likewise
 SELECT id FROM people WHERE id > 0 OR id = (SELECT sum(x.val::int) FROM attributes x JOIN attributes y ON x.id < y.id);
+SELECT CASE WHEN id > 5 THEN (SELECT sum(x.val::int) FROM attributes x JOIN attributes y ON x.id < y.id) END FROM people;
+SELECT coalesce(id, 1 / (SELECT count(*) FROM attributes x JOIN items y ON x.id < y.id JOIN orders z ON y.id < z.id)) FROM people;
+
+-- Keys come from an outer row's array, from its function and from another subquery.
+SELECT s.k, (SELECT sum(id) FROM items WHERE id = ANY (s.ids)) FROM (SELECT k, array_agg(nullif(id, 2)) ids FROM people GROUP BY 1) s;
+SELECT s.k, (SELECT sum(id) FROM unnest(s.ids) u JOIN items ON id = u) FROM (SELECT k, array_agg(id) ids FROM people GROUP BY 1) s;
+SELECT o.id, (SELECT count(*) FROM generate_series(coalesce(p.k, 7), 8) g JOIN orders x ON x.id = g JOIN items i ON i.id = g)
+  FROM other o LEFT JOIN people p ON p.id = o.id + 1;
+SELECT id FROM other o WHERE EXISTS (SELECT FROM items WHERE id = (SELECT max(id) + 4998 FROM orders WHERE id <= o.id));
+
+-- A window under a LIMIT sees the rows that its calls read.
+SELECT id, row_number() OVER w, lag(id) OVER w, sum(id) OVER w FROM orders WINDOW w AS (ORDER BY id) ORDER BY id OFFSET 2 LIMIT 5;
+SELECT id, lead(id) OVER w, lag(id, -1) OVER w, ntile(2) OVER w FROM orders WINDOW w AS (ORDER BY id) ORDER BY id LIMIT 5;
+SELECT id, sum(id) OVER (ORDER BY id ROWS 1 PRECEDING), count(*) OVER (ORDER BY id / 10) FROM orders ORDER BY id LIMIT 5;
+SELECT id, count(*) OVER (ORDER BY branch), count(*) OVER (PARTITION BY branch) FROM orders ORDER BY branch DESC, id LIMIT 5;
+SELECT id, rank() OVER (PARTITION BY branch ORDER BY id DESC) FROM orders ORDER BY branch, id LIMIT 5;
+SELECT * FROM (SELECT id, rank() OVER (ORDER BY id / 3) r, count(*) OVER (ORDER BY id / 3) FROM orders JOIN items USING (id)) s WHERE r BETWEEN 3 AND 7;
+SELECT id, dense_rank() OVER (ORDER BY id / 4 DESC) r FROM orders ORDER BY r, id LIMIT 6;
+SELECT id, row_number() OVER (ORDER BY id) r FROM orders ORDER BY r DESC LIMIT 3;
+
+-- A subquery that one row reaches runs.
+SELECT id FROM people WHERE id > 1 OR 1 / coalesce((SELECT count(*) FROM attributes JOIN other USING (id)), 0) = 0;
+SELECT id FROM people WHERE id > 1 OR id = (SELECT sum(val::int) FROM attributes);
 
 -- A row that the join removes raises no error.
 -- except FALLBACK, in which PostgreSQL filters a fetched copy without an index

@@ -54,14 +54,19 @@ INSERT INTO homes VALUES (8, 2, 'us', 2);
 CREATE TABLE items AS SELECT generate_series(1, 5000) AS id;
 ALTER TABLE items ADD PRIMARY KEY (id);
 CREATE VIEW stamped AS SELECT id, now() AS at FROM items;
+CREATE VIEW restamped AS SELECT id, at, 'public.stamped' AS label, (SELECT max(s.at) FROM stamped s) AS latest FROM stamped;
+CREATE VIEW "Twice ""restamped""" AS SELECT id, at, latest, label FROM restamped JOIN other USING (id);
+CREATE VIEW nested_clock AS SELECT * FROM "Twice ""restamped""";
 CREATE VIEW sampled AS SELECT id FROM items WHERE random() < 0.5;
 CREATE TABLE imports AS SELECT '01/02/2024'::text AS s;
 CREATE VIEW parsed AS SELECT s::date AS day FROM imports;
 
--- at d
+-- at c
 CREATE TABLE attributes AS
   SELECT i AS id, CASE WHEN i % 2 = 0 THEN 'x' ELSE '1' END AS val FROM generate_series(1, 50000) i;
 ALTER TABLE attributes ADD PRIMARY KEY (id);
+
+-- at d
 CREATE TABLE later_events AS
   SELECT timestamptz '2026-12-01 00:00+00' + i * interval '20 min' AS ts FROM generate_series(1, 2000) i;
 
