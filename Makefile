@@ -2,6 +2,11 @@ VERSION := $(shell sed -n 's|^  <version>\(.*\)</version>|\1|p' pom.xml)
 DIST_NAME := crosswind-$(VERSION)
 DIST_DIRECTORY := dist/$(DIST_NAME)
 
+# One test JVM, with its servers, for every 4 cores and 10 GiB of memory; from 1 to 6.
+TEST_FORK_COUNT ?= $(shell awk -v cores=$$(nproc) \
+  '/^MemTotal/ { count = int(cores / 4); by_memory = int($$2 / 10485760); if (by_memory < count) count = by_memory; \
+    print (count < 1 ? 1 : count > 6 ? 6 : count) }' /proc/meminfo)
+
 .PHONY: build demo test format dist setup clean
 
 build: setup
@@ -14,7 +19,7 @@ demo: build
 test:
 	scripts/setup --tests
 	rm -rf */target/maven-status
-	scripts/mvn spotless:check -Plint verify
+	scripts/mvn spotless:check -Plint verify -DforkCount=$(TEST_FORK_COUNT)
 
 format: setup
 	scripts/mvn --quiet spotless:apply

@@ -83,6 +83,7 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <crosswind.home>${maven.multiModuleProjectDirectory}</crosswind.home>
+              <crosswind.forkNumber>${surefire.forkNumber}</crosswind.forkNumber>
             </systemPropertyVariables>
           </configuration>
         </plugin>

@@ -1,12 +1,9 @@
 package io.crosswind.planner.algebra;
 
-import io.crosswind.planner.algebra.Scalar.Constant;
-import com.google.common.primitives.Longs;
-import java.util.OptionalLong;
-
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
 import io.crosswind.planner.algebra.Relation.DistinctOn;
@@ -23,6 +20,7 @@ import io.crosswind.planner.algebra.Relation.TableFunction;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import java.util.ArrayList;
@@ -32,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -297,7 +296,7 @@ public final class Relations {
     }
   }
 
-    /** Returns OFFSET plus LIMIT if both are valid constants. */
+  /** Returns OFFSET plus LIMIT if both are valid constants. */
   public static OptionalLong findRowGoal(Limit limit) {
     Long offset = limit.offset() instanceof Constant(var text, var _) ? parseCount(text, 0) : null;
     Long count = limit.count() instanceof Constant(var text, var _) ? parseCount(text, -1) : null;
@@ -310,7 +309,7 @@ public final class Relations {
     return text == null ? Long.valueOf(nullValue) : Longs.tryParse(text);
   }
 
-/** Returns whether the right input uses a column of the left one. */
+  /** Returns whether the right input uses a column of the left one. */
   public static boolean isDependent(Join join) {
     Set<Variable> free = listFreeVariables(join.right());
     return !free.isEmpty() && join.left().columns().stream().anyMatch(free::contains);

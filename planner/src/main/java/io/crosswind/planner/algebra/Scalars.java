@@ -1,7 +1,5 @@
 package io.crosswind.planner.algebra;
 
-import java.util.Optional;
-
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.crosswind.planner.algebra.Scalar.And;
@@ -27,6 +25,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -252,7 +251,8 @@ public final class Scalars {
     }
     return conjunct instanceof Comparison(var comparator, var left, Constant bound)
             && left.equals(variable)
-            && Set.of(Comparator.EQUAL, Comparator.LESS, Comparator.LESS_OR_EQUAL).contains(comparator)
+            && Set.of(Comparator.EQUAL, Comparator.LESS, Comparator.LESS_OR_EQUAL)
+                .contains(comparator)
         ? Optional.of(bound)
         : Optional.empty();
   }

@@ -128,7 +128,11 @@ final class ColumnDistribution {
 
   /** Returns the mean of the values on their scale, or NaN if that is unknown. */
   double computeMean() {
-    double sum = bounds.isEmpty() ? 0 : histogramFraction * bounds.stream().mapToDouble(Value::number).average().orElseThrow();
+    double sum =
+        bounds.isEmpty()
+            ? 0
+            : histogramFraction
+                * bounds.stream().mapToDouble(Value::number).average().orElseThrow();
     for (int index = 0; index < commonValues.size(); index++) {
       sum += commonFrequencies.get(index) * commonValues.get(index).number();
     }

@@ -1,14 +1,8 @@
 package io.crosswind.planner.cardinality;
 
-import io.crosswind.planner.algebra.Scalar.Comparator;
-import io.crosswind.planner.algebra.Scalar.Comparison;
-import io.crosswind.planner.algebra.Scalar.Or;
-import io.crosswind.planner.algebra.Relations;
-
 import static java.util.Comparator.comparingDouble;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
@@ -22,9 +16,12 @@ import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.SetOperator;
 import io.crosswind.planner.algebra.Relation.Sort;
 import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Call;
-import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
@@ -37,7 +34,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /** Estimates the rows of one operator from those of its inputs, and adds PostgreSQL's time. */
 public final class OperatorEstimator {
@@ -47,9 +43,9 @@ public final class OperatorEstimator {
   private static final double DEFAULT_LIMIT_FRACTION = 0.1;
 
   /** Skewed data has some groups far above any mean. */
- private static final double MIN_TAIL_FRACTION = 1e-3;
+  private static final double MIN_TAIL_FRACTION = 1e-3;
 
- private OperatorEstimator() {}
+  private OperatorEstimator() {}
 
   /** {@code operator} has at least one input, and is no {@code With} or {@code Recursion}. */
   public static Estimate estimateOperator(Relation operator, List<Estimate> inputs) {
@@ -92,7 +88,6 @@ public final class OperatorEstimator {
     };
   }
 
-
   static double countFunctionRows(Scalar item) {
     if (item instanceof Call(var routine, var arguments, var _) && !arguments.isEmpty()) {
       if (routine.name().equals("unnest")) {
@@ -116,7 +111,6 @@ public final class OperatorEstimator {
         .orElse(DEFAULT_FUNCTION_ROW_COUNT);
   }
 
-
   private static double estimateSelectivity(Scalar condition, Estimate input) {
     var estimator =
         new SelectivityEstimator(
@@ -130,7 +124,11 @@ public final class OperatorEstimator {
       if (!Double.isNaN(tailFraction)) {
         selectivity *= tailFraction;
       } else if (conjunct instanceof Or) {
-        selectivity *= Math.min(1, estimator.estimateConjunction(List.of(conjunct)) / computeKeptFraction(conjunct, input));
+        selectivity *=
+            Math.min(
+                1,
+                estimator.estimateConjunction(List.of(conjunct))
+                    / computeKeptFraction(conjunct, input));
       } else {
         remaining.add(conjunct);
       }
@@ -196,7 +194,9 @@ public final class OperatorEstimator {
                 .mapToDouble(keys -> input.countGroups(keys, partCount))
                 .sum();
     if (partCount == 1 && !aggregate.keys().isEmpty()) {
-      aggregate.calls().forEach(call -> input.statistics().defineTotal(call, input.rowCount() / groupCount));
+      aggregate
+          .calls()
+          .forEach(call -> input.statistics().defineTotal(call, input.rowCount() / groupCount));
     }
     double sortCount =
         (double)

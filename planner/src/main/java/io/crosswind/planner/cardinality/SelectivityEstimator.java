@@ -1,7 +1,5 @@
 package io.crosswind.planner.cardinality;
 
-import java.util.Set;
-
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.And;
@@ -21,6 +19,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,8 @@ final class SelectivityEstimator {
   private static final int MAX_SAMPLED_ELEMENT_COUNT = 16;
 
   /** Their results have far fewer values than their arguments. */
-  private static final Set<String> TRUNCATING_FUNCTIONS = Set.of("substr", "substring", "left", "right", "split_part", "length", "%", "mod");
+  private static final Set<String> TRUNCATING_FUNCTIONS =
+      Set.of("substr", "substring", "left", "right", "split_part", "length", "%", "mod");
 
   private final Function<Variable, @Nullable StoredColumn> storedColumns;
   private final ToDoubleFunction<Scalar> distinctCounts;
@@ -212,8 +212,14 @@ final class SelectivityEstimator {
       return column.estimateEqual(value);
     }
     double distinctCount = Math.max(1, distinctCounts.applyAsDouble(operand));
-    boolean isTruncated = value != null && operand instanceof Call call && TRUNCATING_FUNCTIONS.contains(call.routine().name());
-    return 1 / (isTruncated ? Math.min(distinctCount, StoredColumn.DEFAULT_DISTINCT_COUNT) : distinctCount);
+    boolean isTruncated =
+        value != null
+            && operand instanceof Call call
+            && TRUNCATING_FUNCTIONS.contains(call.routine().name());
+    return 1
+        / (isTruncated
+            ? Math.min(distinctCount, StoredColumn.DEFAULT_DISTINCT_COUNT)
+            : distinctCount);
   }
 
   /** Equalities with different constants are disjoint, so their fractions add up. */

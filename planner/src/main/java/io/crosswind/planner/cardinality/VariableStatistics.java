@@ -1,9 +1,8 @@
 package io.crosswind.planner.cardinality;
 
-import io.crosswind.planner.algebra.AggregateCall;
-
 import static java.util.Comparator.comparingDouble;
 
+import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Call;
@@ -33,7 +32,7 @@ public final class VariableStatistics {
 
   private final Map<Variable, ValueCounts> counts = new HashMap<>();
   private final Map<Variable, Origin> origins = new HashMap<>();
- private final Map<Variable, Double> meanTotals = new HashMap<>();
+  private final Map<Variable, Double> meanTotals = new HashMap<>();
 
   /**
    * The stored column that a variable has its values from.
@@ -76,7 +75,9 @@ public final class VariableStatistics {
 
   /** Returns NaN unless {@code scalar} is a count or sum with a known mean. */
   double getMeanTotal(Scalar scalar) {
-    return removeCasts(scalar) instanceof Variable variable ? meanTotals.getOrDefault(variable, Double.NaN) : Double.NaN;
+    return removeCasts(scalar) instanceof Variable variable
+        ? meanTotals.getOrDefault(variable, Double.NaN)
+        : Double.NaN;
   }
 
   Optional<Origin> findOrigin(Scalar scalar) {

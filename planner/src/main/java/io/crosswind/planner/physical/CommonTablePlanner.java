@@ -16,7 +16,6 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Routing;
-import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.CommonTables;
 import io.crosswind.planner.transfer.Renaming;

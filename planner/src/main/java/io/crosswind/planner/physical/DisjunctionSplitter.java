@@ -8,12 +8,9 @@ import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.SetOperator;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
-import io.crosswind.planner.algebra.Scalar.Coalesce;
 import io.crosswind.planner.algebra.Scalar.Constant;
-import io.crosswind.planner.algebra.Scalar.Not;
 import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalars;
-import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.Normalizer;
@@ -34,9 +31,9 @@ final class DisjunctionSplitter {
   private static final double MIN_SECONDS = 0.01;
 
   /** Each branch repeats the round trips of the join, which its estimated work omits. */
- private static final double MIN_GAIN_FACTOR = 4;
+  private static final double MIN_GAIN_FACTOR = 4;
 
- private final LogicalQuery query;
+  private final LogicalQuery query;
 
   DisjunctionSplitter(LogicalQuery query) {
     this.query = query;
@@ -59,7 +56,10 @@ final class DisjunctionSplitter {
         if (operands.size() <= MAX_BRANCH_COUNT && seconds > MIN_SECONDS) {
           Relation union = createUnion(relation, conjunct, operands);
           // An estimate of the union itself would redefine the statistics of its columns.
-          double branchSeconds = Relations.listInputs(union).stream().mapToDouble(branch -> query.estimator.estimateRows(branch).cost().getSeconds()).sum();
+          double branchSeconds =
+              Relations.listInputs(union).stream()
+                  .mapToDouble(branch -> query.estimator.estimateRows(branch).cost().getSeconds())
+                  .sum();
           if (MIN_GAIN_FACTOR * branchSeconds < seconds) {
             return union;
           }

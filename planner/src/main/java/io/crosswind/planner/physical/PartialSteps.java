@@ -19,7 +19,6 @@ import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
-import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.Renaming;
@@ -108,7 +107,8 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
 
   private static Optional<Scalar> findRankBound(Window window, Scalar conjunct) {
     Variable rank = window.calls().getFirst().variable();
-    return Scalars.findUpperBound(conjunct, rank).map(bound -> new Comparison(Comparator.LESS_OR_EQUAL, rank, bound));
+    return Scalars.findUpperBound(conjunct, rank)
+        .map(bound -> new Comparison(Comparator.LESS_OR_EQUAL, rank, bound));
   }
 
   /** The columns of the calls that ignore duplicates and cannot be split become partial keys. */

@@ -1,16 +1,10 @@
 package io.crosswind.planner.physical;
 
-import io.crosswind.planner.algebra.Scalar.ArrayComparison;
-import io.crosswind.planner.rules.ArrayJoins;
-import io.crosswind.planner.algebra.Relation.CommonTableScan;
-import io.crosswind.planner.locality.Locator;
-import java.util.Optional;
-import io.crosswind.planner.algebra.Scalar.Variable;
-
 import static java.util.Comparator.comparingDouble;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.CommonTableScan;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.JoinKind;
@@ -19,11 +13,13 @@ import io.crosswind.planner.algebra.Relation.Recursion;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.ArrayComparison;
 import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.SubqueryKind;
+import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Cost;
@@ -34,6 +30,8 @@ import io.crosswind.planner.dataflow.Feed;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Timeline;
+import io.crosswind.planner.locality.Locator;
+import io.crosswind.planner.rules.ArrayJoins;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -43,6 +41,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -228,18 +227,27 @@ final class PostgresPlanner {
           && conjunct instanceof ArrayComparison(var _, var _, var key, var array)
           && KeyFilter.isExpressionOf(key, target.columns())) {
         Relation elements =
-            query.derive(target, array, () -> ArrayJoins.appendElements(Values.SINGLE_ROW, array, query.allocator.createVariable(Types.getElementType(array.type()))));
-        List<Scalar> equality = List.of(new Comparison(Comparator.EQUAL, key, elements.columns().getFirst()));
+            query.derive(
+                target,
+                array,
+                () ->
+                    ArrayJoins.appendElements(
+                        Values.SINGLE_ROW,
+                        array,
+                        query.allocator.createVariable(Types.getElementType(array.type()))));
+        List<Scalar> equality =
+            List.of(new Comparison(Comparator.EQUAL, key, elements.columns().getFirst()));
         evaluateForOuterRows(elements, elements)
-            .ifPresent(keys -> filters.addAll(KeyFilter.deriveFilters(equality, target.columns(), keys, false)));
+            .ifPresent(keys ->
+                filters.addAll(KeyFilter.deriveFilters(equality, target.columns(), keys, false)));
       }
     }
     return filters;
   }
 
   /**
-   * Returns the rows of a correlated subtree for all outer rows together, as a source of keys. It is
-   * evaluated only if a statement waits for them.
+   * Returns the rows of a correlated subtree for all outer rows together, as a source of keys. It
+   * is evaluated only if a statement waits for them.
    *
    * @param rewritten {@code subtree} over this stage's feeds
    */
@@ -247,7 +255,8 @@ final class PostgresPlanner {
     Set<Variable> outerVariables = query.listFreeVariables(subtree);
     Dataset outer =
         inputs.stream()
-            .filter(each -> exactInputs.contains(each) && each.columns().containsAll(outerVariables))
+            .filter(
+                each -> exactInputs.contains(each) && each.columns().containsAll(outerVariables))
             .findFirst()
             .orElse(null);
     if (outer == null
@@ -256,20 +265,28 @@ final class PostgresPlanner {
         || !query.allowsEarlyErrors()
         || !isTransportable(subtree)
         || !Locator.isRepeatable(subtree)
-        || Relations.contains(rewritten, each -> each instanceof Recursion || each instanceof CommonTableScan)) {
+        || Relations.contains(
+            rewritten, each -> each instanceof Recursion || each instanceof CommonTableScan)) {
       return Optional.empty();
     }
     Feed outerFeed = builder.dataflow.createFeed(outer, List.copyOf(outerVariables), Routing.ALL);
     List<Feed> ownFeeds = new ArrayList<>(List.of(outerFeed));
-    feeds.stream().filter(feed -> Relations.contains(rewritten, feed.toRelation()::equals)).forEach(ownFeeds::add);
+    feeds.stream()
+        .filter(feed -> Relations.contains(rewritten, feed.toRelation()::equals))
+        .forEach(ownFeeds::add);
     Estimate once = builder.estimator.estimateRows(subtree);
     double rowCount = outer.rowCount() * once.rowCount();
     double seconds = WorkFormulas.estimateJoinSeconds(outer.rowCount(), rowCount, rowCount);
     Dataset rows =
         builder.dataflow.evaluateAtCoordinator(
-            Relations.project(new Join(JoinKind.INNER, outerFeed.toRelation(), rewritten, Constant.TRUE), subtree.columns()),
+            Relations.project(
+                new Join(JoinKind.INNER, outerFeed.toRelation(), rewritten, Constant.TRUE),
+                subtree.columns()),
             ownFeeds,
-            builder.estimator.createEstimate(subtree, rowCount).withCost(Cost.ZERO.addSeconds(seconds)),
+            builder
+                .estimator
+                .createEstimate(subtree, rowCount)
+                .withCost(Cost.ZERO.addSeconds(seconds)),
             query.getKey(subtree, "keys"));
     return Optional.of(builder.dataflow.forgetOrigins(rows).share());
   }

@@ -22,7 +22,6 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Cost;
-import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.request.Rewrite;
@@ -45,8 +44,8 @@ final class RowGoalPlanner {
 
   private static final double MIN_BATCH_ROW_COUNT = 50;
   private static final double BATCH_GROWTH_FACTOR = 16;
- private static final double MAX_SMALL_BATCH_ROW_COUNT = 2_000;
- private static final double MAX_SCANNED_BATCH_FRACTION = 0.01;
+  private static final double MAX_SMALL_BATCH_ROW_COUNT = 2_000;
+  private static final double MAX_SCANNED_BATCH_FRACTION = 0.01;
 
   /** What waiting for a batch costs, against fetching all members at once. */
   private static final double BATCH_SECONDS = 0.02;
@@ -94,7 +93,10 @@ final class RowGoalPlanner {
     costs[0] = estimateSeconds(limit.input());
     for (int index = 1; index < costs.length; index++) {
       Alternative alternative = alternatives.get(index - 1);
-      costs[index] = isTooRisky(alternative, failureCount) ? Chooser.INVALID : (failureCount + 1) * (BATCH_SECONDS + estimateSeconds(alternative.input()));
+      costs[index] =
+          isTooRisky(alternative, failureCount)
+              ? Chooser.INVALID
+              : (failureCount + 1) * (BATCH_SECONDS + estimateSeconds(alternative.input()));
     }
 
     int index = builder.choose(guardId + failureCount, costs);
@@ -122,9 +124,13 @@ final class RowGoalPlanner {
    */
   private boolean isTooRisky(Alternative alternative, int failureCount) {
     Relation batch = alternative.input().definition();
-    return builder.estimator.estimateRows(batch).cost().reads().stream().anyMatch(Cost.TableRead::isFullScan)
+    return builder.estimator.estimateRows(batch).cost().reads().stream()
+            .anyMatch(Cost.TableRead::isFullScan)
         && (failureCount > 0
-            || (alternative.batchRowCount() > Math.max(MAX_SMALL_BATCH_ROW_COUNT, MAX_SCANNED_BATCH_FRACTION * builder.estimator.countLargestTable(batch))));
+            || (alternative.batchRowCount()
+                > Math.max(
+                    MAX_SMALL_BATCH_ROW_COUNT,
+                    MAX_SCANNED_BATCH_FRACTION * builder.estimator.countLargestTable(batch))));
   }
 
   /** The rows of every scan cross a link, which costs a few times what finding them does. */

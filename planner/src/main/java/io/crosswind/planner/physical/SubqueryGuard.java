@@ -1,26 +1,26 @@
 package io.crosswind.planner.physical;
 
-import io.crosswind.planner.algebra.Scalar.And;
-import java.util.ArrayList;
-import io.crosswind.planner.algebra.Scalar.Case;
-import io.crosswind.planner.algebra.Scalar.Coalesce;
-import io.crosswind.planner.algebra.Relation.CommonTableScan;
-import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.algebra.Relation.Filter;
-import java.util.List;
-import io.crosswind.planner.algebra.Scalar.Not;
-import io.crosswind.planner.algebra.Scalar.NullTest;
-import java.util.Optional;
-import io.crosswind.planner.algebra.Scalar.Or;
-import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.CommonTableScan;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
-import io.crosswind.planner.algebra.Scalars;
-import java.util.stream.Stream;
+import io.crosswind.planner.algebra.Scalar.And;
+import io.crosswind.planner.algebra.Scalar.Case;
+import io.crosswind.planner.algebra.Scalar.Coalesce;
+import io.crosswind.planner.algebra.Scalar.Not;
+import io.crosswind.planner.algebra.Scalar.NullTest;
+import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.dataflow.Dataset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
-import io.crosswind.planner.algebra.Relation.Values;
+import java.util.stream.Stream;
 
 /**
  * Plans a filter or projection without one of its uncorrelated subqueries, which PostgreSQL runs
@@ -35,9 +35,9 @@ final class SubqueryGuard {
   private static final double REPLANNING_SECONDS = 0.2;
 
   /** Keeps planning linear in the length of a CASE or an OR. */
- private static final int MAX_CONDITION_COUNT = 20;
+  private static final int MAX_CONDITION_COUNT = 20;
 
- private final PlanBuilder builder;
+  private final PlanBuilder builder;
   private final LogicalQuery query;
   private final Relation operator;
 
@@ -76,14 +76,17 @@ final class SubqueryGuard {
                 builder.planRenamed(
                     input, Demand.of(demand.pushThrough(operator, 0).filters()), input.columns()));
         Dataset witness = builder.planRelation(alternative.witness(), Demand.ALL_ROWS);
-        tables.defineTable(alternative.tableId(), builder.guards.requireEmpty(guardId, rows, witness));
+        tables.defineTable(
+            alternative.tableId(), builder.guards.requireEmpty(guardId, rows, witness));
         return Optional.of(builder.planRelation(alternative.remainder(), demand));
       }
     }
     return Optional.empty();
   }
 
-  /** Returns the seconds without and with the guard. After a data error, only the guard is valid. */
+  /**
+   * Returns the seconds without and with the guard. After a data error, only the guard is valid.
+   */
   private double[] listCosts(Use use, Relation input, Demand demand) {
     if (!query.allowsEarlyErrors()) {
       return new double[] {Chooser.INVALID, 0};
@@ -91,12 +94,17 @@ final class SubqueryGuard {
     double subquerySeconds =
         builder.estimator.estimateRows(use.subquery().relation()).estimateFetchSeconds();
     double inputSeconds =
-        builder.estimator.estimateRows(input, demand.pushThrough(operator, 0).filters()).estimateFetchSeconds();
+        builder
+            .estimator
+            .estimateRows(input, demand.pushThrough(operator, 0).filters())
+            .estimateFetchSeconds();
     return new double[] {UNUSED_PROBABILITY * subquerySeconds, inputSeconds + REPLANNING_SECONDS};
   }
 
   private List<Alternative> listAlternatives(Relation input) {
-    if (!PostgresPlanner.isTransportable(input) || PostgresPlanner.isProduct(input) || input.columns().isEmpty()) {
+    if (!PostgresPlanner.isTransportable(input)
+        || PostgresPlanner.isProduct(input)
+        || input.columns().isEmpty()) {
       return List.of();
     }
     List<Use> uses = new ArrayList<>();
@@ -104,7 +112,8 @@ final class SubqueryGuard {
     // Without a condition only an empty input spares the subquery, and that cancels its stages.
     return uses.stream()
         .filter(use -> !use.conditions().isEmpty() || !query.allowsEarlyErrors())
-        .filter(use -> uses.stream().filter(other -> other.subquery().equals(use.subquery())).count() == 1)
+        .filter(use ->
+            uses.stream().filter(other -> other.subquery().equals(use.subquery())).count() == 1)
         .map(use -> createAlternative(use, input))
         .toList();
   }
@@ -116,13 +125,18 @@ final class SubqueryGuard {
         rows.tableId(),
         RowGoalPlanner.takeFirstRow(Relations.filter(rows, use.conditions())),
         Relations.mapScalars(
-            Relations.withInputs(operator, List.of(rows)), scalar -> removeRows(scalar, use.subquery())));
+            Relations.withInputs(operator, List.of(rows)),
+            scalar -> removeRows(scalar, use.subquery())));
   }
 
   /** A constant in place of the subquery would be folded, and could fail for no row. */
   private static Scalar removeRows(Scalar scalar, Subquery subquery) {
     return scalar.equals(subquery)
-        ? new Subquery(subquery.kind(), Values.createEmpty(subquery.relation().columns()), subquery.test(), subquery.type())
+        ? new Subquery(
+            subquery.kind(),
+            Values.createEmpty(subquery.relation().columns()),
+            subquery.test(),
+            subquery.type())
         : Scalars.mapOperands(scalar, operand -> removeRows(operand, subquery));
   }
 
@@ -134,9 +148,11 @@ final class SubqueryGuard {
           uses.add(new Use(subquery, conditions));
         }
       }
-      case Or(var operands) -> collectUntilDecided(operands, Scalars::createIsNotTrue, conditions, uses);
+      case Or(var operands) ->
+          collectUntilDecided(operands, Scalars::createIsNotTrue, conditions, uses);
       case And(var operands) ->
-          collectUntilDecided(operands, each -> Scalars.createIsNotTrue(new Not(each)), conditions, uses);
+          collectUntilDecided(
+              operands, each -> Scalars.createIsNotTrue(new Not(each)), conditions, uses);
       case Coalesce(var operands, var _) ->
           collectUntilDecided(operands, each -> new NullTest(each, true), conditions, uses);
       case Case(var tests, var results, var _) -> {
@@ -155,7 +171,10 @@ final class SubqueryGuard {
 
   /** {@code isUndecided} maps an operand to the condition under which the next one is evaluated. */
   private void collectUntilDecided(
-      List<Scalar> operands, UnaryOperator<Scalar> isUndecided, List<Scalar> conditions, List<Use> uses) {
+      List<Scalar> operands,
+      UnaryOperator<Scalar> isUndecided,
+      List<Scalar> conditions,
+      List<Use> uses) {
     List<Scalar> reached = conditions;
     for (Scalar operand : operands) {
       if (Scalars.hasSubquery(operand)) {
@@ -167,7 +186,8 @@ final class SubqueryGuard {
 
   /** Omits a condition that cannot be evaluated again, or apart from those that guard it. */
   private static List<Scalar> addCondition(List<Scalar> conditions, Scalar condition) {
-    return conditions.size() >= MAX_CONDITION_COUNT || Scalars.hasSubquery(condition)
+    return conditions.size() >= MAX_CONDITION_COUNT
+            || Scalars.hasSubquery(condition)
             || Scalars.isVolatile(condition)
             || Scalars.returnsSet(condition)
             || Scalars.canFail(condition)

@@ -67,7 +67,8 @@ public record ArrayJoins(VariableAllocator allocator) {
       return Optional.empty();
     }
     for (Scalar conjunct : conjuncts) {
-      if (isMembershipTest(conjunct) && conjunct instanceof ArrayComparison(var _, var _, var key, var array)
+      if (isMembershipTest(conjunct)
+          && conjunct instanceof ArrayComparison(var _, var _, var key, var array)
           && ((readsOnly(key, join.left()) && readsOnly(array, join.right()))
               || (readsOnly(key, join.right()) && readsOnly(array, join.left())))
           && !Relations.isDependent(join)) {

@@ -1,9 +1,8 @@
 package io.crosswind.planner.rules;
 
-import io.crosswind.planner.algebra.Relation.Window;
-
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.VariableAllocator;

@@ -1,12 +1,5 @@
 package io.crosswind.planner.rules;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.schema.TableName;
-import io.crosswind.planner.schema.TableTraits;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -27,13 +20,18 @@ import io.crosswind.planner.algebra.Scalar.SubqueryKind;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.request.PlanningRequest;
-import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.ValueType;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,7 +90,7 @@ public final class QueryBinder {
         Relations.rewrite(
             Relations.rewriteScalars(request.relation(), binder::bindNode), binder::bindScan);
     binder.checkClocks();
- for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
+    for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
       Scalar value = binder.bindParameter(shared.getKey());
       var row =
           new Values(List.of(allocator.createVariable(value.type())), List.of(List.of(value)));
@@ -234,7 +232,10 @@ public final class QueryBinder {
     if (!(operator instanceof Scan scan)) {
       return operator;
     }
-    List<TableTraits> partitions = requireNonNull(request.catalog().tables().get(scan.table())).partitions().stream().map(each -> each.table().traits()).toList();
+    List<TableTraits> partitions =
+        requireNonNull(request.catalog().tables().get(scan.table())).partitions().stream()
+            .map(each -> each.table().traits())
+            .toList();
     boolean readsSourceClock = partitions.stream().anyMatch(TableTraits::readsClock);
     if (readsSourceClock) {
       sourceClockTables.add(scan.table());

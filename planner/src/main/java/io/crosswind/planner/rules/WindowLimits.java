@@ -1,26 +1,26 @@
 package io.crosswind.planner.rules;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.crosswind.planner.algebra.Scalar.Constant;
-import java.util.Deque;
-import io.crosswind.planner.algebra.Relation.Filter;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.crosswind.planner.algebra.Relation.Limit;
-import java.util.List;
-import java.util.Map;
-import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
-import io.crosswind.planner.algebra.Scalars;
-import java.util.Set;
-import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
-import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.SortKey;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.algebra.WindowFrame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Limits the input of a window of which only the first rows are used. The new limit keeps its ties,
@@ -41,7 +41,10 @@ final class WindowLimits {
     Relation limited =
         switch (relation) {
           case Limit limit when Relations.findRowGoal(limit).isPresent() && !limit.isBarrier() ->
-              Relations.mapInputs(limit, input -> limitRows(input, limit.order(), Relations.findRowGoal(limit).getAsLong()));
+              Relations.mapInputs(
+                  limit,
+                  input ->
+                      limitRows(input, limit.order(), Relations.findRowGoal(limit).getAsLong()));
           case Filter(Window window, var condition) ->
               Relations.mapInputs(relation, _ -> limitPositions(window, condition));
           default -> relation;
@@ -54,7 +57,8 @@ final class WindowLimits {
       for (Scalar conjunct : Scalars.listConjuncts(condition)) {
         if (isBuiltIn(call, POSITION_FUNCTIONS)
             && window.partitionKeys().isEmpty()
-            && Scalars.findUpperBound(conjunct, call.variable()).orElse(null) instanceof Constant(String text, var _)
+            && Scalars.findUpperBound(conjunct, call.variable()).orElse(null)
+                instanceof Constant(String text, var _)
             && text != null
             && text.matches("\\d{1,18}")) {
           return limitRows(window, window.order(), Long.parseLong(text));
@@ -64,7 +68,9 @@ final class WindowLimits {
     return window;
   }
 
-  /** Returns a relation that has the first {@code rowCount} rows in {@code order}, with their ties. */
+  /**
+   * Returns a relation that has the first {@code rowCount} rows in {@code order}, with their ties.
+   */
   private static Relation limitRows(Relation relation, List<SortKey> order, long rowCount) {
     if (relation instanceof Project project && !project.returnsSets()) {
       List<SortKey> inputOrder = new ArrayList<>();
@@ -84,23 +90,32 @@ final class WindowLimits {
       return relation;
     }
     List<SortKey> prefix = findCommonPrefix(window, order);
-    boolean keepsPartitions = prefix.stream().map(SortKey::variable).allMatch(window.partitionKeys()::contains);
-    return prefix.isEmpty() || !(keepsPartitions || window.calls().stream().allMatch(call -> readsNoLaterRow(call, window.frame())))
+    boolean keepsPartitions =
+        prefix.stream().map(SortKey::variable).allMatch(window.partitionKeys()::contains);
+    return prefix.isEmpty()
+            || !(keepsPartitions
+                || window.calls().stream().allMatch(call -> readsNoLaterRow(call, window.frame())))
         ? window
         : Relations.withInputs(
             window,
-            List.of(new Limit(window.input(), prefix, Limit.NO_OFFSET, Constant.ofBigint(rowCount), true)));
+            List.of(
+                new Limit(
+                    window.input(), prefix, Limit.NO_OFFSET, Constant.ofBigint(rowCount), true)));
   }
 
   private static boolean isLimited(Relation relation) {
-    return relation instanceof Project project ? isLimited(project.input()) : relation instanceof Limit;
+    return relation instanceof Project project
+        ? isLimited(project.input())
+        : relation instanceof Limit;
   }
 
   /** Returns the keys at the start of {@code order} by which the window could sort its rows too. */
   private static List<SortKey> findCommonPrefix(Window window, List<SortKey> order) {
     if (window.partitionKeys().isEmpty()
         && (order.isEmpty()
-            || window.calls().stream().anyMatch(call -> isBuiltIn(call, RANK_FUNCTIONS)
+            || window.calls().stream()
+                .anyMatch(call ->
+                    isBuiltIn(call, RANK_FUNCTIONS)
                         && call.variable().equals(order.getFirst().variable())
                         && !order.getFirst().isDescending()))) {
       return window.order();
@@ -109,7 +124,9 @@ final class WindowLimits {
     Set<Variable> partitionKeys = new HashSet<>(window.partitionKeys());
     Deque<SortKey> orderKeys = new ArrayDeque<>(window.order());
     for (SortKey key : order) {
-      if (!(partitionKeys.isEmpty() ? key.equals(orderKeys.poll()) : partitionKeys.remove(key.variable()))) {
+      if (!(partitionKeys.isEmpty()
+          ? key.equals(orderKeys.poll())
+          : partitionKeys.remove(key.variable()))) {
         break;
       }
       prefix.add(key);
@@ -120,7 +137,9 @@ final class WindowLimits {
   private static boolean readsNoLaterRow(WindowCall call, WindowFrame frame) {
     if (isBuiltIn(call, Set.of("lag"))) {
       return call.arguments().size() == 1
-          || (call.arguments().get(1) instanceof Constant(String text, var _) && text != null && !text.startsWith("-"));
+          || (call.arguments().get(1) instanceof Constant(String text, var _)
+              && text != null
+              && !text.startsWith("-"));
     }
     return isBuiltIn(call, RANK_FUNCTIONS)
         || (call.routine().schema() == null

@@ -40,7 +40,8 @@ public final class QueryClock {
     for (TableName name : names) {
       LogicalTable table = catalog.tables().get(name);
       if (table != null
-          && table.partitions().stream().anyMatch(each -> each.table().traits().clockDefinition() != null)) {
+          && table.partitions().stream()
+              .anyMatch(each -> each.table().traits().clockDefinition() != null)) {
         tables = tables == null ? new HashMap<>(catalog.tables()) : tables;
         tables.put(
             name,

@@ -1,7 +1,5 @@
 package io.crosswind.planner.schema;
 
-import org.jspecify.annotations.Nullable;
-
 import static io.crosswind.planner.schema.SqlText.quoteIdentifier;
 import static io.crosswind.planner.schema.SqlText.quoteTableName;
 
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table or view in one source. In a {@link LogicalTable}, its columns, keys, indexes and
@@ -145,7 +144,7 @@ public record SourceTable(
   }
 
   /** See {@link TableTraits#withClockDefinition}. */
- public SourceTable withClockDefinition(@Nullable String definition) {
+  public SourceTable withClockDefinition(@Nullable String definition) {
     return new SourceTable(
         source,
         name,
@@ -158,7 +157,8 @@ public record SourceTable(
         columnStatistics,
         definitionHash,
         allVisibleFraction,
-        traits.withClockDefinition(definition), mapping,
+        traits.withClockDefinition(definition),
+        mapping,
         comments);
   }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     runs under the source role's own {@code search_path} and settings.
  * @param isDeterministic whether every scan in one snapshot yields the same rows: false for a
  *     foreign table, and for a volatile function, LIMIT, DISTINCT ON, a window or TABLESAMPLE
- * @param readsClock whether it is a view that calls {@code now()} or one of its variants, and gets the start of its statement at the source
+ * @param readsClock whether it is a view that calls {@code now()} or one of its variants, and gets
+ *     the start of its statement at the source
  * @param callsUserFunctions whether they call a function that is neither built in nor written in C,
  *     which may read any table
  * @param readsForeignTable whether some rows come from outside the source's snapshot
@@ -34,7 +35,11 @@ public record TableTraits(
       new TableTraits(false, true, false, false, false, false, false, null);
 
   /** A null {@code definition} leaves the view with the clock of its statement. */
- TableTraits withClockDefinition(@Nullable String definition) { return new TableTraits( isView, isDeterministic, definition == null,
+  TableTraits withClockDefinition(@Nullable String definition) {
+    return new TableTraits(
+        isView,
+        isDeterministic,
+        definition == null,
         callsUserFunctions,
         readsForeignTable,
         isInheritanceParent,

@@ -1,5 +1,4 @@
 package io.crosswind.server.analysis;
-import io.crosswind.planner.error.SqlState;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
@@ -123,7 +123,8 @@ final class GroupingTranslator {
     if (Types.isOrderedScalar(Types.getElementType(type))) {
       return column;
     }
-    if (PartitionKeyCheck.findUnprovenTable(translator, scope, input, List.of(column)).isPresent()) {
+    if (PartitionKeyCheck.findUnprovenTable(translator, scope, input, List.of(column))
+        .isPresent()) {
       scope.aggregateInputs.add(
           translator.createAssignment(Scalars.createCast(column, ValueType.of("text"))));
       textKeys.add(scope.aggregateInputs.getLast().variable());

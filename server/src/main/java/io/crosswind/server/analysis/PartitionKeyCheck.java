@@ -1,9 +1,4 @@
 package io.crosswind.server.analysis;
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.util.Set;
-import io.crosswind.planner.error.RaisedError;
-import io.crosswind.planner.error.SqlState;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Window;
@@ -13,10 +8,15 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.algebra.WindowFrame;
+import io.crosswind.planner.error.RaisedError;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,9 +28,20 @@ final class PartitionKeyCheck {
 
   private PartitionKeyCheck() {}
 
-  /** Returns a table of the query with such a key, which may be what determines {@code dependentColumns} of {@code input}. */
-  static Optional<TableName> findUnprovenTable(TreeTranslator translator, Scope scope, Relation input, Collection<Variable> dependentColumns) {
-    Set<Variable> provenColumns = Relations.listScans(input).stream().filter(scan -> !translator.schema.hasUnprovenKey(scan.table())).flatMap(scan -> scan.columns().stream()).collect(Collectors.toSet());
+  /**
+   * Returns a table of the query with such a key, which may be what determines {@code
+   * dependentColumns} of {@code input}.
+   */
+  static Optional<TableName> findUnprovenTable(
+      TreeTranslator translator,
+      Scope scope,
+      Relation input,
+      Collection<Variable> dependentColumns) {
+    Set<Variable> provenColumns =
+        Relations.listScans(input).stream()
+            .filter(scan -> !translator.schema.hasUnprovenKey(scan.table()))
+            .flatMap(scan -> scan.columns().stream())
+            .collect(Collectors.toSet());
     if (!scope.query.hasField("constraintDeps") || provenColumns.containsAll(dependentColumns)) {
       return Optional.empty();
     }
@@ -47,7 +58,11 @@ final class PartitionKeyCheck {
       TreeTranslator translator, Relation groups, List<Variable> keys, TableName table) {
     Variable groupCount = translator.allocator.createVariable(ValueType.of("bigint"));
     var count = new WindowCall(groupCount, Routine.ofFunction("count"), List.of(), null);
-    String error = RaisedError.encodeError(SqlState.GROUPING_ERROR, "two partitions of %s have the same primary key; add the other columns to GROUP BY".formatted(table.name()));
+    String error =
+        RaisedError.encodeError(
+            SqlState.GROUPING_ERROR,
+            "two partitions of %s have the same primary key; add the other columns to GROUP BY"
+                .formatted(table.name()));
     Scalar condition =
         new TemplateBuilder("(CASE WHEN ")
             .addOperand(groupCount)

@@ -62,7 +62,7 @@ public final class CatalogService implements AutoCloseable {
   private final StateStore store;
   private final Map<String, SourceState> states = new ConcurrentHashMap<>();
   private final Map<String, String> reportingNodes = new ConcurrentHashMap<>();
- private final Map<String, SourceWatcher> watchers = new ConcurrentHashMap<>();
+  private final Map<String, SourceWatcher> watchers = new ConcurrentHashMap<>();
   private final Map<String, FetchLock> fetchLocks = new ConcurrentHashMap<>();
   private final Set<String> fetchingSources = ConcurrentHashMap.newKeySet();
   private final List<Consumer<Catalog>> listeners = new ArrayList<>();
@@ -145,7 +145,10 @@ public final class CatalogService implements AutoCloseable {
     return Optional.ofNullable(states.get(source)).map(SourceState::error);
   }
 
-  /** Appends to a connection error that names a source why its gateway cannot read that source. What an earlier or replaced gateway has found does not make the error final. */
+  /**
+   * Appends to a connection error that names a source why its gateway cannot read that source. What
+   * an earlier or replaced gateway has found does not make the error final.
+   */
   public QueryError addSourceCause(QueryError error) {
     for (String source : states.keySet()) {
       String name = "source \"%s\"".formatted(source);
@@ -162,7 +165,10 @@ public final class CatalogService implements AutoCloseable {
   }
 
   private boolean isReportedByGateway(String source) {
-    return membership.findGateway(source).filter(node -> node.equals(reportingNodes.get(source))).isPresent();
+    return membership
+        .findGateway(source)
+        .filter(node -> node.equals(reportingNodes.get(source)))
+        .isPresent();
   }
 
   /** Reads the source's schema, and returns once the listeners have a catalog that includes it. */
@@ -339,13 +345,14 @@ public final class CatalogService implements AutoCloseable {
     }
   }
 
-  private void publishState(String source, SourceState state) { storeState(membership.getLocalNode(), source, state);
+  private void publishState(String source, SourceState state) {
+    storeState(membership.getLocalNode(), source, state);
     listPeers().forEach(node -> announceVersions(node, Set.of(source)));
   }
 
   /** A gateway that has never reached a source does not erase what this node knows of it. */
   private void storeState(String reportingNode, String source, SourceState state) {
- reportingNodes.put(source, reportingNode);
+    reportingNodes.put(source, reportingNode);
     SourceState merged =
         states.merge(
             source,
@@ -469,7 +476,9 @@ public final class CatalogService implements AutoCloseable {
                     exchange.call(
                         node, createRequest(source, isRefresh), StateResponse.class, CALL_TIMEOUT))
                 .state();
-        if (state != null) { storeState(node, source, state); }
+        if (state != null) {
+          storeState(node, source, state);
+        }
         lock.refreshNanos = isRefresh ? startNanos : lock.refreshNanos;
       } catch (QueryException failure) {
         logger.debug("cannot fetch the schema of source {} from node {}", source, node, failure);

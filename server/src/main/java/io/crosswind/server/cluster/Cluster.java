@@ -87,7 +87,9 @@ public final class Cluster implements AutoCloseable {
     supervisor = new VoterSupervisor(voter, membership, electionPolicy);
     LeaderPlacement placement = new LeaderPlacement();
     LogService log = new LogService(exchange, voter, state, membership, placement::recordSave);
-    queryLog = new ReplicatedQueryLog(exchange, membership, state, new DeliveryJournal(dataDirectory, exchange));
+    queryLog =
+        new ReplicatedQueryLog(
+            exchange, membership, state, new DeliveryJournal(dataDirectory, exchange));
     takeovers = new TakeoverScheduler(exchange, membership, state, log);
     leaderTasks = new LeaderTasks(voter, state, membership, log, placement);
     diskMonitor = new DiskMonitor(dataDirectory, System::nanoTime, membership::setDiskProblem);

@@ -1,17 +1,14 @@
 package io.crosswind.server.cluster;
-import com.google.common.hash.Hashing;
 
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.crosswind.server.concurrent.SerialExecutors;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.RecordCodec;
 import io.crosswind.server.query.QueryReport;
-import java.io.DataInputStream;
 import java.io.BufferedInputStream;
-import java.io.FileOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -45,7 +42,8 @@ final class DeliveryJournal implements AutoCloseable {
   private final Path currentFile;
   private final Path previousFile;
   private final Map<String, QueryReport> recoveredReports = new HashMap<>();
-  private final Executor writer = SerialExecutors.createExecutor("delivery-journal", MAX_QUEUED_REPORT_COUNT);
+  private final Executor writer =
+      SerialExecutors.createExecutor("delivery-journal", MAX_QUEUED_REPORT_COUNT);
 
   // Confined to writer.
   private @Nullable OutputStream output;
@@ -58,7 +56,9 @@ final class DeliveryJournal implements AutoCloseable {
     readReports(currentFile);
     exchange.registerCallHandler(
         Find.class,
-        (_, find) -> new Found(find.ids().stream().map(recoveredReports::get).filter(Objects::nonNull).toList()));
+        (_, find) ->
+            new Found(
+                find.ids().stream().map(recoveredReports::get).filter(Objects::nonNull).toList()));
   }
 
   void appendReport(QueryReport finalReport) {
@@ -97,7 +97,9 @@ final class DeliveryJournal implements AutoCloseable {
         output = Files.newOutputStream(currentFile);
         fileByteCount = 0;
       }
-      output.write(Bytes.concat(Ints.toByteArray(bytes.length), Ints.toByteArray(computeChecksum(bytes)), bytes));
+      output.write(
+          Bytes.concat(
+              Ints.toByteArray(bytes.length), Ints.toByteArray(computeChecksum(bytes)), bytes));
       fileByteCount += bytes.length;
       if (fileByteCount > MAX_FILE_BYTE_COUNT) {
         closeFile();

@@ -54,7 +54,7 @@ final class ReplicatedQueryLog implements QueryLog {
   private final Exchange exchange;
   private final GossipMembership membership;
   private final ClusterState localState;
- private final DeliveryJournal deliveries;
+  private final DeliveryJournal deliveries;
   private final CommandBatcher batcher =
       new CommandBatcher(batch -> commitCommand(batch, CALL_TIMEOUT, createElectionWait()));
   private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
@@ -80,8 +80,12 @@ final class ReplicatedQueryLog implements QueryLog {
   private volatile long outageNanos = tickNanos;
   private volatile boolean isClosed;
 
-  ReplicatedQueryLog(Exchange exchange, GossipMembership membership, ClusterState localState, DeliveryJournal deliveries) {
- this.deliveries = deliveries;
+  ReplicatedQueryLog(
+      Exchange exchange,
+      GossipMembership membership,
+      ClusterState localState,
+      DeliveryJournal deliveries) {
+    this.deliveries = deliveries;
     this.exchange = exchange;
     this.membership = membership;
     this.localState = localState;
@@ -153,7 +157,7 @@ final class ReplicatedQueryLog implements QueryLog {
     String localNode = membership.getLocalNode();
     var delivery = new TakeoverScheduler.Delivery(Reports.shrinkSummary(finalReport, ""));
     deliveries.appendReport(delivery.report());
- Set<String> nextLeaders =
+    Set<String> nextLeaders =
         membership
             .findLeader()
             .filter(leader -> !leader.equals(localNode))
@@ -271,7 +275,8 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   void close() {
-    isClosed = true; deliveries.close();
+    isClosed = true;
+    deliveries.close();
   }
 
   /** Blocks. After a refusal the command may still be applied. */

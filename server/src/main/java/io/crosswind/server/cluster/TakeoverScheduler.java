@@ -1,7 +1,8 @@
 package io.crosswind.server.cluster;
-import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.mapping;
+
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -71,9 +72,17 @@ final class TakeoverScheduler {
         .keySet()
         .removeIf(id -> state.findQuery(id).map(LoggedQuery::isFinished).orElse(true));
     List<NodeConfig> available = membership.listAvailableNodes();
-    List<LoggedQuery> abandoned = state.listUnfinishedQueries().stream().filter(query -> isOrphaned(query) && !isOwnerAwaited(query)).toList();
+    List<LoggedQuery> abandoned =
+        state.listUnfinishedQueries().stream()
+            .filter(query -> isOrphaned(query) && !isOwnerAwaited(query))
+            .toList();
     recoverDeliveries(abandoned);
-    List<QueryReport> orphans = abandoned.stream().map(LoggedQuery::getReport).filter(report -> !tryFinishDelivered(report)).limit(MAX_BATCH_CLAIM_COUNT).toList();
+    List<QueryReport> orphans =
+        abandoned.stream()
+            .map(LoggedQuery::getReport)
+            .filter(report -> !tryFinishDelivered(report))
+            .limit(MAX_BATCH_CLAIM_COUNT)
+            .toList();
     if (!orphans.isEmpty() && !available.isEmpty()) {
       claimQueries(orphans, available);
     }
@@ -113,14 +122,13 @@ final class TakeoverScheduler {
             .map(LoggedQuery::getReport)
             .filter(report -> membership.isAlive(report.node()))
             .collect(groupingBy(QueryReport::node, mapping(QueryReport::id, toList())));
-    idsByOwner.forEach(
-        (owner, ids) ->
-            exchange
-                .call(owner, new DeliveryJournal.Find(ids), DeliveryJournal.Found.class, CALL_TIMEOUT)
-                .exceptionally(_ -> new DeliveryJournal.Found(List.of()))
-                .join()
-                .reports()
-                .forEach(report -> deliveries.put(report.id(), report)));
+    idsByOwner.forEach((owner, ids) ->
+        exchange
+            .call(owner, new DeliveryJournal.Find(ids), DeliveryJournal.Found.class, CALL_TIMEOUT)
+            .exceptionally(_ -> new DeliveryJournal.Found(List.of()))
+            .join()
+            .reports()
+            .forEach(report -> deliveries.put(report.id(), report)));
   }
 
   /** Returns whether the failed owner had announced that the client got the whole result. */

@@ -1,5 +1,4 @@
 package io.crosswind.server.local;
-import io.crosswind.planner.error.RaisedError;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.RaisedError;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
@@ -233,8 +233,12 @@ public final class LocalDatabase implements AutoCloseable {
         connection -> {
           long startNanos = System.nanoTime();
           onStart.run();
-          try { new StageStatement(connection, cancellation, tableBudget)
-              .execute(operation, definitions, finishedInputs, columnTypes, settings, output); } catch (QueryException failure) { throw RaisedError.decodeError(failure); }
+          try {
+            new StageStatement(connection, cancellation, tableBudget)
+                .execute(operation, definitions, finishedInputs, columnTypes, settings, output);
+          } catch (QueryException failure) {
+            throw RaisedError.decodeError(failure);
+          }
           return new LocalTiming(
               (startNanos - queuedNanos) / 1e9, (System.nanoTime() - startNanos) / 1e9);
         });

@@ -118,8 +118,11 @@ class SourceSemanticsTest {
         """);
     node.awaitTable("a.no_clock");
     for (String view : List.of("a.called_clock", "a.barrier_clock", "a.outer_clock")) {
-      expectRows("WITH v AS (TABLE %s) SELECT count(*) FROM v JOIN v w USING (at)".formatted(view), "1");
-      for (String sql : List.of("SELECT at = now() FROM %s", "SELECT count(*) FROM %1$s v JOIN %1$s w USING (at)")) {
+      expectRows(
+          "WITH v AS (TABLE %s) SELECT count(*) FROM v JOIN v w USING (at)".formatted(view), "1");
+      for (String sql :
+          List.of(
+              "SELECT at = now() FROM %s", "SELECT count(*) FROM %1$s v JOIN %1$s w USING (at)")) {
         assertions.assertThat(node.query(sql.formatted(view))).matches("0A000 .*two times.*");
       }
     }

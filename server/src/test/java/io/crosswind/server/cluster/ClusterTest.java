@@ -1,5 +1,4 @@
 package io.crosswind.server.cluster;
-import java.nio.file.StandardOpenOption;
 
 import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
 import static io.crosswind.server.cluster.TestCluster.createQuery;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -94,13 +94,21 @@ class ClusterTest {
 
   @Test
   void deliveredQuerySucceedsAfterAllNodesHaveStoppedBeforeItsCommit() throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
+    try (TestCluster cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
       for (String id : List.of("delivered", "running")) {
         SavedQuery stored = createQuery(id, "n2", null);
-        cluster.getLog("n2").saveQuery(new SavedQuery(stored.report(), stored.settings(), false, null, List.of(), List.of(), 0)).join();
+        cluster
+            .getLog("n2")
+            .saveQuery(
+                new SavedQuery(
+                    stored.report(), stored.settings(), false, null, List.of(), List.of(), 0))
+            .join();
       }
       List.of("n0", "n1").forEach(cluster::stopNode);
-      cluster.getLog("n2").announceDelivery(TestCluster.createReport("delivered", "n2", 1, QueryState.SUCCEEDED));
+      cluster
+          .getLog("n2")
+          .announceDelivery(TestCluster.createReport("delivered", "n2", 1, QueryState.SUCCEEDED));
       Path journal = directory.resolve("n2", "deliveries.v1");
       await().atMost(TIMEOUT).until(() -> Files.exists(journal) && Files.size(journal) > 0);
       cluster.stopNode("n2");
@@ -109,9 +117,12 @@ class ClusterTest {
       List.of("n2", "n0", "n1").forEach(cluster::startNode);
 
       await().atMost(TIMEOUT).until(() -> !cluster.listTakeovers().isEmpty());
-      assertThat(cluster.listTakeovers()).extracting(query -> query.report().id()).containsOnly("running");
+      assertThat(cluster.listTakeovers())
+          .extracting(query -> query.report().id())
+          .containsOnly("running");
       cluster.awaitQuorum();
-      assertThat(cluster.getLog("n0").findQuery("delivered").orElseThrow().report().state()).isEqualTo(QueryState.SUCCEEDED);
+      assertThat(cluster.getLog("n0").findQuery("delivered").orElseThrow().report().state())
+          .isEqualTo(QueryState.SUCCEEDED);
     }
   }
 

@@ -11,8 +11,13 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Builds configurations of loopback nodes for tests. */
 public final class TestConfigs {
-  private static final int MIN_PORT = 10_000;
-  private static final int MAX_PORT = 30_000;
+  private static final int PORT_COUNT_PER_FORK = 2_500;
+
+  /**
+   * Each of up to 8 test JVMs has its own range, because a port is unbound while its node is down.
+   */
+  private static final int MIN_PORT =
+      10_000 + Integer.getInteger("crosswind.forkNumber", 0) % 8 * PORT_COUNT_PER_FORK;
 
   /** A port is still free between its choice and its use, so it could be chosen twice. */
   private static final Set<Integer> CHOSEN_PORTS = ConcurrentHashMap.newKeySet();
@@ -41,7 +46,7 @@ public final class TestConfigs {
   /** The range is below the ephemeral ports, which outgoing connections may take at any time. */
   public static int findFreePort() {
     while (true) {
-      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MIN_PORT + PORT_COUNT_PER_FORK);
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         if (CHOSEN_PORTS.add(port)) {
           return port;

@@ -61,8 +61,7 @@ class SpeculativePlanTest {
   void enlargesABatchWithoutMatches() {
     String sql =
         "SELECT id FROM a.orders JOIN b.shipments ON order_id = id + 0 ORDER BY id DESC LIMIT 2";
-    assertThat(checkQuery(sql, "599000; 598999", Long.MAX_VALUE))
-        .contains("assumption failed");
+    assertThat(checkQuery(sql, "599000; 598999", Long.MAX_VALUE)).contains("assumption failed");
   }
 
   @Test
@@ -82,8 +81,7 @@ class SpeculativePlanTest {
 
   @Test
   void addsIterationsUntilARecursionEnds() {
-    assertThat(checkQuery(formatWalk(12), "12", Long.MAX_VALUE))
-        .contains("assumption failed");
+    assertThat(checkQuery(formatWalk(12), "12", Long.MAX_VALUE)).contains("assumption failed");
     assertThat(node.query(formatWalk(150))).isEqualTo("150");
   }
 

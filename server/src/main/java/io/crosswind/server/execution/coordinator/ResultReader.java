@@ -55,7 +55,7 @@ final class ResultReader implements BatchSource {
       return execution.pinStreams(view, indexes) ? prefix.batches()::poll : null;
     }
     execution.awaitRecovery();
- if (!execution.pinStreams(view, List.of())) {
+    if (!execution.pinStreams(view, List.of())) {
       return null;
     }
     return SpoolUnion.combineReaders(

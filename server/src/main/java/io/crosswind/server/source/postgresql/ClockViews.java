@@ -1,26 +1,30 @@
 package io.crosswind.server.source.postgresql;
-import static java.util.Objects.requireNonNullElse;
+
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Maps;
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.planner.schema.SourceTable;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.Map;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the definitions of the views that call {@code now()}, themselves or through other views, so
- * that a statement can evaluate them with the query's value. In all SQL, {@code r} is a view's rule.
+ * that a statement can evaluate them with the query's value. In all SQL, {@code r} is a view's
+ * rule.
  */
 final class ClockViews {
   /**
    * The functions 1299, 2647 and 2648 are {@code now}, {@code transaction_timestamp} and {@code
    * statement_timestamp}. Operations 0 to 8 are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}.
    */
-  static final String CLOCK_NODE_REGEX = " :funcid (1299|2647|2648) |[{]SQLVALUEFUNCTION :op [0-8] ";
+  static final String CLOCK_NODE_REGEX =
+      " :funcid (1299|2647|2648) |[{]SQLVALUEFUNCTION :op [0-8] ";
 
   /**
    * The objects that the definition names, and whether the source role can use each with the view
@@ -72,8 +76,7 @@ final class ClockViews {
 
   /** A qualified name with its alias, a cast, or quoted text. Deparsed keywords are upper case. */
   private static final Pattern FROM_ITEM =
-      Pattern.compile(
-          "(?<!::)(%1$s\\.%1$s)(?![.(])( %1$s)?|'[^']*+'|%1$s".formatted(IDENTIFIER));
+      Pattern.compile("(?<!::)(%1$s\\.%1$s)(?![.(])( %1$s)?|'[^']*+'|%1$s".formatted(IDENTIFIER));
 
   private final Map<String, View> viewsByQualifiedName;
   private final Map<TableName, View> viewsByName;
@@ -82,7 +85,8 @@ final class ClockViews {
    * @param definition null unless it can replace the view
    * @param innerViews the qualified names of the views that it reads and that call {@code now()}
    */
-  record View(TableName name, String qualifiedName, @Nullable String definition, List<String> innerViews) {}
+  record View(
+      TableName name, String qualifiedName, @Nullable String definition, List<String> innerViews) {}
 
   ClockViews(List<View> views) {
     viewsByQualifiedName = Maps.uniqueIndex(views, View::qualifiedName);
@@ -111,7 +115,8 @@ final class ClockViews {
         if (definition == null || expanded.length() + definition.length() > MAX_DEFINITION_LENGTH) {
           return null;
         }
-        String alias = requireNonNullElse(item.group(2), SqlText.quoteIdentifier(inner.name().name()));
+        String alias =
+            requireNonNullElse(item.group(2), SqlText.quoteIdentifier(inner.name().name()));
         item.appendReplacement(expanded, Matcher.quoteReplacement("(" + definition + ") " + alias));
       }
     }

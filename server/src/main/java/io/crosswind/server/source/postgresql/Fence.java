@@ -1,7 +1,7 @@
 package io.crosswind.server.source.postgresql;
-import io.crosswind.planner.error.QueryError;
 
 import com.google.common.hash.Hashing;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -65,9 +65,10 @@ final class Fence {
     if (higherEpoch != null) {
       throw new QueryException(
           SourceErrors.createTransientError(
-              SqlState.CANNOT_CONNECT_NOW,
-              "a gateway at epoch %s has replaced this one at epoch %d"
-                  .formatted(higherEpoch, epoch)).withCause(QueryError.Cause.NO_REACHABLE_SERVER));
+                  SqlState.CANNOT_CONNECT_NOW,
+                  "a gateway at epoch %s has replaced this one at epoch %d"
+                      .formatted(higherEpoch, epoch))
+              .withCause(QueryError.Cause.NO_REACHABLE_SERVER));
     }
   }
 }

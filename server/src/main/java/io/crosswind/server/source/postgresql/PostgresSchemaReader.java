@@ -49,14 +49,17 @@ record PostgresSchemaReader(
             Command.of(SchemaQueries.TYPES),
             Command.of(SchemaQueries.COLLATIONS),
             Command.of(SchemaQueries.CHILD_TABLES),
-            Command.of(ClockViews.VIEWS_SQL), Command.of("COMMIT"));
- var clockViews = new ClockViews(parseRows(results.get(6), ClockViews.View.class));
+            Command.of(ClockViews.VIEWS_SQL),
+            Command.of("COMMIT"));
+    var clockViews = new ClockViews(parseRows(results.get(6), ClockViews.View.class));
     CommandResult.Row database = results.get(1).getFirstRow();
     return new SourceSchema(
         (int) database.getLong(0),
         database.getString(1),
         parseJson(database.getString(2), DatabaseLocale.class),
-        parseRows(results.get(2), SourceTable.class).stream().map(clockViews::addDefinition).toList(),
+        parseRows(results.get(2), SourceTable.class).stream()
+            .map(clockViews::addDefinition)
+            .toList(),
         parseRows(results.get(3), SourceSchema.Type.class),
         parseRows(results.get(4), SourceSchema.Collation.class),
         parseJson(database.getString(3), ServerEnvironment.class),

@@ -96,8 +96,11 @@ final class SchemaQueries {
       """;
 
   /**
-   * The {@link TableTraits} of {@code c}, from the node trees of its views and policies. The functions 1386 and 2059 are {@code age} of one argument. {@code body} has the user-defined functions that they call, and those that the text of these names. {@link ClockViews} adds the views' own calls of {@code now()}.
- */
+   * The {@link TableTraits} of {@code c}, from the node trees of its views and policies. The
+   * functions 1386 and 2059 are {@code age} of one argument. {@code body} has the user-defined
+   * functions that they call, and those that the text of these names. {@link ClockViews} adds the
+   * views' own calls of {@code now()}.
+   */
   private static final String TRAITS =
       DefinitionHash.MEMBERS_SQL
           + """
