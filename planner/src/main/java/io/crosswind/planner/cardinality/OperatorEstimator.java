@@ -152,9 +152,11 @@ public final class OperatorEstimator {
    */
   private static double estimateTail(Scalar conjunct, Estimate input) {
     if (conjunct instanceof Comparison(var comparator, var left, var right)
-        && (comparator == Comparator.GREATER || comparator == Comparator.GREATER_OR_EQUAL)
-        && ConstantFolder.foldConstant(right) instanceof ConstantFolder.Value bound) {
-      double ratio = Math.max(0, bound.number()) / input.statistics().getMeanTotal(left);
+        && (comparator == Comparator.GREATER || comparator == Comparator.GREATER_OR_EQUAL)) {
+      ConstantFolder.Value bound = ConstantFolder.foldConstant(right);
+      double ratio =
+          (bound == null ? Double.NaN : Math.max(0, bound.number()))
+              / input.statistics().getMeanTotal(left);
       return Math.max(MIN_TAIL_FRACTION, Math.exp(-Math.PI / 4 * ratio * ratio));
     }
     return Double.NaN;
