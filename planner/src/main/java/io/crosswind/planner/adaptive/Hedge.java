@@ -5,154 +5,146 @@ import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
-import io.crosswind.planner.plan.WorkEstimate;
-import java.util.Comparator;
-import java.util.Locale;
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * A second plan to run beside the current one, where only a race tells which server ends first.
+ * A move to another server that runs beside the current plan, because only a race tells which ends
+ * first: a statement is late for no known cause, or the move wins only if the conditions last.
  *
- * <p>Either a statement is late for no known cause: its work, which a replica has too, or its
- * server, such as a lock. Or its server or its path has slowed down, and a move would win if that
- * lasts but is not predicted to win by the margin of a switch.
- *
- * @param reason the expected and the observed time of the late statement
- * @param idleSeconds the expected work at the second server
- * @param lateSeconds the work that the late statement had received; infinite if load or the path
- *     explains it
+ * @param running the current plan, with the estimates at the start of the race
  */
-public record Hedge(ServerMove move, String reason, double idleSeconds, double lateSeconds) {
-  private static final double MIN_LATENESS_FACTOR = 1.5;
+public record Hedge(Plan running, ServerMove move, String reason) {
   private static final double LATENESS_DEVIATION_COUNT = 2.5;
-  private static final double MIN_LATENESS_SECONDS = 0.1;
 
-  private static final double MIN_BLOCKED_SECONDS = 0.5;
+  /** That of a scan whose own chunks have corrected its estimate. */
+  private static final double MEASURED_LOG_DEVIATION = 0.1;
 
-  /** How many times slower than the other copy a loaded server must be. */
-  private static final double MIN_SLOWDOWN_RATIO = 2.5;
+  /** The state of a race. */
+  public enum Outcome {
+    UNDECIDED,
+    WON,
+    LOST
+  }
+
+  /** Returns the first of {@code moves} that is worth a race. */
+  static Optional<Hedge> findHedge(
+      Plan running,
+      Prediction remainder,
+      List<ServerMove> moves,
+      ExecutionProgress progress,
+      CostModel costModel,
+      String reason) {
+    return moves.stream()
+        .filter(move -> !progress.repeatsFinishedWork(move.plan()))
+        .filter(move -> {
+          // A late statement has already taken this long, and may take longer still.
+          double lateSeconds = findLateSeconds(running, move.origin(), progress, costModel);
+          Comparison comparison =
+              Comparison.comparePlans(running, remainder, move.plan(), progress, costModel, 0);
+          return lateSeconds > 0
+              ? comparison.gainSeconds() + 2 * lateSeconds > 0
+              : comparison.gainSeconds() > comparison.uncertaintySeconds();
+        })
+        .findFirst()
+        .map(move -> new Hedge(running, move, reason + "; also run on " + move.target().server()));
+  }
+
+  /** Returns whether a statement is late at a server whose source has another copy. */
+  static boolean hasLateStatement(Plan plan, ExecutionProgress progress, CostModel costModel) {
+    return plan.listServers().stream()
+        .anyMatch(server ->
+            costModel.listServers(server.source()).size() > 1
+                && findLateSeconds(plan, server, progress, costModel) > 0);
+  }
+
+  /** Returns the expected work at the second server. */
+  public double sumIdleSeconds() {
+    return running.stages().stream()
+        .filter(stage -> stage.site().equals(move.origin()))
+        .mapToDouble(stage -> stage.work().expected().idleSeconds())
+        .sum();
+  }
+
+  /** Applies the rule of {@link Comparison} in both directions. */
+  public Outcome judgeRace(ExecutionProgress progress, CostModel costModel) {
+    if (findLateSeconds(running, move.origin(), progress, costModel) > 0) {
+      // If both are late, the cause is the work.
+      return findLateSeconds(move.plan(), move.target(), progress, costModel) > 0
+          ? Outcome.LOST
+          : isFinishedAt(move.plan(), move.target(), progress) ? Outcome.WON : Outcome.UNDECIDED;
+    }
+    Comparison forward =
+        Comparison.comparePlans(
+            running, costModel.predictPlan(running, progress), move.plan(), progress, costModel, 0);
+    if (isFinishedAt(move.plan(), move.target(), progress)) {
+      return forward.gainSeconds() > 0 || !isFinishedAt(running, move.origin(), progress)
+          ? Outcome.WON
+          : Outcome.LOST;
+    }
+    if (forward.repaysLostWork()) {
+      return Outcome.WON;
+    }
+    return Comparison.comparePlans(
+                    move.plan(), forward.prediction(), running, progress, costModel, 0)
+                .computeSurplusSeconds()
+            > 0
+        ? Outcome.LOST
+        : Outcome.UNDECIDED;
+  }
 
   /**
-   * Returns a hedge for the first late or slowed statement whose source has another usable copy.
-   *
-   * @param isOverdue whether the plan is predicted to miss its planned end by more than its range
+   * Returns the time of a statement at {@code server} that the models of work, load and path do not
+   * explain, or 0 if there is none. The time of a scan is judged by the chunks that it has
+   * finished.
    */
-  public static Optional<Hedge> findHedge(
-      Plan plan,
-      Predicate<Plan> isAllowed,
-      boolean isOverdue,
-      ExecutionProgress progress,
-      CostModel costModel) {
-    if (plan.stages().stream().anyMatch(stage -> hasSurplusRows(stage, progress))) {
-      return Optional.empty();
-    }
+  static double findLateSeconds(
+      Plan plan, Site.Server server, ExecutionProgress progress, CostModel costModel) {
     for (Stage stage : plan.stages()) {
       DispatchedStage dispatched = progress.stages().get(stage.id());
       if (dispatched == null
           || dispatched.progress().state() != StageProgress.State.RUNNING
-          || !(stage.site() instanceof Site.Server origin)
-          || costModel.listServers(origin.source()).size() < 2) {
+          || !(stage.site() instanceof Site.Server own && own.server().equals(server.server()))) {
         continue;
       }
-      boolean isLate = isLate(dispatched, costModel);
-      boolean isBlocked = isOverdue && isBlockedOnPath(dispatched, progress, costModel);
-      if (isLate || isBlocked || isSlowed(origin, costModel)) {
-        Prediction remainder = costModel.predictPlan(plan, progress);
-        // A copy that needs longer than a late statement has already taken is unlikely to win.
-        double maxSeconds =
-            isLate || isBlocked
-                ? remainder.seconds() + 2 * dispatched.progress().executionSeconds()
-                : (isOverdue ? remainder.p90Seconds() : remainder.seconds()) - MIN_LATENESS_SECONDS;
-        return ServerMove.streamMoves(plan, origin, progress, costModel)
-            .filter(move ->
-                isAllowed.test(move.plan())
-                    && !progress.repeatsFinishedWork(move.plan())
-                    && move.prediction().seconds() < maxSeconds)
-            .min(Comparator.comparingDouble(move -> move.prediction().objectiveSeconds()))
-            .map(move -> createHedge(plan, move, dispatched, isLate));
+      double inputByteCount =
+          stage.inputs().stream()
+              .flatMap(input -> input.producerIds().stream())
+              .flatMap(id -> Stream.ofNullable(progress.stages().get(id)))
+              .mapToDouble(producer -> (double) producer.progress().byteCount())
+              .sum();
+      Work work = stage.work().expected();
+      double expectedSeconds = costModel.predictStageSeconds(stage.site(), work, inputByteCount);
+      double logDeviation = stage.work().logDeviation();
+      double fraction = RemainingWork.getFinishedFraction(dispatched.progress());
+      if (fraction > 0) {
+        expectedSeconds *=
+            Math.min(1, fraction + Operation.Chunking.CHUNK_SECONDS / work.idleSeconds());
+        logDeviation = Math.min(logDeviation, MEASURED_LOG_DEVIATION);
+      }
+      double seconds = dispatched.progress().executionSeconds();
+      if (seconds
+          > ValidityRanges.addMaxSlip(
+                  expectedSeconds * Math.exp(LATENESS_DEVIATION_COUNT * logDeviation))
+              + Comparison.REPORT_AGE_SECONDS) {
+        return seconds;
       }
     }
-    return Optional.empty();
+    return 0;
   }
 
-  private static Hedge createHedge(
-      Plan plan, ServerMove move, DispatchedStage running, boolean isLate) {
-    double attainedSeconds = running.progress().attainedSeconds();
-    return new Hedge(
-        move,
-        String.format(
-            Locale.ROOT,
-            "stage at %s: expected %.0f ms of work, observed %.0f ms, with %.0f ms of load and %.0f ms on the path; also run on %s",
-            move.origin().server(),
-            running.stage().work().expected().idleSeconds() * 1e3,
-            running.progress().executionSeconds() * 1e3,
-            Math.max(0, running.progress().executionSeconds() - attainedSeconds) * 1e3,
-            running.progress().networkSeconds() * 1e3,
-            move.target().server()),
-        plan.stages().stream()
-            .filter(stage -> stage.site().equals(move.origin()))
-            .mapToDouble(stage -> stage.work().expected().idleSeconds())
-            .sum(),
-        isLate ? attainedSeconds : Double.POSITIVE_INFINITY);
-  }
-
-  /** The link model sees no stall while a statement's parameters are being sent. */
-  private static boolean isBlockedOnPath(
-      DispatchedStage running, ExecutionProgress progress, CostModel costModel) {
-    double inputByteCount =
-        running.stage().inputs().stream()
-            .flatMap(input -> input.producerIds().stream())
-            .flatMap(id -> Stream.ofNullable(progress.stages().get(id)))
-            .mapToDouble(producer -> (double) producer.progress().byteCount())
-            .sum();
-    double expectedSeconds =
-        costModel.predictStageSeconds(
-            running.stage().site(),
-            new WorkEstimate.Work(0, (double) running.progress().byteCount(), 0),
-            inputByteCount);
-    return running.progress().networkSeconds()
-        > MIN_LATENESS_FACTOR * expectedSeconds + MIN_BLOCKED_SECONDS;
-  }
-
-  private static boolean isSlowed(Site.Server origin, CostModel costModel) {
-    double slowdown = costModel.getLoad(origin).computeSlowdown(1);
-    return costModel.listServers(origin.source()).stream()
-        .anyMatch(
-            other -> MIN_SLOWDOWN_RATIO * costModel.getLoad(other).computeSlowdown(1) < slowdown);
-  }
-
-  /** Returns whether a statement of the hedge is just as late, so that the cause is its work. */
-  public boolean isRefutedBy(Stage stage, StageProgress progress) {
-    return stage.site() instanceof Site.Server
-        && progress.state() == StageProgress.State.RUNNING
-        && progress.attainedSeconds()
-            > lateSeconds + MIN_LATENESS_FACTOR * stage.work().expected().idleSeconds();
-  }
-
-  /** A shape whose time varies is late only by a larger factor, and an unlearned one never. */
-  private static boolean isLate(DispatchedStage stage, CostModel costModel) {
-    WorkEstimate work = stage.stage().work();
-    double factor =
-        Math.max(
-            MIN_LATENESS_FACTOR,
-            Math.exp(LATENESS_DEVIATION_COUNT * costModel.getWorkLogDeviation(work.shape())));
-    WorkEstimate.Work learned = costModel.correctWork(work.shape(), work.prior());
-    return RemainingWork.getAttainedSeconds(costModel, stage.stage(), stage.progress())
-            > factor * Math.max(work.expected().idleSeconds(), learned.idleSeconds())
-                + MIN_LATENESS_SECONDS
-        && !learned.equals(work.prior());
-  }
-
-  private static boolean hasSurplusRows(Stage stage, ExecutionProgress progress) {
-    DispatchedStage dispatched = progress.stages().get(stage.id());
-    return dispatched != null
-        && (double) dispatched.progress().rowCount()
-            > ValidityRanges.computeMaxRowCount(stage.work().expected().rowCount());
+  private static boolean isFinishedAt(Plan plan, Site.Server server, ExecutionProgress progress) {
+    return plan.stages().stream()
+        .filter(stage ->
+            stage.site() instanceof Site.Server own && own.server().equals(server.server()))
+        .map(stage -> progress.stages().get(stage.id()))
+        .allMatch(each -> each != null && each.progress().state() == StageProgress.State.FINISHED);
   }
 }

@@ -1,8 +1,8 @@
 /**
  * Decides when a running query is planned again, and whether it switches.
  *
- * <p>Invariant: a candidate replaces the current plan only if its predicted gain, which already
- * counts the work that it abandons, exceeds a margin that grows with each switch.
+ * <p>Invariant: a candidate replaces the current plan only if its predicted gain exceeds the cost
+ * of switching plus an uncertainty that grows with each switch, or if it has won a race.
  *
  * <p>Thread safety: each query's state is confined to its coordinator thread.
  *

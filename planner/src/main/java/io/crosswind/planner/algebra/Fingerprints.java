@@ -5,11 +5,13 @@ import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Scalar.Call;
 import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Hashes that ignore constants and the IDs of variables. */
 public final class Fingerprints {
@@ -35,18 +37,44 @@ public final class Fingerprints {
 
   /** Returns the shape of one operator. {@code names} identifies the variables that it has. */
   public static long hashOperator(Relation operator, Map<Variable, String> names) {
-    long[] hash = {operator.getClass().getName().hashCode()};
+    long hash = operator.getClass().getName().hashCode();
     if (operator instanceof Scan scan) {
-      hash[0] = mix(scan.table().hashCode(), scan.columnNames().hashCode());
+      hash = mix(scan.table().hashCode(), scan.columnNames().hashCode());
     } else if (operator instanceof Join join) {
-      hash[0] += join.kind().name().hashCode();
+      hash += join.kind().name().hashCode();
     } else if (operator instanceof Values) {
-      return hash[0];
+      return hash;
     }
+
     List<Scalar> scalars = new ArrayList<>(Relations.listKeyVariables(operator));
     scalars.addAll(Relations.listScalars(operator));
+    return hashScalars(hash, scalars, names);
+  }
+
+  /** Returns the shape of expressions, mixed into {@code seed}. */
+  public static long hashScalars(long seed, List<Scalar> scalars, Map<Variable, String> names) {
+    long[] hash = {seed};
     scalars.forEach(
         scalar -> Scalars.visit(scalar, node -> hash[0] = mix(hash[0], hashNode(node, names))));
+    return hash[0];
+  }
+
+  /** Returns a hash of what the shape of a subtree ignores. */
+  public static long hashConstants(Relation relation) {
+    long[] hash = {0};
+    Relations.visit(
+        relation,
+        operator -> {
+          for (Scalar scalar : Relations.listScalars(operator)) {
+            Scalars.visit(
+                scalar,
+                node -> {
+                  if (node instanceof Constant constant) {
+                    hash[0] = mix(hash[0], Objects.hashCode(constant.text()));
+                  }
+                });
+          }
+        });
     return hash[0];
   }
 

@@ -1,6 +1,7 @@
 package io.crosswind.planner.cardinality;
 
 import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.cost.Quantity;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,13 +18,17 @@ public record Cost(double cpuSeconds, List<TableRead> reads) {
    *
    * @param isFullScan whether it reads each partition from start to end
    * @param seconds the time in which the servers deliver the pages
+   * @param rows the rows that the scan returns
+   * @param cpuSeconds the scan's part of {@link Cost#cpuSeconds}
    */
   public record TableRead(
       Scan scan,
       boolean isFullScan,
       double sequentialPageCount,
       double randomPageCount,
-      double seconds) {
+      double seconds,
+      Quantity.Term rows,
+      List<Quantity.Term> cpuSeconds) {
     /** 16 MiB. A smaller scan ends before sharing it or yielding would pay. */
     private static final long MIN_LONG_PAGE_COUNT = 2_048;
 
@@ -67,7 +72,9 @@ public record Cost(double cpuSeconds, List<TableRead> reads) {
                         false,
                         read.sequentialPageCount() * factor,
                         read.randomPageCount() * factor,
-                        read.seconds() * factor))
+                        read.seconds() * factor,
+                        read.rows().multiply(factor),
+                        read.cpuSeconds().stream().map(term -> term.multiply(factor)).toList()))
                 .toList());
   }
 }

@@ -26,6 +26,7 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.transfer.JoinGraph;
@@ -59,7 +60,7 @@ public final class RelationEstimator {
   private final IdentityHashMap<Relation, JoinGraph> joinGraphs = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, Boolean> dependentJoins = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, Estimate> unfilteredEstimates = new IdentityHashMap<>();
-  private final IdentityHashMap<Relation, Double> rowFactors = new IdentityHashMap<>();
+  private final QueryCorrections corrections = new QueryCorrections();
   private final Map<Integer, Estimate> commonTables = new HashMap<>();
   private PagePrices prices = (_, _) -> 0;
   private @Nullable Object pricedConditions;
@@ -83,7 +84,7 @@ public final class RelationEstimator {
   public double estimateTableScans(Relation relation) {
     if (relation instanceof Scan scan) {
       // Without its filter, the scan must not redefine the statistics of its variables.
-      return new ScanModel(scan, List.of(), getTable(scan), new VariableStatistics())
+      return new ScanModel(scan, List.of(), getTable(scan), new VariableStatistics(), corrections)
           .estimateRows(List.of(), prices)
           .estimateFetchSeconds();
     }
@@ -93,13 +94,14 @@ public final class RelationEstimator {
         : Relations.listChildren(relation).stream().mapToDouble(this::estimateTableScans).sum();
   }
 
-  /** Scales all later estimates of {@code relation}, given its rows without key filters. */
-  public void correctRowCount(Relation relation, double rowCount) {
-    double factor = Math.max(0.1, rowCount) / estimateRows(relation).rowCount();
-    if (factor != 1) {
-      rowFactors.merge(relation, factor, (old, next) -> old * next);
-      unfilteredEstimates.clear();
-    }
+  public QueryCorrections getCorrections() {
+    return corrections;
+  }
+
+  /** See {@link QueryCorrections#applyMeasurements}. */
+  public boolean applyMeasurements(Map<Long, QueryCorrections.Measurement> measurements) {
+    unfilteredEstimates.clear();
+    return corrections.applyMeasurements(measurements);
   }
 
   public void defineCommonTable(int tableId, Estimate estimate) {
@@ -144,9 +146,7 @@ public final class RelationEstimator {
           case Limit limit -> estimateEarlyStop(limit, estimateRows(limit.input()), 1);
           default -> estimateOperator(relation, filters);
         };
-    Double factor = rowFactors.get(relation);
-    return addSubqueries(
-        relation, factor == null ? estimate : estimate.withRowCount(estimate.rowCount() * factor));
+    return addSubqueries(relation, estimate);
   }
 
   private Estimate estimateOperator(Relation operator, List<KeyFilter> filters) {
@@ -380,7 +380,8 @@ public final class RelationEstimator {
                   ? Scalars.listConjuncts(filter.condition())
                   : List.of(),
               getTable(scan),
-              statistics);
+              statistics,
+              corrections);
         });
   }
 

@@ -13,6 +13,9 @@ import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cost.Quantity;
+import io.crosswind.planner.cost.Quantity.Term;
+import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.schema.LogicalTable;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The statistics of one scan with its filter, and the access paths that PostgreSQL has for it. */
 final class ScanModel {
@@ -42,7 +46,10 @@ final class ScanModel {
 
   private final Scan scan;
   private final VariableStatistics statistics;
+  private final QueryCorrections corrections;
+  private final ScanQuantities quantities;
   private final int conjunctCount;
+  private final boolean isFilterOnOneColumn;
   private final SourceTable largest;
   private final int partitionCount;
   private final double totalRowCount;
@@ -66,6 +73,10 @@ final class ScanModel {
       this(selectivity, keyCount, keyCount <= 1 ? selectivity : 1);
     }
 
+    IndexCondition withSelectivity(double newSelectivity) {
+      return new IndexCondition(newSelectivity, keyCount, spanFraction);
+    }
+
     IndexCondition intersect(IndexCondition other) {
       return new IndexCondition(
           selectivity * other.selectivity,
@@ -74,9 +85,28 @@ final class ScanModel {
     }
   }
 
+  /**
+   * One way to read the table, before any correction of its time.
+   *
+   * @param index null for a full scan
+   * @param reads those of the largest partition; {@code sizeFactor} scales them to all
+   */
+  private record Path(
+      @Nullable List<String> index,
+      double accessSeconds,
+      double examinedRowCount,
+      PageReads reads,
+      double sizeFactor) {}
+
   /** Defines the scan's variables in {@code statistics}. */
-  ScanModel(Scan scan, List<Scalar> conjuncts, LogicalTable table, VariableStatistics statistics) {
+  ScanModel(
+      Scan scan,
+      List<Scalar> conjuncts,
+      LogicalTable table,
+      VariableStatistics statistics,
+      QueryCorrections corrections) {
     this.scan = scan;
+    this.corrections = corrections;
     this.statistics = statistics;
     conjunctCount = conjuncts.size();
     List<SourceTable> partitions =
@@ -108,6 +138,8 @@ final class ScanModel {
     }
     matchedRowCount = sourceShares.values().stream().mapToDouble(Double::doubleValue).sum();
     sourceShares.replaceAll((_, rowCount) -> rowCount / matchedRowCount);
+    quantities = new ScanQuantities(scan, conjuncts, matchedRowCount);
+    isFilterOnOneColumn = conjunctsByColumn.size() == 1;
 
     Map<Variable, Double> keptFractions = new HashMap<>();
     selectivities.forEach((variable, selectivity) -> {
@@ -123,25 +155,34 @@ final class ScanModel {
     defineVariables(table, keptFractions);
   }
 
-  /** Returns the rows that pass the filter and {@code filters}, by the cheapest access path. */
+  /** Returns the rows that pass the filter and {@code filters}, by the source's access path. */
   Estimate estimateRows(List<KeyFilter> filters, PagePrices prices) {
-    Map<String, IndexCondition> allConditions = new HashMap<>(conditions);
+    double rowCount = matchedRowCount * corrections.getFactor(quantities.rows);
+    List<Quantity> rowQuantities = new ArrayList<>(List.of(quantities.rows));
+    Map<String, IndexCondition> assumedConditions = new HashMap<>(conditions);
+    Map<String, IndexCondition> correctedConditions = correctConditions(rowCount / totalRowCount);
     Map<Variable, ValueCounts> restricted = new HashMap<>();
     IdentityHashMap<KeySource, Double> selectivitiesBySource = new IdentityHashMap<>();
     double keyCount = 0;
     for (KeyRestriction restriction : KeyRestriction.listRestrictions(filters, statistics)) {
+      rowQuantities.add(quantities.getRowsPerKey(restriction));
+      double selectivity =
+          Math.min(1, restriction.selectivity() * corrections.getFactor(rowQuantities.getLast()));
       // The columns of one source are a composite key, whose parts are rarely independent.
       selectivitiesBySource.merge(
           restriction.source(),
-          restriction.selectivity(),
+          selectivity,
           (first, second) -> Math.min(first, second) * Math.sqrt(Math.max(first, second)));
       keyCount += restriction.keyCount();
       findIndexableColumn(restriction.target())
           .ifPresent(variable -> {
-            allConditions.merge(
-                getName(variable),
+            var condition =
                 new IndexCondition(
-                    restriction.selectivity(), restriction.keyCount(), restriction.spanFraction()),
+                    restriction.selectivity(), restriction.keyCount(), restriction.spanFraction());
+            assumedConditions.merge(getName(variable), condition, IndexCondition::intersect);
+            correctedConditions.merge(
+                getName(variable),
+                condition.withSelectivity(selectivity),
                 IndexCondition::intersect);
             ValueCounts values = statistics.countValues(variable, Map.of());
             restricted.put(
@@ -149,26 +190,22 @@ final class ScanModel {
                 values.limitDistinctCount(values.distinctCount() * restriction.selectivity()));
           });
     }
-    double rowCount = matchedRowCount;
     for (double selectivity : selectivitiesBySource.values()) {
       rowCount *= selectivity;
     }
-    Cost best = estimateFullScan(conjunctCount + filters.size(), prices);
-    best = chooseCheaper(best, findIndexScan(allConditions, prices));
-    for (List<Map<String, IndexCondition>> operands : disjunctions) {
-      Cost sum = Cost.ZERO;
-      for (Map<String, IndexCondition> operand : operands) {
-        sum = sum.add(findIndexScan(operand, prices).orElse(best));
-      }
-      best = chooseCheaper(best, Optional.of(sum));
+
+    List<Path> paths = choosePaths(assumedConditions, filters.size());
+    if (paths.getFirst().index() != null
+        && paths.size() == 1
+        && !correctedConditions.equals(assumedConditions)) {
+      paths = List.of(estimateIndexScan(paths.getFirst().index(), correctedConditions));
     }
-    return new Estimate(
-        scan.columns(),
-        rowCount,
-        restricted,
-        sourceShares,
-        best.addSeconds(WorkFormulas.estimateInputSeconds(keyCount * partitionCount, 1)),
-        statistics);
+    Cost cost =
+        Cost.ZERO.addSeconds(WorkFormulas.estimateInputSeconds(keyCount * partitionCount, 1));
+    for (Path path : paths) {
+      cost = cost.add(createCost(path, new Term(rowCount, rowQuantities), prices));
+    }
+    return new Estimate(scan.columns(), rowCount, restricted, sourceShares, cost, statistics);
   }
 
   /** Returns the cost of reading {@code fraction} of the rows in the order of {@code column}. */
@@ -178,7 +215,8 @@ final class ScanModel {
     }
     Map<String, IndexCondition> ordered = new HashMap<>(conditions);
     ordered.merge(getName(column), new IndexCondition(fraction, 0), IndexCondition::intersect);
-    return findIndexScan(ordered, prices);
+    var rows = new Term(matchedRowCount * fraction, List.of());
+    return findIndexScan(ordered).map(path -> createCost(path, rows, prices));
   }
 
   /** Such conditions hold in one evaluation, and say nothing of a variable's values in all. */
@@ -186,38 +224,56 @@ final class ScanModel {
     return !scan.columns().containsAll(Scalars.listVariables(Scalars.conjoin(conjuncts)));
   }
 
-  private static Cost chooseCheaper(Cost cost, Optional<Cost> other) {
-    return other.filter(each -> getPlannerSeconds(each) < getPlannerSeconds(cost)).orElse(cost);
+  /** An index condition passes at least the {@code selectivity} of the whole filter. */
+  private Map<String, IndexCondition> correctConditions(double selectivity) {
+    Map<String, IndexCondition> corrected = new HashMap<>(conditions);
+    corrected.replaceAll((_, condition) ->
+        isFilterOnOneColumn || condition.selectivity() < selectivity
+            ? condition.withSelectivity(Math.min(1, selectivity))
+            : condition);
+    return corrected;
   }
 
-  /** The source chooses the access path, with fixed page costs and no knowledge of its cache. */
-  private static double getPlannerSeconds(Cost cost) {
-    double seconds = cost.cpuSeconds();
-    for (Cost.TableRead read : cost.reads()) {
-      seconds +=
-          PLANNER_PAGE_SECONDS
-              * (read.sequentialPageCount() + PLANNER_RANDOM_PAGE_COST * read.randomPageCount());
+  /**
+   * Returns one path, or one for each operand of an OR. The source chooses them, with its own
+   * statistics, fixed page costs and no knowledge of its cache.
+   */
+  private List<Path> choosePaths(Map<String, IndexCondition> usable, int keyFilterCount) {
+    var fullScan =
+        new Path(
+            null,
+            WorkFormulas.estimateScanSeconds(totalRowCount, totalPageCount, keyFilterCount),
+            totalRowCount,
+            PageReads.ofScan(largest, false),
+            totalPageCount / Math.max(1, (double) largest.pageCount()));
+    List<List<Path>> options = new ArrayList<>(List.of(List.of(fullScan)));
+    findIndexScan(usable).ifPresent(path -> options.add(List.of(path)));
+    for (List<Map<String, IndexCondition>> operands : disjunctions) {
+      options.add(operands.stream().map(each -> findIndexScan(each).orElse(fullScan)).toList());
     }
-    return seconds;
+    return Collections.min(
+        options,
+        comparingDouble(paths -> paths.stream().mapToDouble(this::getPlannerSeconds).sum()));
   }
 
-  private Cost estimateFullScan(int predicateCount, PagePrices prices) {
-    return createCost(
-        WorkFormulas.estimateScanSeconds(totalRowCount, totalPageCount, predicateCount),
-        PageReads.ofScan(largest, false),
-        totalPageCount / Math.max(1, (double) largest.pageCount()),
-        prices);
+  private double getPlannerSeconds(Path path) {
+    return path.accessSeconds()
+        + WorkFormulas.estimateExpressionSeconds(path.examinedRowCount(), conjunctCount)
+        + PLANNER_PAGE_SECONDS
+            * path.sizeFactor()
+            * (path.reads().sequentialPageCount()
+                + PLANNER_RANDOM_PAGE_COST * path.reads().randomPageCount());
   }
 
-  private Optional<Cost> findIndexScan(Map<String, IndexCondition> usable, PagePrices prices) {
+  private Optional<Path> findIndexScan(Map<String, IndexCondition> usable) {
     return indexes.stream()
         .filter(index -> index.stream().limit(2).anyMatch(usable::containsKey))
-        .map(index -> estimateIndexScan(index, usable, prices))
-        .min(comparingDouble(ScanModel::getPlannerSeconds));
+        .map(index -> estimateIndexScan(index, usable))
+        .min(comparingDouble(this::getPlannerSeconds));
   }
 
-  private Cost estimateIndexScan(
-      List<String> index, Map<String, IndexCondition> usable, PagePrices prices) {
+  private Path estimateIndexScan(List<String> index, Map<String, IndexCondition> usable) {
+
     boolean hasLeadingCondition = usable.containsKey(index.getFirst());
     double selectivity = 1;
     double descentCount = 1;
@@ -254,20 +310,28 @@ final class ScanModel {
             + (hasLeadingCondition
                 ? 0
                 : FULL_INDEX_SCAN_FRACTION * WorkFormulas.estimateScanSeconds(totalRowCount, 0, 1));
-    return createCost(cpuSeconds, reads, sizeFactor, prices);
+    return new Path(index, cpuSeconds, totalRowCount * selectivity, reads, sizeFactor);
   }
 
-  /** {@code reads} are those of the largest partition, and {@code factor} scales them to all. */
-  private Cost createCost(double cpuSeconds, PageReads reads, double factor, PagePrices prices) {
+  private Cost createCost(Path path, Term rows, PagePrices prices) {
+    boolean isFullScan = path.index() == null;
+    List<Term> cpuSeconds =
+        List.of(
+            corrections.correctTerm(path.accessSeconds(), quantities.getAccessSeconds(isFullScan)),
+            corrections.correctTerm(
+                WorkFormulas.estimateExpressionSeconds(path.examinedRowCount(), conjunctCount),
+                quantities.filterSeconds));
     return new Cost(
-        cpuSeconds,
+        Term.sumAmounts(cpuSeconds),
         List.of(
             new Cost.TableRead(
                 scan,
-                reads.access() != PageReads.Access.INDEX,
-                reads.sequentialPageCount() * factor,
-                reads.randomPageCount() * factor,
-                prices.predictReadSeconds(largest, reads) * factor)));
+                isFullScan,
+                path.reads().sequentialPageCount() * path.sizeFactor(),
+                path.reads().randomPageCount() * path.sizeFactor(),
+                prices.predictReadSeconds(largest, path.reads()) * path.sizeFactor(),
+                rows,
+                cpuSeconds)));
   }
 
   private void addDisjunction(Scalar disjunction) {

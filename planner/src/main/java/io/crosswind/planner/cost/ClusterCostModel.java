@@ -70,8 +70,8 @@ public final class ClusterCostModel implements CostModel {
   }
 
   @Override
-  public WorkEstimate.Work correctWork(long shape, WorkEstimate.Work prior) {
-    return workModel.correctWork(shape, prior);
+  public WorkModel getWorkModel() {
+    return workModel;
   }
 
   @Override
@@ -118,11 +118,6 @@ public final class ClusterCostModel implements CostModel {
     return server != null
         ? server
         : new ClusterState.ServerState(site, site.server(), UNKNOWN_LOAD, UNREACHABLE_PATH);
-  }
-
-  @Override
-  public double getWorkLogDeviation(long shape) {
-    return workModel.getLogDeviation(shape);
   }
 
   /** Returns the size of text after it is encoded and compressed for another node. */

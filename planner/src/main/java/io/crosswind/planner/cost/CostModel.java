@@ -19,15 +19,9 @@ public interface CostModel {
   /** Returns the usable copies of a source at generation 0; empty if none is reachable. */
   List<Site.Server> listServers(String source);
 
-  /**
-   * Returns the expected work of a stage of {@code shape}, given the work that statistics imply.
-   */
-  WorkEstimate.Work correctWork(long shape, WorkEstimate.Work prior);
+  WorkModel getWorkModel();
 
   LoadState getLoad(Site site);
-
-  /** Returns the standard deviation of the logarithm of the idle seconds of {@code shape}. */
-  double getWorkLogDeviation(long shape);
 
   /** Returns the time to run a stage at {@code site} now, with its queue and its round trips. */
   double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount);

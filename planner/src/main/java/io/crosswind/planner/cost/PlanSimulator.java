@@ -287,8 +287,7 @@ final class PlanSimulator {
                     Math.min(seconds, load.predictSeconds(idleSeconds))
                         - idleSeconds * load.computeSlowdown(1));
           }
-          double logDeviation =
-              Math.hypot(load.logDeviation(), model.getWorkLogDeviation(stage.work().shape()));
+          double logDeviation = Math.hypot(load.logDeviation(), stage.work().logDeviation());
           simulated.upperBoundSeconds =
               Math.max(simulated.upperBoundSeconds, simulated.startSeconds)
                   + seconds * Math.expm1(logDeviation);

@@ -16,6 +16,9 @@ public final class RemainingWork {
   /** The part of a scan whose measured CPU time weighs as much as the estimate. */
   private static final double MIN_SCAN_SAMPLE_FRACTION = 0.01;
 
+  /** After 1% of a scan, a surplus of rows is believed by 63% of its logarithm. */
+  private static final double SURPLUS_TRUST_EXPONENT = 0.1;
+
   private RemainingWork() {}
 
   /**
@@ -49,6 +52,22 @@ public final class RemainingWork {
         : progress.attainedSeconds() * serverSeconds / progress.executionSeconds();
   }
 
+  /** Returns the part of a stage that is known to be done: all of it, its finished chunks, or 0. */
+  public static double getFinishedFraction(StageProgress progress) {
+    StageProgress.ScanProgress scan = progress.scan();
+    return progress.state() == StageProgress.State.FINISHED
+        ? 1
+        : scan == null ? 0 : scan.fraction();
+  }
+
+  /**
+   * Returns the rows that a stage will at least have, if its other chunks resemble those so far.
+   */
+  public static double projectRowCount(StageProgress progress) {
+    double fraction = getFinishedFraction(progress);
+    return (double) progress.rowCount() / (fraction > 0 ? fraction : 1);
+  }
+
   /** Returns the total rows of a stage: its estimate, unless its progress contradicts that. */
   public static double estimateRowCount(Stage stage, StageProgress progress) {
     return estimateWork(stage, progress, progress.attainedSeconds()).rowCount();
@@ -74,21 +93,30 @@ public final class RemainingWork {
   }
 
   /**
-   * Matching rows may lie together, so the finished pages replace the estimate only in proportion.
+   * Matching rows may lie together, so the finished pages replace a higher estimate only in
+   * proportion. They rarely lie in just the first pages, so a lower one is replaced much sooner.
    */
   private static WorkEstimate.Work extrapolateScan(
       WorkEstimate.Work expected, StageProgress progress, double fraction) {
+
     double remainingFraction = 1 - fraction;
     double cpuSeconds =
         (progress.attainedSeconds() + MIN_SCAN_SAMPLE_FRACTION * expected.idleSeconds())
             / (fraction + MIN_SCAN_SAMPLE_FRACTION);
+    double seenCount = (double) progress.rowCount();
+    double rowCount =
+        seenCount + remainingFraction * (seenCount + remainingFraction * expected.rowCount());
+    rowCount *=
+        Math.pow(
+            Math.max(1, projectRowCount(progress) / Math.max(1, rowCount)),
+            Math.pow(fraction, SURPLUS_TRUST_EXPONENT));
+    double widthBytes =
+        seenCount > 0
+            ? (double) progress.byteCount() / seenCount
+            : expected.byteCount() / Math.max(expected.rowCount(), 1e-9);
     return new WorkEstimate.Work(
-        (double) progress.rowCount()
-            + remainingFraction
-                * ((double) progress.rowCount() + remainingFraction * expected.rowCount()),
-        (double) progress.byteCount()
-            + remainingFraction
-                * ((double) progress.byteCount() + remainingFraction * expected.byteCount()),
+        rowCount,
+        rowCount * widthBytes,
         remainingFraction * cpuSeconds,
         scaleReads(expected, remainingFraction));
   }

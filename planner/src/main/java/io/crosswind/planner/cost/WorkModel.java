@@ -4,125 +4,106 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.crosswind.planner.plan.WorkEstimate;
+import com.github.benmanes.caffeine.cache.Ticker;
+import io.crosswind.planner.algebra.Fingerprints;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
- * Learns, for each stage shape, how rows, row width and idle-server seconds differ from what
- * statistics imply. It never sees raw times: callers divide out load and network first.
+ * The corrections that earlier queries have measured for each {@link Quantity}. Rows that one set
+ * of constants makes exceptional, such as those of a hot key, are kept apart for those constants.
  *
- * <p>Thread-safe. The least useful shapes are evicted beyond {@link #MAX_SHAPE_COUNT}.
+ * <p>Thread-safe. The least useful corrections are evicted beyond {@link #MAX_CORRECTION_COUNT}.
  */
 public final class WorkModel {
-  public static final int MAX_SHAPE_COUNT = 50_000;
+  public static final int MAX_CORRECTION_COUNT = 100_000;
 
-  /** Added before taking logarithms, so that empty results and tiny times have a finite ratio. */
-  private static final double ROW_OFFSET = 0.5;
+  /** A correction that keeps plans away gets no samples, so it is tested again after this time. */
+  private static final Duration MAX_AGE = Duration.ofDays(2);
 
-  private static final double SECONDS_OFFSET = 1e-4;
+  private static final double MIN_EXCEPTION_LOG_RATIO = Math.log(2);
 
   /**
-   * What is known about one shape.
+   * What one query has measured.
    *
-   * @param sampleCount the number of samples ever taken; of two copies, the higher count is newer
+   * @param logRatio the logarithm of the actual value over that from statistics
+   * @param weight in (0, 1]: the quantity's share of the measurement
    */
-  public record ShapeEstimate(
-      long shape, int sampleCount, LogRegression rows, LogRegression width, LogRegression time) {
-    private boolean isValid() {
-      return rows.isValid() && width.isValid() && time.isValid();
-    }
+  public record Sample(Quantity quantity, long constantsHash, double logRatio, double weight) {}
 
-    private static ShapeEstimate createEmpty(long shape) {
-      return new ShapeEstimate(
-          shape, 0, LogRegression.EMPTY, LogRegression.EMPTY, LogRegression.EMPTY);
-    }
+  private final Cache<Long, Correction> corrections;
+
+  /** Creates a model whose corrections do not age. */
+  public WorkModel() {
+    this(Ticker.disabledTicker());
   }
 
-  private final Cache<Long, ShapeEstimate> estimates =
-      Caffeine.newBuilder().maximumSize(MAX_SHAPE_COUNT).executor(Runnable::run).build();
-
-  public WorkEstimate.Work correctWork(long shape, WorkEstimate.Work prior) {
-    ShapeEstimate estimate = estimates.getIfPresent(shape);
-    if (estimate == null) {
-      return prior;
-    }
-    double logRows = Math.log(prior.rowCount() + ROW_OFFSET);
-    double logSeconds = Math.log(prior.idleSeconds() + SECONDS_OFFSET);
-    double rowCount =
-        Math.max(
-            Math.min(prior.rowCount(), ROW_OFFSET),
-            Math.exp(logRows + estimate.rows().predictLogRatio(logRows)) - ROW_OFFSET);
-    return new WorkEstimate.Work(
-        rowCount,
-        rowCount * computeWidth(prior) * Math.exp(estimate.width().predictLogRatio(0)),
-        Math.max(
-            0, Math.exp(logSeconds + estimate.time().predictLogRatio(logSeconds)) - SECONDS_OFFSET),
-        prior.pageReads());
+  public WorkModel(Ticker clock) {
+    corrections =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_CORRECTION_COUNT)
+            .ticker(clock)
+            .expireAfterWrite(MAX_AGE)
+            .executor(Runnable::run)
+            .build();
   }
 
-  /** Returns the standard deviation of the logarithm of the corrected idle seconds. */
-  public double getLogDeviation(long shape) {
-    ShapeEstimate estimate = estimates.getIfPresent(shape);
-    return (estimate == null ? LogRegression.EMPTY : estimate.time()).computeDeviation();
+  public Correction getCorrection(Quantity quantity, long constantsHash) {
+    Correction correction =
+        quantity.kind().dependsOnConstants
+            ? corrections.getIfPresent(Fingerprints.mix(quantity.key(), constantsHash))
+            : null;
+    if (correction == null) {
+      correction = corrections.getIfPresent(quantity.key());
+    }
+    return correction == null ? Correction.createEmpty(quantity.key()) : correction;
+  }
+
+  /** Learns from a sample, unless it is not finite, and returns the corrections that changed. */
+  public List<Correction> recordSample(Sample sample) {
+    if (!Double.isFinite(sample.logRatio()) || !(sample.weight() > 0)) {
+      return List.of();
+    }
+    Quantity quantity = sample.quantity();
+    List<Correction> changed = new ArrayList<>(2);
+    changed.add(
+        updateCorrection(
+            quantity.key(),
+            old ->
+                old.addSample(sample.logRatio(), sample.weight(), quantity.kind().priorDeviation)));
+    long exceptionKey = Fingerprints.mix(quantity.key(), sample.constantsHash());
+    if (quantity.kind().dependsOnConstants
+        && (Math.abs(sample.logRatio() - changed.getFirst().mean()) > MIN_EXCEPTION_LOG_RATIO
+            || corrections.getIfPresent(exceptionKey) != null)) {
+      changed.add(updateCorrection(exceptionKey, old -> old.replaceMean(sample.logRatio())));
+    }
+    return changed;
   }
 
   /**
-   * Learns from a finished stage and returns the shape's new estimate.
-   *
-   * @param timeWeight in (0, 1]: how far {@code actual.idleSeconds()} can be trusted, which is less
-   *     if the load was high or uncertain
-   */
-  public ShapeEstimate recordWork(
-      long shape, WorkEstimate.Work prior, WorkEstimate.Work actual, double timeWeight) {
-    double logRows = Math.log(prior.rowCount() + ROW_OFFSET);
-    double logSeconds = Math.log(prior.idleSeconds() + SECONDS_OFFSET);
-    return requireNonNull(
-        estimates
-            .asMap()
-            .compute(
-                shape,
-                (_, stored) -> {
-                  ShapeEstimate old = stored != null ? stored : ShapeEstimate.createEmpty(shape);
-                  return new ShapeEstimate(
-                      shape,
-                      old.sampleCount() + 1,
-                      old.rows()
-                          .addSample(
-                              logRows, Math.log(actual.rowCount() + ROW_OFFSET) - logRows, 1),
-                      actual.rowCount() == 0
-                          ? old.width()
-                          : old.width()
-                              .addSample(
-                                  0, Math.log(computeWidth(actual) / computeWidth(prior)), 1),
-                      old.time()
-                          .addSample(
-                              logSeconds,
-                              Math.log(actual.idleSeconds() + SECONDS_OFFSET) - logSeconds,
-                              timeWeight));
-                }));
-  }
-
-  /**
-   * Adopts an estimate from another node or from disk, unless it is invalid or the local one has
+   * Adopts a correction from another node or from disk, unless it is invalid or the local one has
    * more samples.
    */
-  public void mergeEstimate(ShapeEstimate estimate) {
-    if (!estimate.isValid()) {
-      return;
+  public void mergeCorrection(Correction correction) {
+    if (correction.isValid()) {
+      var _ =
+          updateCorrection(
+              correction.key(),
+              local -> correction.sampleCount() >= local.sampleCount() ? correction : local);
     }
-    estimates
-        .asMap()
-        .merge(
-            estimate.shape(),
-            estimate,
-            (local, other) -> other.sampleCount() >= local.sampleCount() ? other : local);
   }
 
-  public List<ShapeEstimate> listEstimates() {
-    return List.copyOf(estimates.asMap().values());
+  public List<Correction> listCorrections() {
+    return List.copyOf(corrections.asMap().values());
   }
 
-  private static double computeWidth(WorkEstimate.Work work) {
-    return work.rowCount() > 0 ? Math.max(1, work.byteCount() / work.rowCount()) : 1;
+  private Correction updateCorrection(long key, UnaryOperator<Correction> update) {
+    return requireNonNull(
+        corrections
+            .asMap()
+            .compute(
+                key, (_, old) -> update.apply(old == null ? Correction.createEmpty(key) : old)));
   }
 }

@@ -15,9 +15,10 @@ import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.Quantity;
+import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.Site;
-import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class Dataflow {
   private final CostModel costModel;
   private final Observations observations;
 
+  private final StageWork stageWork;
   private final Timeline timeline;
   private int datasetCount;
   private int feedCount;
@@ -54,11 +56,20 @@ public final class Dataflow {
   private record Operand(Relation relation, List<Feed> feeds, Estimate estimate, long shape) {}
 
   public Dataflow(
-      Catalog catalog, Capabilities capabilities, CostModel costModel, Observations observations) {
+      Catalog catalog,
+      Capabilities capabilities,
+      CostModel costModel,
+      Observations observations,
+      QueryCorrections corrections) {
     this.capabilities = capabilities;
     this.costModel = costModel;
     this.observations = observations;
-    timeline = new Timeline(costModel, new StageWork(catalog, costModel), observations);
+    stageWork = new StageWork(catalog, costModel, corrections);
+    timeline = new Timeline(costModel, stageWork, observations);
+  }
+
+  StageWork getStageWork() {
+    return stageWork;
   }
 
   public Timeline getTimeline() {
@@ -182,9 +193,9 @@ public final class Dataflow {
     if (observed.isPresent()) {
       rowCount = observed.getAsDouble();
     } else if (placements.getFirst().site() instanceof Site.Server) {
-      double meanCount = rowCount / placements.size();
-      rowCount *= costModel.correctWork(shape, new Work(meanCount, 1, 1)).rowCount() / meanCount;
+      rowCount *= stageWork.corrections.getFactor(Quantity.Kind.RESULT_ROWS.of(shape));
     }
+
     return new Fragment(
         task,
         feeds,

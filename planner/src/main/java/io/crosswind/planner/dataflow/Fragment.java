@@ -8,8 +8,8 @@ import java.util.List;
  * One task at several sites. Its rows are the UNION ALL of theirs.
  *
  * @param estimate its rows, and its own work as PostgreSQL would do it
- * @param priorRowCount the rows before the corrections that were learned for {@code shape}
- * @param shape see {@link WorkEstimate#shape}
+ * @param priorRowCount the rows that follow from its scans and inputs
+ * @param shape identifies tasks that differ only in constants
  * @param logicalKey see {@link WorkEstimate#logicalKey}
  */
 public record Fragment(
@@ -20,6 +20,9 @@ public record Fragment(
     double priorRowCount,
     long shape,
     long logicalKey) {
+  /** The shape of a fragment whose stages measure no quantity. */
+  public static final long UNLEARNED_SHAPE = Long.MIN_VALUE;
+
   public Engine engine() {
     return task instanceof Task.Evaluation evaluation ? evaluation.engine() : Engine.JAVA;
   }

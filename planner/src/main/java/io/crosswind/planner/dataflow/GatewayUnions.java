@@ -86,7 +86,7 @@ final class GatewayUnions {
                 false,
                 List.of())),
         Math.max(1, types.size()),
-        new WorkEstimate(WorkEstimate.UNLEARNED_SHAPE, logicalKey, work, work));
+        new WorkEstimate(logicalKey, work, 0));
   }
 
   private static Work sumWork(List<Stage> stages) {

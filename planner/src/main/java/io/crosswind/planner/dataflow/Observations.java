@@ -27,8 +27,7 @@ public final class Observations {
    * nothing. Unfinished stages are expected to err as the others have.
    */
   public OptionalDouble estimateRowCount(long logicalKey, int partCount) {
-    List<ExecutionProgress.DispatchedStage> stages =
-        stagesByKey.getOrDefault(logicalKey, List.of());
+    List<ExecutionProgress.DispatchedStage> stages = listStages(logicalKey);
     double observedCount = 0;
     double expectedCount = 0;
     double pendingCount = 0;
@@ -57,14 +56,18 @@ public final class Observations {
     return stagesByKey.containsKey(logicalKey);
   }
 
+  List<ExecutionProgress.DispatchedStage> listStages(long logicalKey) {
+    return stagesByKey.getOrDefault(logicalKey, List.of());
+  }
+
   /** Returns the fraction of a fragment's work that has not been done. */
   public double getRemainingFraction(long logicalKey) {
     return remainingFractions.computeIfAbsent(logicalKey, this::computeRemainingFraction);
   }
 
   private double computeRemainingFraction(long logicalKey) {
-    return stagesByKey.getOrDefault(logicalKey, List.of()).stream()
-        .mapToDouble(each -> isFinished(each) ? 0 : 1)
+    return listStages(logicalKey).stream()
+        .mapToDouble(each -> 1 - RemainingWork.getFinishedFraction(each.progress()))
         .average()
         .orElse(1);
   }

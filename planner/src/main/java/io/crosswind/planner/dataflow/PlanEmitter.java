@@ -59,6 +59,7 @@ public final class PlanEmitter {
   private final Map<Dataset, List<Stage>> stagesByDataset = new HashMap<>();
   private final Map<Dataset, List<Stage>> unitedStagesByDataset = new HashMap<>();
   private final Map<Dataset, PartitionSelection> selections = new HashMap<>();
+  private final List<EmittedPlan.Part> parts = new ArrayList<>();
   private final Map<Long, Stage> stages = new LinkedHashMap<>();
 
   /** A fragment whose feeds are numbered from 0 and have only the columns that it uses. */
@@ -68,6 +69,7 @@ public final class PlanEmitter {
   public PlanEmitter(
       Catalog catalog,
       Dialect dialect,
+      Dataflow dataflow,
       CostModel costModel,
       Observations observations,
       VariableAllocator allocator,
@@ -75,13 +77,13 @@ public final class PlanEmitter {
       int spillSeed) {
     this.spillSeed = spillSeed;
     this.catalog = catalog;
-    stageWork = new StageWork(catalog, costModel);
+    stageWork = dataflow.getStageWork();
     this.costModel = costModel;
     this.observations = observations;
     statementEmitter = new SourceStatementEmitter(stageWork, dialect, allocator, chunkingPolicy);
   }
 
-  public Plan emitPlan(Dataset result, List<Variable> columns) {
+  public EmittedPlan emitPlan(Dataset result, List<Variable> columns) {
     neededColumns.put(result, new HashSet<>(columns));
     for (Dataset dataset = result; dataset != null; dataset = neededColumns.lowerKey(dataset)) {
       bindFragments(dataset);
@@ -102,7 +104,7 @@ public final class PlanEmitter {
             0,
             false,
             List.of());
-    return new Plan(List.copyOf(stages.values()), input);
+    return new EmittedPlan(new Plan(List.copyOf(stages.values()), input), parts, stageWork);
   }
 
   private List<Variable> getLayout(Dataset dataset) {
@@ -187,7 +189,13 @@ public final class PlanEmitter {
     Relation relation = bound.relation();
     Set<Integer> required = relation == null ? Set.of() : FeedAnalysis.listRequiredFeeds(relation);
     Function<Site, Operation> operations = createOperations(fragment, bound, layout);
-    double widthBytes = fragment.estimate().estimateWidth(layout);
+    int columnCount = Math.max(1, layout.size());
+    double widthBytes =
+        fragment.estimate().estimateWidth(layout)
+            * stageWork.corrections.getFactor(StageWork.getRowWidth(fragment, columnCount));
+    double logDeviation =
+        stageWork.corrections.computeDeviation(stageWork.listTimeTerms(fragment, columnCount));
+    int firstIndex = emitted.size();
     List<Placement> placements = fragment.placements();
     List<Input> inputs = List.of();
     boolean areInputsEqual =
@@ -214,57 +222,46 @@ public final class PlanEmitter {
               placement.site(),
               operation,
               inputs,
-              Math.max(1, layout.size()),
-              estimateWork(fragment, placement, operation, layout.size(), widthBytes));
+              columnCount,
+              new WorkEstimate(
+                  fragment.logicalKey(),
+                  estimateWork(fragment, placement, operation, columnCount, widthBytes),
+                  logDeviation));
       if (operation instanceof Operation.SourceSql || operation instanceof Operation.LocalSql) {
         stage = stage.withColumnTypes(layout.stream().map(Variable::type).toList());
       }
       stages.putIfAbsent(stage.id(), stage);
       emitted.add(stage);
     }
+    parts.add(
+        new EmittedPlan.Part(fragment, List.copyOf(emitted.subList(firstIndex, emitted.size()))));
   }
 
-  private WorkEstimate estimateWork(
+  private Work estimateWork(
       Fragment fragment,
       Placement placement,
       Operation operation,
       int columnCount,
       double widthBytes) {
-    Work prior =
+    Work work =
         stageWork.estimateWork(
-            fragment, placement, fragment.priorRowCount(), columnCount, widthBytes);
-    if (operation instanceof Operation.SourceSql sql && sql.chunking() != null) {
-      TableName chunked = sql.chunking().table();
-      prior =
-          prior.withPageReads(
-              prior.pageReads().stream()
-                  .map(reads ->
-                      reads.access() == PageReads.Access.SCAN && reads.table().equals(chunked)
-                          ? new PageReads(
-                              chunked,
-                              reads.tablePageCount(),
-                              PageReads.Access.CHUNKED_SCAN,
-                              reads.sequentialPageCount(),
-                              0)
-                          : reads)
-                  .toList());
+            fragment, placement, fragment.estimate().rowCount(), columnCount, widthBytes);
+    if (!(operation instanceof Operation.SourceSql sql) || sql.chunking() == null) {
+      return work;
     }
-    Work learned = costModel.correctWork(fragment.shape(), prior);
-    double rowCount = fragment.estimate().rowCount() * placement.share();
-    double learnedWidth =
-        learned.rowCount() > 0 ? learned.byteCount() / learned.rowCount() : widthBytes;
-    double surplusSeconds =
-        WorkFormulas.estimateOutputSeconds(
-            Math.max(0, rowCount - Math.max(prior.rowCount(), learned.rowCount())), columnCount);
-    return new WorkEstimate(
-        fragment.shape(),
-        fragment.logicalKey(),
-        prior,
-        new Work(
-            rowCount,
-            rowCount * learnedWidth,
-            learned.idleSeconds() + surplusSeconds,
-            prior.pageReads()));
+    TableName chunked = sql.chunking().table();
+    return work.withPageReads(
+        work.pageReads().stream()
+            .map(reads ->
+                reads.access() == PageReads.Access.SCAN && reads.table().equals(chunked)
+                    ? new PageReads(
+                        chunked,
+                        reads.tablePageCount(),
+                        PageReads.Access.CHUNKED_SCAN,
+                        reads.sequentialPageCount(),
+                        0)
+                    : reads)
+            .toList());
   }
 
   private Function<Site, Operation> createOperations(
@@ -393,11 +390,7 @@ public final class PlanEmitter {
             new Operation.PartitionUnion(selection.valuesByStage()),
             inputs,
             Math.max(1, types.size()),
-            new WorkEstimate(
-                WorkEstimate.UNLEARNED_SHAPE,
-                Fingerprints.mix(statement.logicalKey(), 2),
-                work,
-                work));
+            new WorkEstimate(Fingerprints.mix(statement.logicalKey(), 2), work, 0));
     stages.putIfAbsent(union.id(), union);
     return union;
   }

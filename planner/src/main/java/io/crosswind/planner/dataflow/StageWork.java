@@ -5,9 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.Quantity;
+import io.crosswind.planner.cost.Quantity.Term;
+import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Site;
@@ -30,38 +35,68 @@ final class StageWork {
   /** Memory bandwidth and the decoding of inputs limit one stage beyond this. */
   private static final double MAX_USEFUL_CORE_COUNT = 8;
 
+  final QueryCorrections corrections;
+
   private final Catalog catalog;
   private final CostModel costModel;
   private final IdentityHashMap<Scan, ListMultimap<String, SourceTable>> tablesByScan =
       new IdentityHashMap<>();
+  private final IdentityHashMap<Fragment, UnitTimes> unitTimes = new IdentityHashMap<>();
 
-  StageWork(Catalog catalog, CostModel costModel) {
+  /**
+   * A fragment's seconds without rows, and those for one second that the formulas give its rows.
+   */
+  private record UnitTimes(Term startup, Term operators) {}
+
+  StageWork(Catalog catalog, CostModel costModel, QueryCorrections corrections) {
     this.catalog = catalog;
     this.costModel = costModel;
+    this.corrections = corrections;
+  }
+
+  static Quantity getRowWidth(Fragment fragment, int columnCount) {
+    return Quantity.Kind.ROW_WIDTH.of(Fingerprints.mix(fragment.shape(), columnCount));
+  }
+
+  /** Returns the time of all stages of a fragment on one core, by the quantities that it has. */
+  List<Term> listTimeTerms(Fragment fragment, int columnCount) {
+    UnitTimes times = getUnitTimes(fragment);
+    Estimate estimate = fragment.estimate();
+    List<Term> terms = new ArrayList<>();
+    estimate.cost().reads().forEach(read -> terms.addAll(read.cpuSeconds()));
+    terms.add(
+        times
+            .operators()
+            .multiply(
+                Math.max(0, estimate.cost().cpuSeconds() - Term.sumAmounts(terms))
+                    + WorkFormulas.estimateOutputSeconds(estimate.rowCount(), columnCount)));
+    terms.add(times.startup().multiply(fragment.placements().size()));
+    return terms;
   }
 
   /** Returns the work of one stage whose output has {@code rowCount} rows in all stages. */
   Work estimateWork(
       Fragment fragment, Placement placement, double rowCount, int columnCount, double widthBytes) {
     Cost cost = fragment.estimate().cost();
+    UnitTimes times = getUnitTimes(fragment);
     double ownRowCount = rowCount * placement.share();
     double outputSeconds = WorkFormulas.estimateOutputSeconds(ownRowCount, columnCount);
     if (!(placement.site() instanceof Site.Server server)) {
-      double seconds = cost.cpuSeconds() * placement.share() + outputSeconds;
-      if (fragment.engine() == Engine.POSTGRES) {
-        seconds += WorkFormulas.STATEMENT_SECONDS;
-      } else {
-        seconds *= JAVA_TIME_FRACTION;
+      double seconds =
+          times.operators().amount() * (cost.cpuSeconds() * placement.share() + outputSeconds);
+      if (fragment.engine() == Engine.JAVA) {
         double coreCount =
             Math.clamp(costModel.getLoad(placement.site()).coreCount(), 1, MAX_USEFUL_CORE_COUNT);
         seconds /= Math.clamp(seconds / MIN_CORE_SECONDS, 1, coreCount);
-        seconds += WorkFormulas.OPERATOR_SECONDS;
       }
-      return new Work(ownRowCount, ownRowCount * widthBytes, seconds);
+      return new Work(ownRowCount, ownRowCount * widthBytes, times.startup().amount() + seconds);
     }
+    double scanSeconds = 0;
+
     List<PageReads> pageReads = new ArrayList<>(cost.reads().size());
     double workShare = placement.share();
     for (Cost.TableRead read : cost.reads()) {
+      scanSeconds += Term.sumAmounts(read.cpuSeconds());
       for (SourceTable table : listTables(read.scan(), server.source())) {
         if (read.isFullScan()) {
           pageReads.add(PageReads.ofScan(table, false));
@@ -77,11 +112,31 @@ final class StageWork {
         }
       }
     }
+    double operatorSeconds =
+        Math.max(0, cost.cpuSeconds() - scanSeconds) * workShare + outputSeconds;
     return new Work(
         ownRowCount,
         ownRowCount * widthBytes,
-        WorkFormulas.STATEMENT_SECONDS + cost.cpuSeconds() * workShare + outputSeconds,
+        times.startup().amount()
+            + scanSeconds * workShare
+            + times.operators().amount() * operatorSeconds,
         pageReads);
+  }
+
+  private UnitTimes getUnitTimes(Fragment fragment) {
+    return unitTimes.computeIfAbsent(
+        fragment,
+        _ -> {
+          boolean isJava = fragment.engine() == Engine.JAVA;
+          return new UnitTimes(
+              corrections.correctTerm(
+                  isJava ? WorkFormulas.OPERATOR_SECONDS : WorkFormulas.STATEMENT_SECONDS,
+                  Quantity.Kind.STARTUP_SECONDS.of(fragment.shape())),
+              corrections.correctTerm(
+                  isJava ? JAVA_TIME_FRACTION : 1,
+                  Quantity.Kind.ENGINE_SECONDS.of(fragment.engine().name().hashCode()),
+                  Quantity.Kind.OPERATOR_SECONDS.of(fragment.shape())));
+        });
   }
 
   /** Returns the tables of {@code scan} at {@code source}. */

@@ -1,5 +1,6 @@
 package io.crosswind.planner.estimation;
 
+import io.crosswind.planner.cost.Correction;
 import io.crosswind.planner.cost.WorkModel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,26 +23,25 @@ public final class ReportScheduler {
 
   private static final double MESSAGE_BYTE_COUNT = 200;
   private static final double REPORT_BYTE_COUNT = 90;
-  private static final double SHAPE_BYTE_COUNT = 90;
-  private static final int MAX_SHAPES_PER_MESSAGE = 200;
+  private static final double CORRECTION_BYTE_COUNT = 32;
+  private static final int MAX_CORRECTIONS_PER_MESSAGE = 200;
 
   /** {@code changeCount} increases at each change point of one of the sender's models. */
-  public record Update(
-      long changeCount, List<Report> reports, List<WorkModel.ShapeEstimate> shapes) {}
+  public record Update(long changeCount, List<Report> reports, List<Correction> corrections) {}
 
   private record Key(Class<?> type, String subject) {}
 
   private record SentReport(Report report, double sendSeconds) {}
 
   private final Map<Key, SentReport> sentReports = new HashMap<>();
-  private final Map<Long, WorkModel.ShapeEstimate> pendingShapes = new LinkedHashMap<>();
+  private final Map<Long, Correction> pendingCorrections = new LinkedHashMap<>();
   private final TokenBucket budget = new TokenBucket(4000);
   private double lastRefreshSeconds = Double.NEGATIVE_INFINITY;
 
-  /** Queues an estimate. It replaces a queued one of the same shape. */
-  public void addShape(WorkModel.ShapeEstimate estimate) {
-    if (pendingShapes.size() < WorkModel.MAX_SHAPE_COUNT) {
-      pendingShapes.put(estimate.shape(), estimate);
+  /** Queues a correction. It replaces a queued one with the same key. */
+  public void addCorrection(Correction correction) {
+    if (pendingCorrections.size() < WorkModel.MAX_CORRECTION_COUNT) {
+      pendingCorrections.put(correction.key(), correction);
     }
   }
 
@@ -71,14 +71,15 @@ public final class ReportScheduler {
         sentReports.put(key, new SentReport(report, nowSeconds));
       }
     }
-    List<WorkModel.ShapeEstimate> shapes = new ArrayList<>();
+    List<Correction> corrections = new ArrayList<>();
     if (isRefreshDue) {
       lastRefreshSeconds = nowSeconds;
-      double shapeBudget = Math.max(500, BUDGET_FRACTION * linkBytesPerSecond / 2);
-      double maxShapeCount = Math.min(MAX_SHAPES_PER_MESSAGE, shapeBudget / SHAPE_BYTE_COUNT);
-      Iterator<WorkModel.ShapeEstimate> iterator = pendingShapes.values().iterator();
-      while (iterator.hasNext() && shapes.size() < maxShapeCount) {
-        shapes.add(iterator.next());
+      double correctionBudget = Math.max(500, BUDGET_FRACTION * linkBytesPerSecond / 2);
+      double maxCorrectionCount =
+          Math.min(MAX_CORRECTIONS_PER_MESSAGE, correctionBudget / CORRECTION_BYTE_COUNT);
+      Iterator<Correction> iterator = pendingCorrections.values().iterator();
+      while (iterator.hasNext() && corrections.size() < maxCorrectionCount) {
+        corrections.add(iterator.next());
         iterator.remove();
       }
     }
@@ -88,7 +89,7 @@ public final class ReportScheduler {
     budget.spendTokens(
         MESSAGE_BYTE_COUNT
             + chosenReports.size() * REPORT_BYTE_COUNT
-            + shapes.size() * SHAPE_BYTE_COUNT);
-    return Optional.of(new Update(changeCount, chosenReports, shapes));
+            + corrections.size() * CORRECTION_BYTE_COUNT);
+    return Optional.of(new Update(changeCount, chosenReports, corrections));
   }
 }

@@ -5,26 +5,24 @@ import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.cost.StorageState;
-import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * Follows the stages of one server or node. It knows the site's backlog, and it divides each
- * finished stage's time into work, which the work model learns, and slowdown, which the load model
- * learns.
+ * stage's time into work, which it reports, and slowdown, which the load model learns.
  */
 public final class SiteMonitor {
   /** Scheduling and timer noise, which dominates the time of shorter stages. */
   private static final double TIMING_NOISE_SECONDS = 0.003;
 
   /**
-   * A stage whose work is less certain than this, as that of a new shape is, says nothing on load.
+   * A stage whose work is less certain than this, as that of a new statement is, says nothing on
+   * load.
    */
   private static final double MAX_LOAD_SAMPLE_DEVIATION = 0.7;
 
@@ -109,8 +107,7 @@ public final class SiteMonitor {
   private final LoadProber prober;
   private final StorageEstimator storage = new StorageEstimator();
   private final LoadForecaster forecaster = new LoadForecaster();
-  private final WorkModel workModel;
-  private final Consumer<WorkModel.ShapeEstimate> onWorkLearned;
+
   private final Set<TrackedStage> stages = new LinkedHashSet<>();
   private final List<Sample> deferredSamples = new ArrayList<>();
   private double roundTripSeconds;
@@ -126,12 +123,9 @@ public final class SiteMonitor {
 
   private double runningStageSeconds;
 
-  public SiteMonitor(
-      double minCoreCount, WorkModel workModel, Consumer<WorkModel.ShapeEstimate> onWorkLearned) {
+  public SiteMonitor(double minCoreCount) {
     load = new LoadEstimator(minCoreCount);
     prober = new LoadProber(load);
-    this.workModel = workModel;
-    this.onWorkLearned = onWorkLearned;
   }
 
   public LoadEstimator getLoad() {
@@ -160,7 +154,7 @@ public final class SiteMonitor {
             Double.isFinite(work.expected().idleSeconds())
                 ? work
                 : new WorkEstimate(
-                    work.shape(), work.logicalKey(), work.prior(), new WorkEstimate.Work(0, 0, 0)),
+                    work.logicalKey(), new WorkEstimate.Work(0, 0, 0), Double.POSITIVE_INFINITY),
             getCurrentLoad(nowSeconds, Integer.MAX_VALUE),
             prober.getActivityChangeCount());
     stages.add(stage);
@@ -262,12 +256,11 @@ public final class SiteMonitor {
       correctService(
           nowSeconds - prober.estimateStepSeconds(), computeCpuRate(nowSeconds) / oldRate);
     }
-    for (Sample sample : deferredSamples) {
-      // It is unknown how much of the stage ran before a step, so its time teaches nothing,
-      // unless its shape is so uncertain that the step is the smaller error.
-      learnSample(
-          nowSeconds, sample, !isStep || computeDeviation(sample) > MAX_LOAD_SAMPLE_DEVIATION);
+    // It is unknown how much of a stage ran before a step, so its time teaches nothing.
+    if (!isStep) {
+      deferredSamples.forEach(sample -> learnSample(nowSeconds, sample));
     }
+
     deferredSamples.clear();
   }
 
@@ -311,7 +304,7 @@ public final class SiteMonitor {
     }
     while (!deferredSamples.isEmpty()
         && nowSeconds - deferredSamples.getFirst().finishSeconds() > MAX_DEFERRAL_SECONDS) {
-      learnSample(nowSeconds, deferredSamples.removeFirst(), true);
+      learnSample(nowSeconds, deferredSamples.removeFirst());
     }
   }
 
@@ -339,8 +332,7 @@ public final class SiteMonitor {
 
   /**
    * Slowdown that has appeared since the dispatch without any new session is taken to come from the
-   * stage's own query, such as a scan that leaves the cache. It will be gone at the next dispatch,
-   * so the work model must learn it.
+   * stage's own query, such as a scan that leaves the cache. It will be gone at the next dispatch.
    */
   private double computeMaxExternalSlowdown(TrackedStage stage, double storageFraction) {
     return prober.getActivityChangeCount() == stage.dispatchActivityChangeCount
@@ -368,8 +360,12 @@ public final class SiteMonitor {
   public double getAttainedCpuSeconds(TrackedStage stage, StageProgress progress) {
     StageProgress.ScanProgress scan = progress.scan();
     Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
-    return scan == null || stage.isMerged()
-        ? getAttainedService(stage) * (1 - stage.storageFraction)
+    if (stage.isMerged()) {
+      return getAttainedService(stage);
+    }
+    double storageFraction = estimateStorageFraction(stage, progress);
+    return scan == null
+        ? attained.seconds() / attained.computeSlowdown(storageFraction) * (1 - storageFraction)
         : scan.busySeconds() / attained.computeSlowdown(0);
   }
 
@@ -420,46 +416,29 @@ public final class SiteMonitor {
       prober.requestGapProbe();
       deferredSamples.add(sample);
     } else {
-      learnSample(nowSeconds, sample, true);
+      learnSample(nowSeconds, sample);
     }
   }
 
-  private void learnSample(double nowSeconds, Sample sample, boolean isTimeReliable) {
-    if (sample.work().shape() == WorkEstimate.UNLEARNED_SHAPE) {
+  private void learnSample(double nowSeconds, Sample sample) {
+    if (Double.isInfinite(sample.work().logDeviation())) {
       return;
     }
-    if (isTimeReliable
-        && sample.expectedSeconds() > 3 * TIMING_NOISE_SECONDS
+    if (sample.expectedSeconds() > 3 * TIMING_NOISE_SECONDS
         && computeDeviation(sample) < MAX_LOAD_SAMPLE_DEVIATION) {
       recordResidual(nowSeconds, sample);
     }
-    double slowdown = Math.min(sample.computeSlowdown(), sample.maxExternalSlowdown());
-    double idleSeconds = computeServerSeconds(sample.progress()) / slowdown;
-    // More than the device could have taken is an error of the plan's page counts.
-    double waitSeconds =
-        Math.min(
-            idleSeconds * sample.storageFraction(),
-            storage.computeMaxWaitSeconds(sample.work().expected()));
-    if (isTimeReliable && sample.storageFraction() > 0) {
+    if (sample.storageFraction() > 0) {
+      double slowdown = Math.min(sample.computeSlowdown(), sample.maxExternalSlowdown());
+      // More than the device could have taken is an error of the plan's page counts.
+      double waitSeconds =
+          Math.min(
+              computeServerSeconds(sample.progress()) / slowdown * sample.storageFraction(),
+              storage.computeMaxWaitSeconds(sample.work().expected()));
       // Beside other reads, the error is more likely that of the assumed contention.
       double contention = Math.max(1 + sample.exposure().computeOtherStageCount(), slowdown);
       storage.recordWait(sample.work().expected(), waitSeconds, 1 / (contention * contention));
     }
-    var actual =
-        new WorkEstimate.Work(
-            (double) sample.progress().rowCount(),
-            (double) sample.progress().byteCount(),
-            isTimeReliable ? idleSeconds - waitSeconds : sample.work().expected().idleSeconds());
-    // The share of our other stages is known better than that of the server's own traffic.
-    double timeWeight =
-        isTimeReliable
-            ? Math.min(
-                1,
-                Math.sqrt(1 + sample.exposure().computeOtherStageCount())
-                    / Math.max(1, sample.computeSlowdown()))
-            : 0.01;
-    onWorkLearned.accept(
-        workModel.recordWork(sample.work().shape(), sample.work().prior(), actual, timeWeight));
   }
 
   /** Attributes a stage's unexplained time to the resource at which it spent most of its time. */
@@ -494,12 +473,12 @@ public final class SiteMonitor {
   }
 
   /** A stage whose row count was unexpected says little about load. */
-  private double computeDeviation(Sample sample) {
+  private static double computeDeviation(Sample sample) {
     WorkEstimate.Work expected = sample.work().expected();
     double rowLogRatio =
         Math.log(((double) sample.progress().rowCount() + 10) / (expected.rowCount() + 10));
     double workDeviation =
-        (1 - sample.storageFraction()) * workModel.getLogDeviation(sample.work().shape())
+        (1 - sample.storageFraction()) * sample.work().logDeviation()
             + sample.storageFraction() * MISS_LOG_DEVIATION;
     return 0.1
         + Math.hypot(workDeviation, rowLogRatio)

@@ -7,10 +7,10 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.Fragment;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.plan.Operation;
-import io.crosswind.planner.plan.WorkEstimate;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -56,7 +56,7 @@ final class Guards {
             feeds,
             dataflow.placeAtCoordinator(),
             rows.getEstimate(),
-            WorkEstimate.UNLEARNED_SHAPE,
+            Fragment.UNLEARNED_SHAPE,
             Fingerprints.mix(rows.getLogicalKey(), guard.id())),
         new Dataset.Properties(rows.getProperties().isOrdered(), List.of(), List.of()));
   }

@@ -15,6 +15,7 @@ import io.crosswind.planner.algebra.Scalar.InputArray;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Engine;
@@ -174,10 +175,14 @@ final class JoinPlacer {
         joined, new Dataset.Properties(false, left.getProperties().partitionKeys(), List.of()));
   }
 
-  /** PostgreSQL would count the selectivity of a key filter and of its join twice. */
+  /**
+   * PostgreSQL would count the selectivity of a key filter and of its join twice. A scan keeps the
+   * filter, without which PostgreSQL sorts or hashes all its rows.
+   */
   private static Fragment removeKeysOf(Fragment statement, Dataset shipped) {
     var task = (Task.Evaluation) statement.task();
-    if (hasGroups(statement)) {
+    if (hasGroups(statement)
+        || statement.estimate().cost().reads().stream().anyMatch(Cost.TableRead::isLongScan)) {
       return statement;
     }
     List<Feed> feeds = new ArrayList<>(statement.feeds());

@@ -42,6 +42,7 @@ public final class LogicalQuery implements Capabilities {
   final RelationEstimator estimator;
   final LocalityRewriter localityRewriter;
   final Relation root;
+  final long constantsHash;
   private final Set<String> sources = new LinkedHashSet<>();
   private final boolean allowsNodeStages;
   private final IdentityHashMap<Relation, Map<Object, Object>> derivedValues =
@@ -61,6 +62,7 @@ public final class LogicalQuery implements Capabilities {
     for (Scan scan : Relations.listScans(normalized)) {
       locator.findLocation(scan).ifPresent(location -> sources.addAll(location.sources()));
     }
+    constantsHash = Fingerprints.hashConstants(normalized);
     SessionSettings settings = request.settings();
     allowsNodeStages =
         !request.options().disabledRewrites().contains(Rewrite.ALL)
@@ -68,6 +70,10 @@ public final class LogicalQuery implements Capabilities {
             && (!hasTimestampsWithZone(normalized)
                 || request.timeZones().agreeOn(List.copyOf(sources), settings.timeZone()));
     root = localityRewriter.rewrite(new DisjunctionSplitter(this).splitDisjunctions(normalized));
+  }
+
+  public RelationEstimator getEstimator() {
+    return estimator;
   }
 
   public Set<String> listSources() {

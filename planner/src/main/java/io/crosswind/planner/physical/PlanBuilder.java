@@ -25,10 +25,10 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.dataflow.ChunkingPolicy;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.EmittedPlan;
 import io.crosswind.planner.dataflow.Observations;
 import io.crosswind.planner.dataflow.PlanEmitter;
 import io.crosswind.planner.error.PlanningCancellation;
-import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.Renaming;
@@ -66,20 +66,23 @@ public final class PlanBuilder {
     this.observations = observations;
     this.chooser = chooser;
     estimator = query.estimator;
+    estimator.getCorrections().attachModel(costModel.getWorkModel(), query.constantsHash);
     estimator.startPlan(
         costModel,
         (table, reads) ->
             servers.containsKey(table.source())
                 ? costModel.predictReadSeconds(servers.get(table.source()), reads)
                 : 0);
-    dataflow = new Dataflow(query.request.catalog(), query, costModel, observations);
+    dataflow =
+        new Dataflow(
+            query.request.catalog(), query, costModel, observations, estimator.getCorrections());
     sourcePlanner = new SourcePlanner(this, servers);
     groupPlanner = new GroupPlanner(this);
     guards = new Guards(dataflow);
     commonTables = new CommonTablePlanner(this);
   }
 
-  public Plan buildPlan() {
+  public EmittedPlan buildPlan() {
     Relation root = query.root;
     Dataset result =
         query.allowsNodeStages()
@@ -99,6 +102,7 @@ public final class PlanBuilder {
     return new PlanEmitter(
             query.request.catalog(),
             query.dialect,
+            dataflow,
             costModel,
             observations,
             query.allocator,

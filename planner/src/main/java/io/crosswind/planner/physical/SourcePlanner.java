@@ -98,12 +98,7 @@ final class SourcePlanner {
 
     List<KeyFilter> applied = new ArrayList<>();
     Dataset best = createStatement(relation, location, List.of());
-    if (builder
-        .observations
-        .estimateRowCount(best.getFragments().getFirst().logicalKey(), 1)
-        .isPresent()) {
-      builder.estimator.correctRowCount(relation, best.rowCount());
-    }
+
     for (int round = 0; round < MAX_REDUCTION_COUNT && !reductions.isEmpty(); round++) {
       Dataset current = best;
       Estimate currentEstimate = builder.estimator.estimateRows(relation, applied);

@@ -16,7 +16,6 @@ import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
-import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.transfer.ValueCounts;
 import java.util.ArrayList;
@@ -102,7 +101,7 @@ final class TrackJoin {
             List.of(dataflow.createFeed(inputs.left(), inputs.leftKeys(), Routing.SAME_NODE)),
             List.of(Placement.ofNode(node, 1)),
             estimate,
-            WorkEstimate.UNLEARNED_SHAPE,
+            Fragment.UNLEARNED_SHAPE,
             Fingerprints.mix(inputs.left().getLogicalKey(), node.hashCode())),
         Dataset.Properties.NONE);
   }
@@ -133,7 +132,7 @@ final class TrackJoin {
         rightRows
             .withRowCount(matchCount)
             .addSeconds(WorkFormulas.estimateJoinSeconds(0, matchCount, 0)),
-        WorkEstimate.UNLEARNED_SHAPE,
+        Fragment.UNLEARNED_SHAPE,
         Fingerprints.mix(inputs.right().getLogicalKey(), summary.getLogicalKey()));
   }
 }

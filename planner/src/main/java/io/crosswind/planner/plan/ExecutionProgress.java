@@ -23,6 +23,9 @@ public record ExecutionProgress(
     Map<Site, Integer> generations,
     Set<Site> closedSites,
     Set<String> excludedServers) {
+  /** A scan's first chunks test its estimates, and may be given up for another statement. */
+  private static final double MAX_TRIAL_FRACTION = 0.05;
+
   public static final ExecutionProgress NOT_STARTED =
       new ExecutionProgress(Map.of(), Map.of(), Set.of(), Set.of());
 
@@ -39,25 +42,40 @@ public record ExecutionProgress(
 
   /**
    * Returns whether a bound {@code plan} drops a statement that has finished, and reads one of its
-   * tables again at the same server.
+   * tables again at the same server; or drops a scan after its first chunks, and scans that table
+   * again there.
    */
   public boolean repeatsFinishedWork(Plan plan) {
     Set<Long> keptIds = plan.stages().stream().map(Stage::id).collect(Collectors.toSet());
-    SetMultimap<String, TableName> droppedTables = HashMultimap.create();
+    SetMultimap<String, TableName> readTables = HashMultimap.create();
+    SetMultimap<String, TableName> scannedTables = HashMultimap.create();
     for (DispatchedStage dispatched : stages.values()) {
       Stage stage = dispatched.stage();
-      if (dispatched.progress().state() == StageProgress.State.FINISHED
-          && dispatched.progress().executionSeconds() > 0
-          && !keptIds.contains(stage.id())
-          && stage.operation() instanceof Operation.SourceSql sql) {
-        droppedTables.putAll(stage.site().getName(), sql.tables());
+      StageProgress progress = dispatched.progress();
+      StageProgress.ScanProgress scan = progress.scan();
+      if (keptIds.contains(stage.id()) || !(stage.operation() instanceof Operation.SourceSql sql)) {
+        continue;
+      }
+      if (progress.state() == StageProgress.State.FINISHED && progress.executionSeconds() > 0) {
+        readTables.putAll(stage.site().getName(), sql.tables());
+      } else if (scan != null && scan.fraction() > MAX_TRIAL_FRACTION) {
+        scannedTables.putAll(stage.site().getName(), listScannedTables(stage));
       }
     }
     return plan.stages().stream()
         .anyMatch(stage ->
             !stages.containsKey(stage.id())
                 && stage.operation() instanceof Operation.SourceSql sql
-                && !Collections.disjoint(droppedTables.get(stage.site().getName()), sql.tables()));
+                && !(Collections.disjoint(readTables.get(stage.site().getName()), sql.tables())
+                    && Collections.disjoint(
+                        scannedTables.get(stage.site().getName()), listScannedTables(stage))));
+  }
+
+  private static List<TableName> listScannedTables(Stage stage) {
+    return stage.work().expected().pageReads().stream()
+        .filter(reads -> reads.access() != PageReads.Access.INDEX)
+        .map(PageReads::table)
+        .toList();
   }
 
   /**

@@ -6,18 +6,14 @@ import java.util.Optional;
 /**
  * The expected output and work of a stage, independent of load and links.
  *
- * @param shape identifies stages that differ only in constants; the work model learns by it
  * @param logicalKey identifies the rows that the stage computes in this query, on whatever site, so
  *     that replanning can replace the estimate with the observed row count
- * @param prior the figures from statistics alone
- * @param expected the figures after the work model's correction
+ * @param logDeviation the standard deviation of the logarithm of the expected idle seconds
  */
-public record WorkEstimate(long shape, long logicalKey, Work prior, Work expected) {
-  /** The shape of a stage from which no model learns. */
-  public static final long UNLEARNED_SHAPE = Long.MIN_VALUE;
-
+public record WorkEstimate(long logicalKey, Work expected, double logDeviation) {
+  /** Returns the estimate of a stage from which no model learns. */
   public WorkEstimate withoutLearning() {
-    return new WorkEstimate(UNLEARNED_SHAPE, logicalKey, prior, expected);
+    return new WorkEstimate(logicalKey, expected, Double.POSITIVE_INFINITY);
   }
 
   /**

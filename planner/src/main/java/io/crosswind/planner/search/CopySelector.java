@@ -7,6 +7,7 @@ import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.WorkEstimate.Work;
@@ -68,6 +69,12 @@ public final class CopySelector implements PlanSpace {
   public synchronized Plan reestimatePlan(
       Plan plan, CostModel costModel, ExecutionProgress progress) {
     return planSpace == null ? plan : planSpace.reestimatePlan(plan, costModel, progress);
+  }
+
+  @Override
+  public synchronized List<WorkModel.Sample> measureWork(
+      Plan plan, CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
+    return planSpace == null ? List.of() : planSpace.measureWork(plan, costModel, progress, random);
   }
 
   @Override

@@ -3,7 +3,10 @@ package io.crosswind.planner.search;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.dataflow.EmittedPlan;
 import io.crosswind.planner.dataflow.Observations;
 import io.crosswind.planner.dataflow.Timeline;
 import io.crosswind.planner.physical.Chooser;
@@ -41,6 +44,12 @@ public final class PlanSearch implements PlanSpace {
   /** A trial must beat the local decision by this factor, which is the noise of the models. */
   private static final double MIN_GAIN_FACTOR = 1.05;
 
+  /** Corrected rows change the expected times, which the next round then corrects. */
+  private static final int MAX_CORRECTION_ROUND_COUNT = 3;
+
+  /** Beyond this much work at the sources, learning from a query costs little next to it. */
+  private static final double MIN_ALWAYS_MEASURED_SECONDS = 0.1;
+
   private final LogicalQuery query;
 
   /** The options of the plans that were returned, by their stages' logical keys. */
@@ -53,7 +62,10 @@ public final class PlanSearch implements PlanSpace {
 
   private @Nullable ExecutionProgress reviewedProgress;
 
-  private record Candidate(Plan plan, Decisions decisions, Map<String, Site.Server> servers) {}
+  private int sampleCount;
+
+  private record Candidate(
+      Plan plan, EmittedPlan emitted, Decisions decisions, Map<String, Site.Server> servers) {}
 
   public PlanSearch(LogicalQuery query) {
     this.query = query;
@@ -82,6 +94,7 @@ public final class PlanSearch implements PlanSpace {
     search.tryAlternatives(greedy);
     Candidate best = requireNonNull(search.best);
     runningOptions = best.decisions().getTakenOptions();
+    sampleCount = best.emitted().countSamples();
     optionsByPlan.put(listLogicalKeys(best.plan()), runningOptions);
     return best.plan();
   }
@@ -100,7 +113,7 @@ public final class PlanSearch implements PlanSpace {
     }
     runningOptions = options;
     Map<List<Object>, WorkEstimate> estimates = new HashMap<>();
-    reviewed = new Search(costModel, progress).build(options, servers);
+    reviewed = new Search(costModel, progress).buildCorrected(options, servers);
     reviewedProgress = progress;
     for (Stage stage : reviewed.plan().stages()) {
       estimates.put(List.of(stage.work().logicalKey(), stage.site().getName()), stage.work());
@@ -113,6 +126,23 @@ public final class PlanSearch implements PlanSpace {
                         List.of(stage.work().logicalKey(), stage.site().getName()), stage.work())))
             .toList(),
         plan.result());
+  }
+
+  @Override
+  public synchronized List<WorkModel.Sample> measureWork(
+      Plan plan, CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
+    double sourceSeconds =
+        progress.stages().values().stream()
+            .filter(each -> each.stage().site() instanceof Site.Server)
+            .mapToDouble(
+                each -> RemainingWork.getAttainedSeconds(costModel, each.stage(), each.progress()))
+            .sum();
+    // The n-th sample moves a mean by 1/n.
+    if (sourceSeconds < MIN_ALWAYS_MEASURED_SECONDS && random.nextDouble() * sampleCount > 2) {
+      return List.of();
+    }
+    var _ = reestimatePlan(plan, costModel, progress);
+    return query.getEstimator().getCorrections().listSamples();
   }
 
   @Override
@@ -144,8 +174,22 @@ public final class PlanSearch implements PlanSpace {
 
     Candidate build(Map<Long, Integer> pinnedOptions, Map<String, Site.Server> servers) {
       var decisions = new Decisions(pinnedOptions);
-      Plan plan = new PlanBuilder(query, costModel, servers, observations, decisions).buildPlan();
-      return new Candidate(progress.bindPlan(plan), decisions, servers);
+      EmittedPlan emitted =
+          new PlanBuilder(query, costModel, servers, observations, decisions).buildPlan();
+      return new Candidate(progress.bindPlan(emitted.getPlan()), emitted, decisions, servers);
+    }
+
+    /** Builds the running plan, and corrects the estimates of all plans by what it has shown. */
+    Candidate buildCorrected(Map<Long, Integer> options, Map<String, Site.Server> servers) {
+      for (int round = 1; ; round++) {
+        Candidate candidate = build(options, servers);
+        if (!query
+                .getEstimator()
+                .applyMeasurements(candidate.emitted().listMeasurements(costModel, observations))
+            || round == MAX_CORRECTION_ROUND_COUNT) {
+          return candidate;
+        }
+      }
     }
 
     /** Keeps {@code candidate} if it is the best so far, and returns whether it is. */

@@ -1,8 +1,10 @@
 package io.crosswind.planner.search;
 
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The valid plans of one query. It is built once and searched again at each replanning. */
@@ -20,6 +22,15 @@ public interface PlanSpace {
    */
   default Plan reestimatePlan(Plan plan, CostModel costModel, ExecutionProgress progress) {
     return plan;
+  }
+
+  /**
+   * Returns what the stages of a query that has ended have shown of the work model's quantities. It
+   * is empty for most runs of a cheap and well-known plan, since this builds the plan again.
+   */
+  default List<WorkModel.Sample> measureWork(
+      Plan plan, CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
+    return List.of();
   }
 
   /**

@@ -38,7 +38,8 @@ public final class RandomPlanSpace implements PlanSpace {
         };
     return progress.bindPlan(
         new PlanBuilder(query, costModel, servers, new Observations(progress), chooser)
-            .buildPlan());
+            .buildPlan()
+            .getPlan());
   }
 
   @Override

@@ -44,8 +44,8 @@ class ReplannerTest {
 
   @BeforeEach
   void expectTenSeconds() {
-    replanner.expectRemainder(createPrediction(10), 0);
-    replanner.isReviewDue(modelChangeCount, 0);
+    replanner.getSchedule().expectRemainder(createPrediction(10), 0);
+    replanner.getSchedule().isReviewDue(modelChangeCount, 0);
   }
 
   @Test
@@ -55,29 +55,36 @@ class ReplannerTest {
   }
 
   @Test
-  void reviewsOnlyAfterModelChangeWhileStagesAreOnTime() {
-    assertThat(replanner.isReviewDue(0, 0.9)).isFalse();
-    assertThat(replanner.isReviewDue(1, 0.9)).isTrue();
-  }
-
-  @Test
-  void reviewsWhileStageIsPastItsDeadline() {
-    Stage stage = currentPlan.stages().getFirst();
-    assertThat(replanner.isReviewDue(0, 0.64)).isFalse();
-    replanner.observeOverdueStage(
-        stage,
-        new Prediction.StagePrediction(0.1, 0.1, 0.3, 0),
-        new StageProgress(StageProgress.State.RUNNING, 0, 0, 0.1, 0.1, 0.45, 0));
-    assertThat(replanner.isReviewDue(0, 0.66)).isTrue();
-    replanner.observeStage(
-        stage, new StageProgress(StageProgress.State.FINISHED, 10_000, 0, 0, 0, 0.6, 0));
-    assertThat(replanner.isReviewDue(0, 0.7)).isFalse();
+  void reviewsBeforeTheIntervalOnlyAfterModelChange() {
+    assertThat(reviewPlan(0.3, 9.7, 1, 0)).isEmpty();
+    assertThat(replanner.getSchedule().isReviewDue(0, 0.9)).isFalse();
+    assertThat(replanner.getSchedule().isReviewDue(1, 0.9)).isTrue();
   }
 
   @Test
   void switchesWhenRowCountLeavesItsRange() {
     assertThat(reviewPlan(0.01, 10, 1, 31_001).orElseThrow().reason())
         .contains("expected 10000 rows, observed 31001");
+  }
+
+  @Test
+  void reviewsWhenFirstChunkImpliesTooManyRows() {
+    replanner
+        .getSchedule()
+        .observeStage(
+            currentPlan.stages().getFirst(),
+            new StageProgress(
+                StageProgress.State.RUNNING,
+                1_000,
+                0,
+                0,
+                0,
+                0.1,
+                0,
+                0,
+                0.1,
+                new StageProgress.ScanProgress(0.01, 0.1)));
+    assertThat(replanner.getSchedule().isReviewDue(modelChangeCount, 0.1)).isTrue();
   }
 
   @Test
@@ -90,54 +97,35 @@ class ReplannerTest {
   @Test
   void reviewsAgainWhenStageWithSurplusRowsFinishes() {
     assertThat(reviewPlan(0.01, 10, 9.9, 50_000)).isEmpty();
-    replanner.observeStage(
-        currentPlan.stages().getFirst(),
-        new StageProgress(StageProgress.State.FINISHED, 60_000, 0, 0, 0, 0.02, 0));
-    assertThat(replanner.isReviewDue(modelChangeCount, 0.02)).isTrue();
+    replanner
+        .getSchedule()
+        .observeStage(
+            currentPlan.stages().getFirst(),
+            new StageProgress(StageProgress.State.FINISHED, 60_000, 0, 0, 0, 0.02, 0));
+    assertThat(replanner.getSchedule().isReviewDue(modelChangeCount, 0.02)).isTrue();
   }
 
   @Test
   void switchesWhenFinishTimeSlips() {
-    replanner.observeOverdueStage(
-        currentPlan.stages().getFirst(),
-        new Prediction.StagePrediction(0, 0, 0.1, 0),
-        new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 0.15, 0));
-    assertThat(reviewPlan(0.3, 12.6, 5, 0)).isEmpty();
     PlanSwitch planSwitch = reviewPlan(0.5, 12.7, 1, 0).orElseThrow();
     assertThat(planSwitch.reason())
-        .startsWith("slower than planned")
-        .endsWith("stage at us: expected 100 ms, unfinished after 150 ms");
+        .isEqualTo("slower than planned: expected to finish at 10000 ms, now predicted 13200 ms");
     assertThat(planSwitch.plan()).isEqualTo(otherPlan);
     assertThat(planSwitch.gainSeconds()).isEqualTo(12.7 - 1);
   }
 
   @Test
-  void staysWhenGainIsBelowMargin() {
+  void staysWhenGainIsBelowUncertainty() {
     modelChangeCount++;
     assertThat(reviewPlan(0.5, 20, 17.1, 0)).isEmpty();
     assertThat(searchCount).isEqualTo(1);
   }
 
   @Test
-  void chargesCandidateTheOverrunOfTheNodeStageThatItReplaces() {
+  void staysWhenCandidateMayHaveTheSameOverrun() {
     attainedSeconds = 5;
     assertThat(reviewPlan(5, 10, 2, 0)).isEmpty();
     assertThat(searchCount).isEqualTo(1);
-  }
-
-  @Test
-  void defersSwitchUntilPlannedEndIfThatIsNear() {
-    assertThat(reviewPlan(9.85, 20, 1, 0)).isEmpty();
-    assertThat(replanner.isReviewDue(modelChangeCount, 9.9)).isFalse();
-    assertThat(reviewPlan(10.1, 20, 1, 0)).isPresent();
-  }
-
-  @Test
-  void switchesToLongPlanOnlyIfItStillWinsLater() {
-    assertThat(reviewPlan(1, 40, 10, 0)).isEmpty();
-    assertThat(reviewPlan(1.61, 9, 10, 0)).isEmpty();
-    assertThat(reviewPlan(3, 40, 10, 0)).isEmpty();
-    assertThat(reviewPlan(3.61, 40, 10, 0)).isPresent();
   }
 
   @Test
@@ -146,10 +134,10 @@ class ReplannerTest {
   }
 
   @Test
-  void stopsSwitchingWhenBudgetIsSpent() {
+  void stopsSwitchingAsEachSwitchRaisesTheUncertainty() {
     long switchCount =
         IntStream.rangeClosed(1, 20)
-            .filter(second -> reviewPlan(2.0 * second, 10, 1, 0).isPresent())
+            .filter(second -> reviewPlan(2.0 * second, 10, 0, 0).isPresent())
             .count();
     assertThat(switchCount).isEqualTo(6);
   }
@@ -165,15 +153,16 @@ class ReplannerTest {
             new StageProgress(StageProgress.State.RUNNING, rowCount, 0, 0, 0, elapsedSeconds, 0)
                 .withAttainedSeconds(attainedSeconds),
             List.of());
-    replanner.observeStage(stage, dispatched.progress());
-    if (!replanner.isReviewDue(modelChangeCount, elapsedSeconds)) {
+    replanner.getSchedule().observeStage(stage, dispatched.progress());
+    if (!replanner.getSchedule().isReviewDue(modelChangeCount, elapsedSeconds)) {
       return Optional.empty();
     }
     return replanner.reviewPlan(
         currentPlan,
         new ExecutionProgress(Map.of(stage.id(), dispatched), Map.of(), Set.of(), Set.of()),
         createCostModel(),
-        elapsedSeconds);
+        elapsedSeconds,
+        _ -> false);
   }
 
   /** Only {@code predictPlan} is called. */
@@ -195,7 +184,7 @@ class ReplannerTest {
             new Operation.LocalSql(sql),
             List.of(),
             1,
-            new WorkEstimate(0, 0, work, work));
+            new WorkEstimate(0, work, 0.7));
     return new Plan(
         List.of(stage),
         new Input(List.of(stage.id()), Projection.ofAllColumns(1), List.of(), false, List.of()));

@@ -2,11 +2,13 @@ package io.crosswind.planner.adaptive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
@@ -19,21 +21,18 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Moves and hedges in a union of two sources, each of which has a replica. */
 class ServerMoveTest {
-  private static final Work PRIOR = new Work(100, 1_000, 0.5);
-  private static final Work LEARNED = new Work(100, 1_000, 1);
-  private static final long SHAPE = 7;
+  private static final Work WORK = new Work(100, 1_000, 1);
 
-  private final WorkModel workModel = new WorkModel();
   private final Stage first = createScan("first", "SELECT 1");
   private final Stage second = createScan("second", "SELECT 2");
 
@@ -51,73 +50,96 @@ class ServerMoveTest {
   }
 
   @Test
-  void hedgesLearnedStatementOnlyOnceItIsLate() {
-    for (int count = 0; count < 50; count++) {
-      workModel.recordWork(SHAPE, PRIOR, LEARNED, 1);
-    }
-    assertThat(findHedge(1.5, 0)).isEmpty();
-    assertThat(findHedge(2, 0).orElseThrow().move().target().server()).isEqualTo("first_r1");
+  void hedgesKnownStatementOnlyOnceItIsLate() {
+    assertThat(findHedge(first, createRunning(1.5, 0))).isEmpty();
+    assertThat(findHedge(first, createRunning(2, 0)).orElseThrow().move().target().server())
+        .isEqualTo("first_r1");
   }
 
   @Test
-  void hedgeIsRefutedOnceItIsAsLateAsTheOriginal() {
-    for (int count = 0; count < 50; count++) {
-      workModel.recordWork(SHAPE, PRIOR, LEARNED, 1);
-    }
-    Hedge hedge = findHedge(2, 0).orElseThrow();
-    var running = new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 4, 0);
-    assertThat(hedge.isRefutedBy(first, running.withAttainedSeconds(3.4))).isFalse();
-    assertThat(hedge.isRefutedBy(first, running.withAttainedSeconds(3.6))).isTrue();
+  void doesNotHedgeUncertainStatement() {
+    assertThat(findHedge(first.withWork(new WorkEstimate(0, WORK, 0.7)), createRunning(5, 0)))
+        .isEmpty();
   }
 
   @Test
-  void hedgesStatementAtSlowServer() {
-    Plan plan = createPlan(second);
-    ExecutionProgress progress = createProgress(plan, 0.8, 0);
-    Hedge hedge =
-        Hedge.findHedge(plan, _ -> true, false, progress, createCostModel()).orElseThrow();
-    assertThat(hedge.reason()).contains("observed 800 ms").endsWith("also run on second_r1");
+  void hedgesScanWhoseChunksHaveStopped() {
+    var stopped =
+        new StageProgress(
+            StageProgress.State.RUNNING,
+            0,
+            0,
+            0,
+            0,
+            0.8,
+            0,
+            0,
+            0.1,
+            new StageProgress.ScanProgress(0.1, 0.1));
+    assertThat(findHedge(first, stopped)).isPresent();
   }
 
   @Test
   void hedgesStatementThatWaitsForItsPathLongerThanTheLinkModelExplains() {
-    Plan plan = createPlan(first);
-    var blocked = new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 2, 1.9);
-    var progress =
-        new ExecutionProgress(
-            Map.of(first.id(), new DispatchedStage(first, blocked, List.of())),
-            Map.of(),
-            Set.of(),
-            Set.of());
+    assertThat(findHedge(first, createRunning(2, 1.9))).isPresent();
+  }
+
+  @Test
+  void hedgesStatementAtSlowServer() {
+    assertThat(findHedge(second, createRunning(0.8, 0)).orElseThrow().reason())
+        .endsWith("also run on second_r1");
+  }
+
+  @Test
+  void hedgeWinsByFinishingAndLosesByBeingLateToo() {
+    Hedge hedge = findHedge(first, createRunning(2, 0)).orElseThrow();
+    assertThat(judgeRace(hedge, createRunning(3, 0), createRunning(1, 0)))
+        .isEqualTo(Hedge.Outcome.UNDECIDED);
     assertThat(
-            Hedge.findHedge(plan, _ -> true, true, progress, createCostModel())
-                .orElseThrow()
-                .reason())
-        .contains("1900 ms on the path");
+            judgeRace(
+                hedge,
+                createRunning(3, 0),
+                new StageProgress(StageProgress.State.FINISHED, 100, 1_000, 0, 0, 1, 0)))
+        .isEqualTo(Hedge.Outcome.WON);
+    assertThat(judgeRace(hedge, createRunning(4, 0), createRunning(2, 0)))
+        .isEqualTo(Hedge.Outcome.LOST);
   }
 
   @Test
-  void doesNotHedgeWhenRowsExplainLateness() {
-    workModel.recordWork(SHAPE, PRIOR, LEARNED, 1);
-    assertThat(findHedge(5, 50_000)).isEmpty();
+  void hedgeLosesOnceTheOriginalIsClearlyAhead() {
+    Hedge hedge = findHedge(first, createRunning(2, 0)).orElseThrow();
+    assertThat(judgeRace(hedge, createRunning(0.8, 0), createRunning(0.1, 0)))
+        .isEqualTo(Hedge.Outcome.LOST);
   }
 
-  @Test
-  void doesNotHedgeUnlearnedStatement() {
-    assertThat(findHedge(5, 0)).isEmpty();
+  private Hedge.Outcome judgeRace(Hedge hedge, StageProgress original, StageProgress copy) {
+    return hedge.judgeRace(
+        createProgress(Map.of(first, original, hedge.move().plan().stages().getFirst(), copy)),
+        createCostModel());
   }
 
   private Optional<ServerMove> findPinnedMove(Plan plan, Stage pinned) {
-    ExecutionProgress progress = createProgress(plan, 0.1, 0);
+    ExecutionProgress progress =
+        createProgress(Maps.toMap(plan.stages(), _ -> createRunning(0.1, 0)));
     CostModel costModel = createCostModel();
-    return ServerMove.findPinnedMove(
-        plan, Set.of(pinned.id()), costModel.predictPlan(plan, progress), progress, costModel);
+    return ServerMove.listMoves(
+            plan, Set.of(pinned.id()), costModel.predictPlan(plan, progress), progress, costModel)
+        .stream()
+        .findFirst();
   }
 
-  private Optional<Hedge> findHedge(double seconds, long rowCount) {
-    Plan plan = createPlan(first);
+  private Optional<Hedge> findHedge(Stage stage, StageProgress running) {
+    Plan plan = createPlan(stage);
+    ExecutionProgress progress = createProgress(Map.of(stage, running));
+    CostModel costModel = createCostModel();
+    Prediction remainder = costModel.predictPlan(plan, progress);
     return Hedge.findHedge(
-        plan, _ -> true, false, createProgress(plan, seconds, rowCount), createCostModel());
+        plan,
+        remainder,
+        ServerMove.listMoves(plan, Set.of(), remainder, progress, costModel),
+        progress,
+        costModel,
+        "late");
   }
 
   /** The primary of {@code second} is 12 times slower. */
@@ -132,19 +154,18 @@ class ServerMoveTest {
             LinkState.of(0.002, 1e8));
       }
     }
-    return new ClusterCostModel("node", state.build(), workModel);
+    return new ClusterCostModel("node", state.build(), new WorkModel());
   }
 
-  private static ExecutionProgress createProgress(Plan plan, double seconds, long rowCount) {
-    var running = new StageProgress(StageProgress.State.RUNNING, rowCount, 0, 0, 0, seconds, 0);
-    return new ExecutionProgress(
-        plan.stages().stream()
-            .collect(
-                Collectors.toMap(
-                    Stage::id, stage -> new DispatchedStage(stage, running, List.of()))),
-        Map.of(),
-        Set.of(),
-        Set.of());
+  private static StageProgress createRunning(double seconds, double networkSeconds) {
+    return new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, seconds, networkSeconds);
+  }
+
+  private static ExecutionProgress createProgress(Map<Stage, StageProgress> reports) {
+    Map<Long, DispatchedStage> stages = new HashMap<>();
+    reports.forEach(
+        (stage, report) -> stages.put(stage.id(), new DispatchedStage(stage, report, List.of())));
+    return new ExecutionProgress(stages, Map.of(), Set.of(), Set.of());
   }
 
   private static Plan createPlan(Stage... stages) {
@@ -164,6 +185,6 @@ class ServerMoveTest {
         new Operation.SourceSql(sql, List.of()),
         List.of(),
         1,
-        new WorkEstimate(SHAPE, 0, PRIOR, LEARNED));
+        new WorkEstimate(0, WORK, 0.1));
   }
 }

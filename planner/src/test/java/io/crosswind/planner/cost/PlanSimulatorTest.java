@@ -90,7 +90,7 @@ class PlanSimulatorTest {
             100,
             2,
             List.of(new PageReads(new TableName("public", "t"), 100_000, access, 100_000, 0)));
-    assertThat(predictSeconds(createScan(0, 100, 0).withWork(new WorkEstimate(1, 0, work, work))))
+    assertThat(predictSeconds(createScan(0, 100, 0).withWork(new WorkEstimate(0, work, 0.7))))
         .isCloseTo(expectedSeconds + 0.1, within(0.01));
   }
 
@@ -104,7 +104,7 @@ class PlanSimulatorTest {
             List.of(
                 new PageReads(
                     new TableName("public", "t"), 1_000, PageReads.Access.CHUNKED_SCAN, 1_000, 0)));
-    Stage scan = createScan(0, 100, 0).withWork(new WorkEstimate(1, 0, work, work));
+    Stage scan = createScan(0, 100, 0).withWork(new WorkEstimate(0, work, 0.7));
     var progress =
         new StageProgress(
             StageProgress.State.RUNNING,
@@ -243,7 +243,7 @@ class PlanSimulatorTest {
                         input.producerIds(), input.projection(), input.types(), true, List.of()))
                 .toList(),
             1,
-            new WorkEstimate(2, 2, work, work));
+            new WorkEstimate(2, work, 0.7));
     var running = new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 0, 0);
     var finished = new StageProgress(StageProgress.State.FINISHED, buildRowCount, 0, 0, 0, 1, 0);
     Map<Long, ExecutionProgress.DispatchedStage> stages = new HashMap<>();
@@ -290,7 +290,7 @@ class PlanSimulatorTest {
         new Operation.SourceSql("SELECT " + chunkIndex, List.of()),
         List.of(),
         1,
-        new WorkEstimate(1, chunkIndex, work, work));
+        new WorkEstimate(chunkIndex, work, 0.7));
   }
 
   private double predictSeconds(Stage... stages) {

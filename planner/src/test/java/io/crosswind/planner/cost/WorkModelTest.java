@@ -3,95 +3,142 @@ package io.crosswind.planner.cost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.cost.Quantity.Term;
+import io.crosswind.planner.cost.QueryCorrections.Measurement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
+import net.jqwik.api.lifecycle.BeforeTry;
 import org.junit.jupiter.api.Test;
 
 class WorkModelTest {
-  private static final long SHAPE = 1;
+  private static final Quantity ROWS = Quantity.Kind.ROWS_PER_KEY.of(1);
+  private static final Quantity ACCESS = Quantity.Kind.ACCESS_SECONDS.of(1);
+  private static final Quantity FUNCTION = Quantity.Kind.FUNCTION_SECONDS.of(1);
 
-  private final WorkModel model = new WorkModel();
+  private final AtomicLong nowNanos = new AtomicLong();
+  private WorkModel model = new WorkModel(nowNanos::get);
+  private long queryCount;
+
+  @BeforeTry
+  void resetModel() {
+    model = new WorkModel();
+  }
 
   @Property(seed = "1", tries = 50)
-  void learnsConstantBias(@ForAll @DoubleRange(min = 0.01, max = 100) double factor) {
-
-    assertThat(createTrainedModel(factor).correctWork(SHAPE, createWork(2e4)).byteCount())
-        .isCloseTo(createWork(2e4 * factor).byteCount(), withinPercentage(5));
+  void learnsConstantBiasFromTwoQueries(@ForAll @DoubleRange(min = 0.01, max = 100) double factor) {
+    recordQueries(ROWS, factor, 2);
+    assertThat(startQuery(-1).getFactor(ROWS)).isBetween(factor / 2.1, factor * 2.1);
+    recordQueries(ROWS, factor, 30);
+    assertThat(startQuery(-1).getFactor(ROWS)).isCloseTo(factor, withinPercentage(5));
   }
 
   @Test
-  void learnsThatStatisticsExaggerateSkew() {
-    for (int index = 0; index < 40; index++) {
-      double priorRowCount = index % 2 == 0 ? 100 : 10_000;
-      model.recordWork(
-          SHAPE, createWork(priorRowCount), createWork(10 * Math.sqrt(priorRowCount)), 1);
+  void keepsHotKeyApartFromOtherConstants() {
+    recordQueries(ROWS, 1, 10);
+    recordQueries(ROWS, 20_000, 1);
+    assertThat(startQuery(queryCount).getFactor(ROWS)).isCloseTo(20_000, withinPercentage(5));
+    assertThat(startQuery(-1).getFactor(ROWS)).isCloseTo(1, withinPercentage(5));
+  }
+
+  @Test
+  void followsLastingChangeAfterFourSamples() {
+    recordQueries(ACCESS, 1, 30);
+    recordQueries(ACCESS, 3, 1);
+    assertThat(startQuery(-1).getFactor(ACCESS)).isCloseTo(1, withinPercentage(5));
+    recordQueries(ACCESS, 3, 3);
+    assertThat(startQuery(-1).getFactor(ACCESS)).isCloseTo(3, withinPercentage(5));
+  }
+
+  @Test
+  void forgetsCorrectionThatNoQueryRenews() {
+    recordQueries(ROWS, 100, 5);
+    nowNanos.addAndGet(Duration.ofDays(3).toNanos());
+    assertThat(startQuery(-1).getFactor(ROWS)).isEqualTo(1);
+  }
+
+  @Property(seed = "1", tries = 200)
+  void matchesMeasurementHoweverOftenItIsApplied(
+      @ForAll @DoubleRange(min = 0.01, max = 100) double functionSeconds,
+      @ForAll @DoubleRange(min = 0.01, max = 1000) double actualSeconds) {
+    QueryCorrections corrections = startQuery(1);
+    var _ = corrections.applyMeasurements(measureScan(corrections, functionSeconds, actualSeconds));
+    double accessFactor = corrections.getFactor(ACCESS);
+
+    assertThat(
+            corrections.applyMeasurements(measureScan(corrections, functionSeconds, actualSeconds)))
+        .isFalse();
+    assertThat(corrections.getFactor(ACCESS)).isCloseTo(accessFactor, withinPercentage(1));
+    assertThat(accessFactor + functionSeconds * corrections.getFactor(FUNCTION))
+        .isCloseTo(actualSeconds, withinPercentage(3));
+  }
+
+  @Test
+  void attributesErrorToTheLessCertainQuantity() {
+    recordQueries(ACCESS, 1, 10);
+    QueryCorrections corrections = startQuery(-1);
+
+    assertThat(corrections.applyMeasurements(measureScan(corrections, 1, 20))).isTrue();
+    assertThat(corrections.getFactor(ACCESS)).isCloseTo(1, withinPercentage(2));
+    assertThat(corrections.getFactor(FUNCTION)).isCloseTo(19, withinPercentage(3));
+  }
+
+  @Test
+  void ignoresMeasurementsAndCopiesThatAreNotFinite() {
+    for (double value : new double[] {Double.NaN, Double.POSITIVE_INFINITY, -1, 0}) {
+      recordQueries(ROWS, value, 1);
     }
-    assertThat(model.correctWork(SHAPE, createWork(100)).rowCount())
-        .isCloseTo(100, withinPercentage(10));
-    assertThat(model.correctWork(SHAPE, createWork(10_000)).rowCount())
-        .isCloseTo(1000, withinPercentage(10));
-  }
-
-  @Test
-  void limitsTheEffectOfOneOutlier() {
-    WorkModel trained = createTrainedModel(1);
-    trained.recordWork(SHAPE, createWork(1e4), createWork(1e8), 1);
-    assertThat(trained.correctWork(SHAPE, createWork(1e4)).rowCount())
-        .isCloseTo(1e4, withinPercentage(5));
-  }
-
-  @Test
-  void followsLastingChangeWithinFifteenSamples() {
-    WorkModel trained = createTrainedModel(1);
-    for (int index = 0; index < 15; index++) {
-      trained.recordWork(SHAPE, createWork(1e4), createWork(2e4), 1);
-    }
-    assertThat(trained.correctWork(SHAPE, createWork(1e4)).idleSeconds())
-        .isCloseTo(0.2, withinPercentage(10));
-  }
-
-  @Test
-  void ignoresSamplesAndCopiesThatAreNotFinite() {
-    for (double value : new double[] {Double.NaN, Double.POSITIVE_INFINITY, -1}) {
-      model.recordWork(SHAPE, new WorkEstimate.Work(1e4, 2e5, value), createWork(1e4), 1);
-      model.recordWork(SHAPE, createWork(1e4), new WorkEstimate.Work(1e4, 2e5, value), 1);
-      model.recordWork(SHAPE, createWork(1e4), createWork(1e4), value);
-    }
-    model.recordWork(SHAPE, createWork(1e4), createWork(1e4), 0);
-    var invalid = new LogRegression(1, 0, 0, Float.NaN, 0, 0, 0);
-    model.mergeEstimate(new WorkModel.ShapeEstimate(SHAPE, 1000, invalid, invalid, invalid));
-    assertThat(model.correctWork(SHAPE, createWork(1e4)).idleSeconds())
-        .isCloseTo(0.1, withinPercentage(1));
+    model.mergeCorrection(new Correction(ROWS.key(), 1000, 1, Float.NaN, 0, 0, 0));
+    assertThat(model.listCorrections()).isEmpty();
   }
 
   @Test
   void keepsTheCopyWithMoreSamples() {
-    WorkModel trained = createTrainedModel(4);
-    WorkModel.ShapeEstimate older = model.recordWork(SHAPE, createWork(1e4), createWork(1e4), 1);
-    trained.listEstimates().forEach(model::mergeEstimate);
-    model.mergeEstimate(older);
-    assertThat(model.listEstimates()).isEqualTo(trained.listEstimates());
+    recordQueries(ACCESS, 1.5, 1);
+    List<Correction> older = model.listCorrections();
+    recordQueries(ACCESS, 1.2, 1);
+    List<Correction> newer = model.listCorrections();
+    var other = new WorkModel();
+    newer.forEach(other::mergeCorrection);
+    older.forEach(other::mergeCorrection);
+    assertThat(other.listCorrections()).isEqualTo(newer).isNotEqualTo(older);
   }
 
   @Test
-  void boundsTheNumberOfShapes() {
-    for (long shape = 0; shape < WorkModel.MAX_SHAPE_COUNT + 1000; shape++) {
-      model.recordWork(shape, createWork(1), createWork(2), 1);
+  void boundsTheNumberOfCorrections() {
+    for (long key = 0; key < WorkModel.MAX_CORRECTION_COUNT + 1000; key++) {
+      recordQueries(Quantity.Kind.ROW_WIDTH.of(key), 2, 1);
     }
-    assertThat(model.listEstimates().size()).isEqualTo(WorkModel.MAX_SHAPE_COUNT);
+    assertThat(model.listCorrections().size()).isEqualTo(WorkModel.MAX_CORRECTION_COUNT);
   }
 
-  private static WorkModel createTrainedModel(double factor) {
-    var trained = new WorkModel();
-    for (int index = 0; index < 30; index++) {
-      trained.recordWork(SHAPE, createWork(1e4), createWork(1e4 * factor), 1);
+  /** Each query has constants of its own. */
+  private void recordQueries(Quantity quantity, double factor, int count) {
+    for (int index = 0; index < count; index++) {
+      QueryCorrections corrections = startQuery(++queryCount);
+      var _ =
+          corrections.applyMeasurements(
+              Map.of(
+                  1L, new Measurement(List.of(corrections.correctTerm(1, quantity)), factor, 1)));
+      corrections.listSamples().forEach(model::recordSample);
     }
-    return trained;
   }
 
-  private static WorkEstimate.Work createWork(double rowCount) {
-    return new WorkEstimate.Work(rowCount, 20 * rowCount, 1e-5 * rowCount);
+  private static Map<Long, Measurement> measureScan(
+      QueryCorrections corrections, double functionSeconds, double actualSeconds) {
+    List<Term> terms =
+        List.of(
+            corrections.correctTerm(1, ACCESS), corrections.correctTerm(functionSeconds, FUNCTION));
+    return Map.of(1L, new Measurement(terms, actualSeconds, 1));
+  }
+
+  private QueryCorrections startQuery(long constantsHash) {
+    var corrections = new QueryCorrections();
+    corrections.attachModel(model, constantsHash);
+    return corrections;
   }
 }

@@ -66,7 +66,7 @@ class GatewayUnionsTest {
                 new Operation.SourceSql("SELECT 1", List.of()),
                 List.of(),
                 1,
-                new WorkEstimate(1, 2, work, work)))
+                new WorkEstimate(2, work, 0)))
         .toList();
   }
 

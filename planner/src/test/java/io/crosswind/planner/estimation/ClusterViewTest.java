@@ -40,7 +40,7 @@ class ClusterViewTest {
             new Operation.SourceSql("", List.of()),
             List.of(),
             1,
-            new WorkEstimate(1, 1, work, work));
+            new WorkEstimate(1, work, 0.7));
     view.getReservations().addStage(0, stage, 0.2);
     assertThat(getPrimaryLoad(0.2, false).backlog().sumIdleSeconds()).isEqualTo(0.5);
     assertThat(getPrimaryLoad(0.3, false).backlog().sumIdleSeconds()).isZero();

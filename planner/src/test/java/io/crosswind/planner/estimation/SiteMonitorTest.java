@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.Quantity;
+import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.StageProgress;
@@ -12,7 +14,6 @@ import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteMonitorTest {
-  private static final long SHAPE = 7;
+  private static final Quantity SECONDS = Quantity.Kind.STARTUP_SECONDS.of(7);
   private static final WorkEstimate.Work PRIOR = new WorkEstimate.Work(100, 1000, 0.1);
 
   private static final TableName TABLE = new TableName("public", "t");
@@ -33,8 +34,8 @@ class SiteMonitorTest {
           0.2,
           List.of(new PageReads(TABLE, 1_000_000, PageReads.Access.INDEX, 0, 1800)));
 
+  private final SiteMonitor site = new SiteMonitor(1);
   private final WorkModel workModel = new WorkModel();
-  private final SiteMonitor site = new SiteMonitor(1, workModel, _ -> {});
   private double nowSeconds;
 
   @BeforeEach
@@ -54,8 +55,7 @@ class SiteMonitorTest {
   @Test
   void takesBackServiceCreditedBetweenLoadStepAndItsDetection() {
     LoadProber prober = site.getProber();
-    SiteMonitor.TrackedStage stage =
-        site.addStage(nowSeconds, new WorkEstimate(SHAPE, 0, PRIOR, PRIOR));
+    SiteMonitor.TrackedStage stage = site.addStage(nowSeconds, estimateWork(PRIOR));
     site.recordProgress(
         nowSeconds, stage, new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 0, 0, 0));
     for (int busyCount : new int[] {0, 9}) {
@@ -71,11 +71,10 @@ class SiteMonitorTest {
   @Test
   void learnsNothingFromStagesOfForcedPlans() {
     for (int index = 0; index < 10; index++) {
-      runStage(new WorkEstimate(SHAPE, 0, PRIOR, PRIOR).withoutLearning(), 0.15, 0);
+      runStage(new WorkEstimate(0, PRIOR, 0.05).withoutLearning(), 0.5, 0);
+      recordProbes(1, 0, 1);
     }
-    assertThat(workModel.listEstimates()).noneMatch(estimate -> estimate.shape() == SHAPE);
-    assertThat(workModel.listEstimates())
-        .noneMatch(estimate -> estimate.shape() == WorkEstimate.UNLEARNED_SHAPE);
+    assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(5));
   }
 
   @Test
@@ -183,16 +182,6 @@ class SiteMonitorTest {
   }
 
   @Test
-  void learnsWorkOfChunksThatAreSlowWheneverTheyRun() {
-    runChunks(_ -> 1.2);
-    for (int queryIndex = 0; queryIndex < 3; queryIndex++) {
-      runChunks(waveIndex -> waveIndex < 2 ? 1.2 : 4);
-    }
-    double predictedSeconds = getExpectedSeconds() * 8 * getLoad().computeSlowdown(4);
-    assertThat(predictedSeconds).isCloseTo(2 * 1.2 + 6 * 4, withinPercentage(25));
-  }
-
-  @Test
   void forecastsEndOfLoadFromEarlierEpisodes() {
     holdSlowdown(1, 30);
     holdSlowdown(4, 10);
@@ -213,7 +202,7 @@ class SiteMonitorTest {
   void staysBoundedAfterAbsurdEstimates() {
     var absurd = new WorkEstimate.Work(100, 1000, 1e30);
     for (int index = 0; index < 200; index++) {
-      runStage(new WorkEstimate(SHAPE + 1, 0, absurd, absurd), 0.001, 0);
+      runStage(new WorkEstimate(1, absurd, 0.7), 0.001, 0);
       runStage(0.1, 0);
       recordProbes(1, 0, 1);
     }
@@ -223,10 +212,9 @@ class SiteMonitorTest {
 
   @Test
   void keepsLearningAfterStageWhoseEstimateIsNotFinite() {
-    runStage(
-        new WorkEstimate(SHAPE + 1, 0, PRIOR, new WorkEstimate.Work(1, 1, Double.NaN)), 0.1, 0);
+    runStage(new WorkEstimate(1, new WorkEstimate.Work(1, 1, Double.NaN), 0.7), 0.1, 0);
     for (int index = 0; index < 5; index++) {
-      runStage(new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR)), 0.2, 0);
+      runStage(estimateWork(PRIOR), 0.2, 0);
     }
     assertThat(getExpectedSeconds()).isCloseTo(0.2, withinPercentage(15));
   }
@@ -246,15 +234,13 @@ class SiteMonitorTest {
 
   @Test
   void countsStageAsBacklogUntilFinalState() {
-    SiteMonitor.TrackedStage stage =
-        site.addStage(nowSeconds, new WorkEstimate(SHAPE, 0, PRIOR, PRIOR));
+    SiteMonitor.TrackedStage stage = site.addStage(nowSeconds, estimateWork(PRIOR));
     assertThat(getLoad().backlog().sumIdleSeconds()).isEqualTo(0.1);
     site.recordProgress(nowSeconds, stage, createProgress(StageProgress.State.RUNNING, 0, 0));
     nowSeconds += 5;
     assertThat(getLoad().backlog().sumIdleSeconds()).isGreaterThan(4);
     site.recordProgress(nowSeconds, stage, createProgress(StageProgress.State.CANCELLED, 5, 0));
     assertThat(getLoad().backlog().countStages()).isZero();
-    assertThat(workModel.listEstimates()).isEmpty();
   }
 
   @Test
@@ -273,26 +259,6 @@ class SiteMonitorTest {
       nowSeconds += 1;
       site.recordProbe(nowSeconds, slowdown, ownStageCount);
     }
-  }
-
-  /** Dispatches 32 chunks, runs them in 8 waves of 4, and lets 2 minutes pass. */
-  private void runChunks(IntToDoubleFunction secondsByWave) {
-    var work = new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR));
-    List<SiteMonitor.TrackedStage> chunks =
-        Stream.generate(() -> site.addStage(nowSeconds, work)).limit(32).toList();
-    for (int waveIndex = 0; waveIndex < 8; waveIndex++) {
-      List<SiteMonitor.TrackedStage> wave = chunks.subList(4 * waveIndex, 4 * waveIndex + 4);
-      double seconds = secondsByWave.applyAsDouble(waveIndex);
-      wave.forEach(chunk ->
-          site.recordProgress(
-              nowSeconds, chunk, createProgress(StageProgress.State.RUNNING, 0, 0)));
-      nowSeconds += seconds;
-      wave.forEach(chunk ->
-          site.recordProgress(
-              nowSeconds, chunk, createProgress(StageProgress.State.FINISHED, seconds, 0)));
-      site.recordProbe(nowSeconds, 5, 4);
-    }
-    holdSlowdown(1, 120);
   }
 
   private void holdSlowdown(double slowdown, int seconds) {
@@ -317,8 +283,7 @@ class SiteMonitorTest {
   /** Runs rounds of {@code stageCount} concurrent stages that are in I/O wait 90% of the time. */
   private void runIoBoundStages(int stageCount, double seconds, int roundCount) {
     for (int round = 0; round < roundCount; round++) {
-      var work =
-          new WorkEstimate(SHAPE, 0, IO_BOUND_PRIOR, workModel.correctWork(SHAPE, IO_BOUND_PRIOR));
+      var work = estimateWork(IO_BOUND_PRIOR);
       List<SiteMonitor.TrackedStage> stages =
           Stream.generate(() -> site.addStage(nowSeconds, work)).limit(stageCount).toList();
       stages.forEach(stage ->
@@ -328,27 +293,49 @@ class SiteMonitorTest {
       var finished =
           new StageProgress(
               StageProgress.State.FINISHED, 100, 1000, 0, 0, seconds, 0, 0.9 * seconds, 0, null);
-      stages.forEach(stage -> site.recordProgress(nowSeconds, stage, finished));
+      stages.forEach(stage -> finishStage(stage, IO_BOUND_PRIOR, finished));
       nowSeconds += 3;
       site.checkStages(nowSeconds);
     }
   }
 
   private void runStage(double executionSeconds, double networkSeconds) {
-    runStage(
-        new WorkEstimate(SHAPE, 0, PRIOR, workModel.correctWork(SHAPE, PRIOR)),
-        executionSeconds,
-        networkSeconds);
+    runStage(estimateWork(PRIOR), executionSeconds, networkSeconds);
   }
 
   private void runStage(WorkEstimate work, double executionSeconds, double networkSeconds) {
     SiteMonitor.TrackedStage stage = site.addStage(nowSeconds, work);
     site.recordProgress(nowSeconds, stage, createProgress(StageProgress.State.RUNNING, 0, 0));
     nowSeconds += executionSeconds;
-    site.recordProgress(
-        nowSeconds,
-        stage,
-        createProgress(StageProgress.State.FINISHED, executionSeconds, networkSeconds));
+    var finished = createProgress(StageProgress.State.FINISHED, executionSeconds, networkSeconds);
+    if (work.logicalKey() == 0) {
+      finishStage(stage, PRIOR, finished);
+    } else {
+      site.recordProgress(nowSeconds, stage, finished);
+    }
+  }
+
+  /** Learns the reported work, as a coordinator does. */
+  private void finishStage(
+      SiteMonitor.TrackedStage stage, WorkEstimate.Work prior, StageProgress finished) {
+    site.recordProgress(nowSeconds, stage, finished);
+    double seconds =
+        site.getAttainedCpuSeconds(stage, finished)
+            * (1 - finished.networkSeconds() / finished.executionSeconds());
+    var _ =
+        workModel.recordSample(
+            new WorkModel.Sample(SECONDS, 0, Math.log(seconds / prior.idleSeconds()), 1));
+  }
+
+  private WorkEstimate estimateWork(WorkEstimate.Work prior) {
+    var corrections = new QueryCorrections();
+    corrections.attachModel(workModel, 0);
+    Quantity.Term seconds = corrections.correctTerm(prior.idleSeconds(), SECONDS);
+    return new WorkEstimate(
+        0,
+        new WorkEstimate.Work(
+            prior.rowCount(), prior.byteCount(), seconds.amount(), prior.pageReads()),
+        corrections.computeDeviation(List.of(seconds)));
   }
 
   private static StageProgress createProgress(
@@ -357,11 +344,11 @@ class SiteMonitorTest {
   }
 
   private double getIoBoundSeconds() {
-    return getLoad().computeIdleSeconds(workModel.correctWork(SHAPE, IO_BOUND_PRIOR));
+    return getLoad().computeIdleSeconds(estimateWork(IO_BOUND_PRIOR).expected());
   }
 
   private double getExpectedSeconds() {
-    return workModel.correctWork(SHAPE, PRIOR).idleSeconds();
+    return estimateWork(PRIOR).expected().idleSeconds();
   }
 
   private LoadState getLoad() {

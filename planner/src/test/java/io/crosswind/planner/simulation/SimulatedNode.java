@@ -62,12 +62,16 @@ final class SimulatedNode {
   }
 
   void addSite(Site site, int coreCount) {
-    var monitor =
-        new SiteMonitor(
-            site instanceof Site.Node ? coreCount : 1,
-            workModel,
-            estimate -> peers.values().forEach(peer -> peer.scheduler.addShape(estimate)));
+    var monitor = new SiteMonitor(site instanceof Site.Node ? coreCount : 1);
+
     sites.put(site, new OwnedSite(new SimulatedSite(events, coreCount), monitor));
+  }
+
+  void recordWork(List<WorkModel.Sample> samples) {
+    samples.stream()
+        .flatMap(sample -> workModel.recordSample(sample).stream())
+        .forEach(
+            correction -> peers.values().forEach(peer -> peer.scheduler.addCorrection(correction)));
   }
 
   void addPeer(String peer) {
@@ -201,7 +205,7 @@ final class SimulatedNode {
   }
 
   private void applyUpdate(String fromNode, ReportScheduler.Update update) {
-    update.shapes().forEach(workModel::mergeEstimate);
+    update.corrections().forEach(workModel::mergeCorrection);
     peers.get(fromNode).changeCount = update.changeCount();
     view.applyReports(events.getNowSeconds(), fromNode, update.reports());
   }

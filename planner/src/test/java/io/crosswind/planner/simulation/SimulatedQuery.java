@@ -42,6 +42,7 @@ final class SimulatedQuery {
   private final SimulatedNode node;
   private final Function<Stage, WorkEstimate.Work> trueWork;
   private final Consumer<Outcome> onOutcome;
+  private final PlanSpace planSpace;
   private final Replanner replanner;
   private final QueryEstimate estimate;
   private final double startSeconds;
@@ -62,6 +63,7 @@ final class SimulatedQuery {
     this.cluster = cluster;
     this.coordinator = coordinator;
     this.trueWork = trueWork;
+    this.planSpace = planSpace;
     this.onOutcome = onOutcome;
     node = cluster.getNode(coordinator);
     startSeconds = cluster.getEvents().getNowSeconds();
@@ -71,7 +73,7 @@ final class SimulatedQuery {
     estimate = node.getCalibrator().estimateQuery(startSeconds, prediction, 0, false);
     node.getCalibrator().recordStart(startSeconds, estimate);
     replanner = new Replanner(planSpace, cluster.getRandom(), false);
-    replanner.expectRemainder(prediction, 0);
+    replanner.getSchedule().expectRemainder(prediction, 0);
     dispatchPlan(model);
   }
 
@@ -84,10 +86,10 @@ final class SimulatedQuery {
     if (isFinished) {
       return;
     }
-    if (replanner.isReviewDue(node.getChangeCount(), getElapsedSeconds())) {
+    if (replanner.getSchedule().isReviewDue(node.getChangeCount(), getElapsedSeconds())) {
       ClusterCostModel model = node.getCostModel();
       replanner
-          .reviewPlan(plan, getProgress(), model, getElapsedSeconds())
+          .reviewPlan(plan, getProgress(), model, getElapsedSeconds(), _ -> false)
           .ifPresent(planSwitch -> {
             switchCount++;
             plan = planSwitch.plan();
@@ -116,6 +118,9 @@ final class SimulatedQuery {
             .thenRun(() -> {
               if (switchCount == dispatchedSwitchCount) {
                 isFinished = true;
+                node.recordWork(
+                    planSpace.measureWork(
+                        plan, node.getCostModel(), getProgress(), cluster.getRandom()));
                 node.getCalibrator().recordQuery(estimate, getElapsedSeconds());
                 onOutcome.accept(new Outcome(plan, estimate, getElapsedSeconds(), switchCount));
               }
@@ -176,7 +181,7 @@ final class SimulatedQuery {
         && progress.state() != StageProgress.State.CANCELLED
         && !reports.get(stage.id()).state().isFinal()) {
       reports.put(stage.id(), progress);
-      replanner.observeStage(stage, progress);
+      replanner.getSchedule().observeStage(stage, progress);
     }
   }
 

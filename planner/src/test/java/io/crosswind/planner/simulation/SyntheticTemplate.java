@@ -1,6 +1,5 @@
 package io.crosswind.planner.simulation;
 
-import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
@@ -13,29 +12,24 @@ import io.crosswind.planner.search.PlanSpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /**
  * A query that sends the keys of one source to several others and joins the results. Its true work
- * differs from its prior by a fixed factor for each stage shape, and by noise.
+ * differs from its estimate by noise.
  *
  * @param sources the first provides the keys
  */
 record SyntheticTemplate(int id, List<String> sources, double idleSeconds, double byteCount) {
-  private static final double SHAPE_LOG_BIAS = 0.7;
+
   private static final double WORK_LOG_NOISE = 0.15;
 
   static WorkEstimate.Work drawTrueWork(Stage stage, RandomGenerator random) {
-    var shapeRandom = new SplittableRandom(stage.work().shape());
     double noise = Math.exp(random.nextGaussian(0, WORK_LOG_NOISE));
-    double sizeFactor = noise * Math.exp(shapeRandom.nextGaussian(0, SHAPE_LOG_BIAS));
-    WorkEstimate.Work prior = stage.work().prior();
+    WorkEstimate.Work expected = stage.work().expected();
     return new WorkEstimate.Work(
-        prior.rowCount() * sizeFactor,
-        prior.byteCount() * sizeFactor,
-        prior.idleSeconds() * noise * Math.exp(shapeRandom.nextGaussian(0, SHAPE_LOG_BIAS)));
+        expected.rowCount() * noise, expected.byteCount() * noise, expected.idleSeconds() * noise);
   }
 
   /** Returns the plans of one instance, whose constants multiply all work by {@code scale}. */
@@ -44,8 +38,7 @@ record SyntheticTemplate(int id, List<String> sources, double idleSeconds, doubl
       List<Stage> stages = new ArrayList<>();
       for (String source : sources) {
         WorkEstimate work =
-            estimateWork(
-                model, stages.size(), scale * (stages.isEmpty() && sources.size() > 1 ? 0.1 : 1));
+            estimateWork(stages.size(), scale * (stages.isEmpty() && sources.size() > 1 ? 0.1 : 1));
         List<Input> inputs =
             stages.isEmpty() ? List.of() : List.of(createInput(stages.subList(0, 1)));
         String inputNode =
@@ -63,18 +56,18 @@ record SyntheticTemplate(int id, List<String> sources, double idleSeconds, doubl
                                 work.expected().byteCount())));
         stages.add(Stage.create(site, new Operation.SourceSql(source, List.of()), inputs, 1, work));
       }
-      WorkEstimate joinWork = estimateWork(model, sources.size(), scale * 0.05);
+      WorkEstimate joinWork = estimateWork(sources.size(), scale * 0.05);
       return chooseCheapest(
           model.listNodes().stream().map(node -> addJoin(stages, node, joinWork)).toList(),
           plan -> model.predictPlan(plan, progress).objectiveSeconds());
     };
   }
 
-  private WorkEstimate estimateWork(CostModel model, int stageIndex, double scale) {
-    long shape = id * 100L + stageIndex;
-    var prior =
+  private WorkEstimate estimateWork(int stageIndex, double scale) {
+    long logicalKey = id * 100L + stageIndex;
+    var work =
         new WorkEstimate.Work(byteCount * scale / 50, byteCount * scale, idleSeconds * scale);
-    return new WorkEstimate(shape, shape, prior, model.correctWork(shape, prior));
+    return new WorkEstimate(logicalKey, work, WORK_LOG_NOISE);
   }
 
   private static Plan addJoin(List<Stage> scans, String node, WorkEstimate work) {

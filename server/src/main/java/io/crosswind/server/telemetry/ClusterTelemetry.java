@@ -53,7 +53,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   private final Supplier<ClusterConfig> config;
   private final Membership membership;
-  private final WorkModel workModel = new WorkModel();
+  private final WorkModel workModel = new WorkModel(System::nanoTime);
   private final WorkModelFile workModelFile;
   private final Gossip gossip;
   private final LinkMonitor links;
@@ -98,7 +98,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     workModelFile.loadModel();
     gossip = new Gossip(exchange, membership, workModel);
     links = new LinkMonitor(exchange, tickTimer::recordActivity);
-    sites = new LocalSites(config, gateway, workModel, gossip::shareEstimate);
+    sites = new LocalSites(config, gateway);
     // An update waits for the view's lock, which the exchange's event loop must never do.
     exchange.registerHandler(
         ReportScheduler.Update.class,
@@ -204,6 +204,11 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   }
 
   @Override
+  public void recordWork(List<WorkModel.Sample> samples) {
+    samples.forEach(sample -> workModel.recordSample(sample).forEach(gossip::shareCorrection));
+  }
+
+  @Override
   public synchronized void recordQuery(QueryEstimate estimate, double actualSeconds) {
     calibrator.recordQuery(estimate, actualSeconds);
     LOG.debug("a query took {} s; {}", actualSeconds, estimate);
@@ -263,7 +268,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   }
 
   private void applyUpdate(String fromNode, ReportScheduler.Update update) {
-    update.shapes().forEach(workModel::mergeEstimate);
+    update.corrections().forEach(workModel::mergeCorrection);
     applyReports(fromNode, update.reports());
     if (recordChangeCount(fromNode, update.changeCount())) {
       tickTimer.recordActivity(); // The router reads the state of the last tick.

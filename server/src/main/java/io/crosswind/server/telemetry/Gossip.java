@@ -1,11 +1,12 @@
 package io.crosswind.server.telemetry;
 
+import io.crosswind.planner.cost.Correction;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.estimation.CorrectionSharingPolicy;
 import io.crosswind.planner.estimation.ProbeScheduler;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.ReportScheduler;
-import io.crosswind.planner.estimation.ShapeSharingPolicy;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.exchange.Exchange;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ final class Gossip {
   private final Exchange exchange;
   private final Membership membership;
   private final WorkModel workModel;
-  private final ShapeSharingPolicy sharingPolicy = new ShapeSharingPolicy();
+  private final CorrectionSharingPolicy sharingPolicy = new CorrectionSharingPolicy();
   private final Map<String, Peer> peers = new HashMap<>();
 
   Gossip(Exchange exchange, Membership membership, WorkModel workModel) {
@@ -31,9 +32,9 @@ final class Gossip {
     this.workModel = workModel;
   }
 
-  synchronized void shareEstimate(WorkModel.ShapeEstimate estimate) {
-    if (sharingPolicy.acceptEstimate(estimate)) {
-      peers.values().forEach(peer -> peer.scheduler.addShape(estimate));
+  synchronized void shareCorrection(Correction correction) {
+    if (sharingPolicy.acceptCorrection(correction)) {
+      peers.values().forEach(peer -> peer.scheduler.addCorrection(correction));
     }
   }
 
@@ -45,7 +46,7 @@ final class Gossip {
     if (incarnation != peer.incarnation) {
       peer.incarnation = incarnation;
       peer.scheduler.resetReceiver();
-      workModel.listEstimates().forEach(peer.scheduler::addShape);
+      workModel.listCorrections().forEach(peer.scheduler::addCorrection);
     }
     peer.scheduler
         .chooseUpdate(

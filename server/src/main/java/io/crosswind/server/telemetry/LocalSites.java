@@ -3,7 +3,6 @@ package io.crosswind.server.telemetry;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.SiteMonitor;
 import io.crosswind.planner.plan.Site;
@@ -17,29 +16,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The sites that this node measures: itself and the servers whose gateway it is. */
 final class LocalSites {
   private final Supplier<ClusterConfig> config;
   private final SourceGateway gateway;
-  private final WorkModel workModel;
-  private final Consumer<WorkModel.ShapeEstimate> onWorkLearned;
+
   private final NodeMonitor node;
   private final Map<String, ServerMonitor> servers = new ConcurrentHashMap<>();
   private final Map<String, RegionPath> pathsByRegion = new ConcurrentHashMap<>();
 
-  LocalSites(
-      Supplier<ClusterConfig> config,
-      SourceGateway gateway,
-      WorkModel workModel,
-      Consumer<WorkModel.ShapeEstimate> onWorkLearned) {
+  LocalSites(Supplier<ClusterConfig> config, SourceGateway gateway) {
     this.config = config;
     this.gateway = gateway;
-    this.workModel = workModel;
-    this.onWorkLearned = onWorkLearned;
-    node = new NodeMonitor(workModel, onWorkLearned);
+
+    node = new NodeMonitor();
   }
 
   StageTracker trackStage(Stage stage) {
@@ -103,9 +95,6 @@ final class LocalSites {
 
   private ServerMonitor getServer(String server) {
     return servers.computeIfAbsent(
-        server,
-        _ ->
-            new ServerMonitor(
-                server, gateway, new SiteMonitor(1, workModel, onWorkLearned), getPath(server)));
+        server, _ -> new ServerMonitor(server, gateway, new SiteMonitor(1), getPath(server)));
   }
 }

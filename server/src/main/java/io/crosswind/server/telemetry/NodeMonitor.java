@@ -1,11 +1,9 @@
 package io.crosswind.server.telemetry;
 
-import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.estimation.LoadProber;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.SiteMonitor;
 import io.crosswind.planner.plan.Stage;
-import java.util.function.Consumer;
 
 /** Measures the load of this node, with the same gap probe as at a server. */
 final class NodeMonitor {
@@ -13,11 +11,7 @@ final class NodeMonitor {
   private static final long MAX_RUNNING_GAP_NANOS = 200_000;
 
   private final int coreCount = Runtime.getRuntime().availableProcessors();
-  private final SiteMonitor site;
-
-  NodeMonitor(WorkModel workModel, Consumer<WorkModel.ShapeEstimate> onWorkLearned) {
-    site = new SiteMonitor(coreCount, workModel, onWorkLearned);
-  }
+  private final SiteMonitor site = new SiteMonitor(coreCount);
 
   synchronized StageTracker trackStage(Stage stage) {
     SiteMonitor.TrackedStage tracked = site.addStage(MonotonicClock.readSeconds(), stage.work());

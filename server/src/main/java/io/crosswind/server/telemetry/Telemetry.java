@@ -3,9 +3,11 @@ package io.crosswind.server.telemetry;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
+import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
+import java.util.List;
 
 /** What query execution reports to the models, and what it asks of them. */
 public interface Telemetry {
@@ -42,6 +44,9 @@ public interface Telemetry {
 
   /** Records how long saving a query in the log took. */
   void recordCommit(double seconds);
+
+  /** Teaches the work model, on all nodes, what a query has measured. */
+  void recordWork(List<WorkModel.Sample> samples);
 
   /** Records the time from arrival to the last row of a query that succeeded. */
   void recordQuery(QueryEstimate estimate, double actualSeconds);

@@ -1,5 +1,6 @@
 package io.crosswind.server.telemetry;
 
+import io.crosswind.planner.cost.Correction;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.server.exchange.RecordCodec;
 import java.io.IOException;
@@ -15,9 +16,9 @@ import org.slf4j.LoggerFactory;
 /** Keeps the work model across restarts. A lost or damaged file only means learning again. */
 final class WorkModelFile {
   private static final Logger LOG = LoggerFactory.getLogger(WorkModelFile.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  record Contents(int formatVersion, List<WorkModel.ShapeEstimate> estimates) {}
+  record Contents(int formatVersion, List<Correction> corrections) {}
 
   private final Path path;
   private final WorkModel workModel;
@@ -37,7 +38,7 @@ final class WorkModelFile {
       if (contents.formatVersion() != FORMAT_VERSION) {
         throw new IOException("format version is " + contents.formatVersion());
       }
-      contents.estimates().forEach(workModel::mergeEstimate);
+      contents.corrections().forEach(workModel::mergeCorrection);
     } catch (IOException | RuntimeException failure) {
       LOG.warn("ignoring the work model in {}: {}", path, failure.toString());
     }
@@ -49,7 +50,7 @@ final class WorkModelFile {
       try (var output = new GZIPOutputStream(Files.newOutputStream(temporaryPath))) {
         output.write(
             RecordCodec.encodeValue(
-                Contents.class, new Contents(FORMAT_VERSION, workModel.listEstimates())));
+                Contents.class, new Contents(FORMAT_VERSION, workModel.listCorrections())));
       }
       Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {

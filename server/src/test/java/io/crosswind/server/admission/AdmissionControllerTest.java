@@ -213,7 +213,7 @@ class AdmissionControllerTest {
             new Operation.SourceSql("", List.of()),
             List.of(),
             1,
-            new WorkEstimate(1, 1, work, work));
+            new WorkEstimate(1, work, 0.7));
     return new Plan(
         List.of(stage),
         new Input(

@@ -100,6 +100,9 @@ final class FixedTelemetry implements Telemetry {
   public void recordCommit(double seconds) {}
 
   @Override
+  public void recordWork(List<WorkModel.Sample> samples) {}
+
+  @Override
   public void recordQuery(QueryEstimate estimate, double actualSeconds) {}
 
   @Override

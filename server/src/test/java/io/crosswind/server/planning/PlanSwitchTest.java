@@ -6,6 +6,7 @@ import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.adaptive.Replanner;
 import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
 import io.crosswind.planner.plan.Plan;
@@ -107,6 +108,27 @@ class PlanSwitchTest {
     assertThat(getProgress().repeatsFinishedWork(otherSnapshot)).isTrue();
   }
 
+  @Test
+  void teachesTheRowsOfAFilterToOtherQueriesThatHaveIt() {
+    var workModel = new WorkModel();
+    CostModel costModel = PlanFixtures.createCostModel(1, workModel);
+    for (int team : new int[] {7, 8}) {
+      startQuery(LOOKUP_SQL.replace("7", Integer.toString(team)), costModel);
+      report("crm", createProgress(State.FINISHED, 50_000, 0.2, 0.2));
+      planSpace
+          .measureWork(plan, costModel, getProgress(), new SplittableRandom(1))
+          .forEach(workModel::recordSample);
+      stages.clear();
+    }
+
+    String otherSql = "SELECT id, team FROM users WHERE team = 9";
+    startQuery(otherSql, PlanFixtures.createCostModel(1));
+    double priorRowCount = plan.stages().getFirst().work().expected().rowCount();
+    startQuery(otherSql, costModel);
+    assertThat(priorRowCount).isLessThan(2_500);
+    assertThat(plan.stages().getFirst().work().expected().rowCount()).isBetween(20_000.0, 50_000.0);
+  }
+
   private void startQuery(String sql, CostModel costModel) {
     startQuery(sql, costModel, Set.of());
   }
@@ -115,7 +137,9 @@ class PlanSwitchTest {
     planSpace = PlanFixtures.createPlanSpace(database, CATALOG, SETTINGS, sql, disabledRewrites);
     plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
     replanner = new Replanner(planSpace, new SplittableRandom(1), false);
-    replanner.expectRemainder(costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED), 0);
+    replanner
+        .getSchedule()
+        .expectRemainder(costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED), 0);
     plan.stages()
         .forEach(stage ->
             stages.put(
@@ -131,11 +155,11 @@ class PlanSwitchTest {
 
   private void report(Stage stage, StageProgress progress) {
     stages.put(stage.id(), new DispatchedStage(stage, progress, List.of()));
-    replanner.observeStage(stage, progress);
+    replanner.getSchedule().observeStage(stage, progress);
   }
 
   private Optional<PlanSwitch> reviewPlan(CostModel costModel, double elapsedSeconds) {
-    return replanner.reviewPlan(plan, getProgress(), costModel, elapsedSeconds);
+    return replanner.reviewPlan(plan, getProgress(), costModel, elapsedSeconds, _ -> false);
   }
 
   private ExecutionProgress getProgress() {

@@ -2,8 +2,8 @@ package io.crosswind.server.telemetry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.WorkModel;
-import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.server.exchange.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,13 +34,12 @@ class WorkModelFileTest {
   void restoresSavedModelAndIgnoresTruncatedFile() throws IOException {
     Path path = directory.resolve("work-model.gz");
     var saved = new WorkModel();
-    saved.recordWork(
-        7, new WorkEstimate.Work(10, 100, 0.1), new WorkEstimate.Work(40, 900, 0.3), 1);
+    var _ = saved.recordSample(new WorkModel.Sample(Quantity.Kind.FILTERED_ROWS.of(1), 2, 3, 1));
     new WorkModelFile(path, saved).saveModel();
-    assertThat(loadModel(path).listEstimates()).isEqualTo(saved.listEstimates());
+    assertThat(loadModel(path).listCorrections()).isEqualTo(saved.listCorrections());
 
     Files.write(path, Arrays.copyOf(Files.readAllBytes(path), (int) Files.size(path) - 3));
-    assertThat(loadModel(path).listEstimates()).isEmpty();
+    assertThat(loadModel(path).listCorrections()).isEmpty();
   }
 
   @Test
@@ -52,7 +51,7 @@ class WorkModelFileTest {
     try (var output = new GZIPOutputStream(Files.newOutputStream(path))) {
       output.write(RecordCodec.encodeValue(FirstContents.class, contents));
     }
-    assertThat(loadModel(path).listEstimates()).isEmpty();
+    assertThat(loadModel(path).listCorrections()).isEmpty();
   }
 
   private static WorkModel loadModel(Path path) {

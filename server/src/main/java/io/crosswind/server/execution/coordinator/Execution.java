@@ -157,6 +157,17 @@ final class Execution {
         isStopped);
   }
 
+  /** To be called once, after the last reports. A forced plan teaches nothing. */
+  void recordWork() {
+    Runnable learning;
+    synchronized (this) {
+      learning = reviewer.prepareLearning();
+    }
+    if (!query.request().options().isPlanForced()) {
+      learning.run();
+    }
+  }
+
   /** Simulates the rest of the current plan. */
   synchronized double predictRemainingSeconds() {
     return isStopped
@@ -255,7 +266,7 @@ final class Execution {
         reservation.releaseStage(entry.stage.id());
       }
       if (graph.isLive(entry)) {
-        reviewer.observeStage(entry, status.isOverdue());
+        reviewer.observeStage(entry);
       }
     }
   }

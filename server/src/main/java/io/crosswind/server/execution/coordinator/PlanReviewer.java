@@ -6,6 +6,7 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.StageProgress;
 import io.micrometer.core.instrument.Metrics;
@@ -54,15 +55,33 @@ final class PlanReviewer {
   }
 
   void expectRemainder(Prediction prediction) {
-    replanner.expectRemainder(prediction, getElapsedSeconds());
+    replanner.getSchedule().expectRemainder(prediction, getElapsedSeconds());
   }
 
-  void observeStage(StageEntry entry, boolean isOverdue) {
-    StageProgress progress = entry.getReportedProgress();
-    replanner.observeStage(entry.stage, progress);
-    if (isOverdue && !progress.state().isFinal() && entry.prediction != null) {
-      replanner.observeOverdueStage(entry.stage, entry.prediction, progress);
-    }
+  void observeStage(StageEntry entry) {
+    replanner.getSchedule().observeStage(entry.stage, entry.getReportedProgress());
+  }
+
+  /**
+   * Returns a task that teaches the work model what the stages have shown, unless planning needs
+   * the cores.
+   */
+  Runnable prepareLearning() {
+    Plan plan = runningPlan.getPlan();
+    ExecutionProgress progress = graph.getProgress(System.nanoTime());
+    return () -> {
+      try {
+        PlanningGate.tryRunReview(() ->
+                Optional.of(
+                    query
+                        .planSpace()
+                        .measureWork(
+                            plan, services.telemetry().getCostModel(), progress, query.random())))
+            .ifPresent(services.telemetry()::recordWork);
+      } catch (QueryException noPlan) {
+        // A source has become unreachable, and its stages' times would mislead anyway.
+      }
+    };
   }
 
   /**
@@ -72,7 +91,9 @@ final class PlanReviewer {
   Optional<PlanSwitch> findSwitch() {
     if (runningPlan.isFinal()
         || !query.allowsSwitches(services.config().get().planner())
-        || !replanner.isReviewDue(services.telemetry().getChangeCount(), getElapsedSeconds())) {
+        || !replanner
+            .getSchedule()
+            .isReviewDue(services.telemetry().getChangeCount(), getElapsedSeconds())) {
       return Optional.empty();
     }
     if (query.request().options().forceSwitches()) {
@@ -107,9 +128,7 @@ final class PlanReviewer {
       replanner.pinStages(runningPlan.getPinnedStageIds());
     }
     Optional<PlanSwitch> planSwitch = searchPlans(progress, costModel);
-    if (planSwitch.isEmpty() && !replanner.isSwitchPending()) {
-      hedgeRace.tryStart(replanner.isOverdue(), progress, costModel);
-    }
+
     REVIEW_TIME.record(System.nanoTime() - nowNanos, TimeUnit.NANOSECONDS);
     return planSwitch;
   }
@@ -117,7 +136,8 @@ final class PlanReviewer {
   private Optional<PlanSwitch> searchPlans(ExecutionProgress progress, CostModel costModel) {
     try {
       return replanner
-          .reviewPlan(runningPlan.getPlan(), progress, costModel, getElapsedSeconds())
+          .reviewPlan(
+              runningPlan.getPlan(), progress, costModel, getElapsedSeconds(), hedgeRace::tryStart)
           .filter(found -> !runningPlan.hasFixedShape() || runningPlan.allowsMove(found.plan()));
     } catch (QueryException noPlan) {
       // No new plan exists while a source is unreachable, but the running one may not need it

@@ -291,6 +291,7 @@ final class QueryAttempt {
                       .queryLog()
                       .finishQuery(report, resultNodes, inlineResult)
                       .whenComplete((_, _) -> publication.complete(report));
+              execution.recordWork();
             },
             Thread::startVirtualThread);
   }

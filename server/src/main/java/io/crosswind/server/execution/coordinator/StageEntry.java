@@ -170,9 +170,6 @@ final class StageEntry {
         listTableVersions(stage, catalog),
         listProducers().stream().map(producer -> producer.number).toList(),
         adoptedRun == null ? null : adoptedRun.id(),
-        maxInputRowCount,
-        prediction == null
-            ? Double.POSITIVE_INFINITY
-            : ValidityRanges.computeMaxSeconds(prediction));
+        maxInputRowCount);
   }
 }

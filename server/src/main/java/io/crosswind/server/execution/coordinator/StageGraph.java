@@ -222,10 +222,6 @@ final class StageGraph {
     return planEntries;
   }
 
-  List<StageEntry> listHedgeStages() {
-    return hedgeEntries;
-  }
-
   /**
    * Returns the uncancelled stages of the current plan and of its hedge, each after its producers.
    */

@@ -1,7 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crosswind.planner.adaptive.Hedge;
 import io.crosswind.planner.adaptive.Replanner;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryException;
@@ -127,12 +126,11 @@ final class WarmUp {
     graph.adoptPlan(query.plan(), query.prediction());
     var progress = new StageProgress(StageProgress.State.RUNNING, 1 << 20, 1 << 24, 0, 0, 1, 0);
     for (StageEntry entry : graph.listPlanStages()) {
-      entry.applyStatus(new WorkerReport.StageStatus(entry.number, progress, 0, null, true), 0);
+      entry.applyStatus(new WorkerReport.StageStatus(entry.number, progress, 0, null), 0);
     }
     CostModel costModel = services.telemetry().getCostModel();
     ExecutionProgress executionProgress = graph.getProgress(System.nanoTime());
-    var _ = replanner.reviewPlan(query.plan(), executionProgress, costModel, 1);
-    var _ = Hedge.findHedge(query.plan(), _ -> true, true, executionProgress, costModel);
+    var _ = replanner.reviewPlan(query.plan(), executionProgress, costModel, 1, _ -> false);
   }
 
   private void executeGeneratedRows(PlannedQuery template) {

@@ -30,7 +30,7 @@ final class WarmUpPlan {
           .map(ValueType::of)
           .toList();
   private static final WorkEstimate.Work WORK = new WorkEstimate.Work(200, 8_000, 0.002);
-  private static final WorkEstimate ESTIMATE = new WorkEstimate(0, 0, WORK, WORK);
+  private static final WorkEstimate ESTIMATE = new WorkEstimate(0, WORK, 0);
   private static final Operation GENERATION =
       new Operation.LocalSql(
           "SELECT n, n * 0.25, '2000-01-01'::timestamp + n * interval '1 hour', 'row ' || n % 7 FROM generate_series(1, 200) n");

@@ -51,7 +51,6 @@ public record Assignment(
    * @param producerNumbers the stages behind {@code inputStreamIds}
    * @param adoptedRun the run from a {@link StageOffer} that takes the role of a new run
    * @param maxInputRowCount the rows of one input above which the stage waits for a higher limit
-   * @param maxSeconds the time from the assignment after which the stage is reported as overdue
    */
   public record StageTask(
       int number,
@@ -60,8 +59,7 @@ public record Assignment(
       List<TableVersion> tableVersions,
       List<Integer> producerNumbers,
       @Nullable RunId adoptedRun,
-      long maxInputRowCount,
-      double maxSeconds) {}
+      long maxInputRowCount) {}
 
   /**
    * A stream of a stage's projected output to {@code targetNode}, which may be this node.

@@ -95,13 +95,10 @@ final class Reporter {
   private void reportUntilStopped() {
     boolean isLastReport;
     do {
-      long timeoutNanos =
-          stateSupplier.get().runs().stream()
-              .mapToLong(StageRun::getNanosUntilOverdue)
-              .reduce(PROGRESS_INTERVAL_NANOS, Math::min);
+
       var _ =
           Uninterruptibles.tryAcquireUninterruptibly(
-              reportRequests, timeoutNanos, TimeUnit.NANOSECONDS);
+              reportRequests, PROGRESS_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
       reportRequests.drainPermits();
       isLastReport = isStopped;
       sendReport(stateSupplier.get(), isLastReport);
@@ -159,10 +156,9 @@ final class Reporter {
   private static boolean hasChanged(
       WorkerReport.@Nullable StageStatus previous, WorkerReport.StageStatus current) {
     if (previous == null) {
-      return current.progress().state() != StageProgress.State.WAITING || current.isOverdue();
+      return current.progress().state() != StageProgress.State.WAITING;
     }
     return previous.progress().state() != current.progress().state()
-        || previous.isOverdue() != current.isOverdue()
         || current.progress().executionSeconds() - previous.progress().executionSeconds()
             > MIN_REPORTED_RUNNING_SECONDS
         || previous.progress().rowCount() != current.progress().rowCount();

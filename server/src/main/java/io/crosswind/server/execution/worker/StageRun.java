@@ -60,7 +60,7 @@ final class StageRun {
     stage = task.stage();
     tableVersions = task.tableVersions();
     hold = new InputHold(task.maxInputRowCount());
-    range = new StageRange(stage.work().expected().rowCount(), task.maxSeconds(), System::nanoTime);
+    range = new StageRange(stage.work().expected().rowCount());
     this.context = context;
     this.services = services;
     this.onChange = onChange;
@@ -112,17 +112,7 @@ final class StageRun {
 
   WorkerReport.StageStatus getStatus() {
     StageProgress progress = clock.getProgress();
-    return new WorkerReport.StageStatus(
-        number,
-        progress,
-        clock.getReadyNanos(),
-        error,
-        !progress.state().isFinal() && range.isOverdue());
-  }
-
-  /** See {@link StageRange#getNanosUntilOverdue}. */
-  long getNanosUntilOverdue() {
-    return range.getNanosUntilOverdue();
+    return new WorkerReport.StageStatus(number, progress, clock.getReadyNanos(), error);
   }
 
   /** Stops the stage if it is unfinished. Its output never finishes, so no consumer uses a part. */

@@ -37,13 +37,7 @@ public record WorkerReport(
    * The state of one stage.
    *
    * @param readyNanos when the stage's inputs were complete, or when it was assigned until then
-   * @param isOverdue whether the stage is unfinished and past {@link
-   *     Assignment.StageTask#maxSeconds}
    */
   public record StageStatus(
-      int number,
-      StageProgress progress,
-      long readyNanos,
-      @Nullable QueryError error,
-      boolean isOverdue) {}
+      int number, StageProgress progress, long readyNanos, @Nullable QueryError error) {}
 }

@@ -28,6 +28,15 @@ final class PlanHints {
             .mapToLong(Batch::rowCount)
             .sum();
     Map<String, String> settings = new HashMap<>();
+    // An array has no statistics, so a hash join with it looks costly. The other methods sort each
+    // chunk, or look up every key again for each chunk.
+    if (keyCount > 0
+        && !statement.pageReads().isEmpty()
+        && statement.pageReads().stream()
+            .allMatch(reads -> reads.access() == PageReads.Access.CHUNKED_SCAN)) {
+      settings.put("enable_mergejoin", "off");
+      settings.put("enable_nestloop", "off");
+    }
     for (PageReads reads : statement.pageReads()) {
       if (reads.access() != PageReads.Access.INDEX
           || reads.tablePageCount() < DiskState.MIN_UNCACHED_PAGE_COUNT) {

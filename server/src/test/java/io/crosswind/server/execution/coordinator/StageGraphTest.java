@@ -208,11 +208,7 @@ class StageGraphTest {
         .getStage(number)
         .applyStatus(
             new WorkerReport.StageStatus(
-                number,
-                new StageProgress(StageProgress.State.FINISHED, 1, 1, 0, 0, 0, 0),
-                0,
-                null,
-                false),
+                number, new StageProgress(StageProgress.State.FINISHED, 1, 1, 0, 0, 0, 0), 0, null),
             0);
   }
 
@@ -223,7 +219,7 @@ class StageGraphTest {
         new Operation.LocalSql(sql),
         Stream.of(producers).map(StageGraphTest::createInput).toList(),
         1,
-        new WorkEstimate(0, 0, work, work));
+        new WorkEstimate(0, work, 0.7));
   }
 
   private static Input createInput(Stage producer) {

@@ -1,0 +1,125 @@
+package io.crosswind.planner.adaptive;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.RemainingWork;
+import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The one rule for leaving a plan: the expected gain must exceed the cost of switching plus its
+ * uncertainty. Both plans are predicted from now, so the gain already counts the candidate's
+ * dispatch and all that it must compute again.
+ *
+ * @param gainSeconds for this query, less any delay that the candidate adds for others
+ * @param lostSeconds the most work that the candidate abandons at one server
+ */
+record Comparison(
+    Plan candidate,
+    Prediction prediction,
+    double gainSeconds,
+    double lostSeconds,
+    double uncertaintySeconds) {
+  /** The progress that the coordinator knows is about this old. */
+  static final double REPORT_AGE_SECONDS = 0.05;
+
+  /** The error of a prediction's median. Each switch shows that the query's models have more. */
+  private static final double MODEL_ERROR_FRACTION = 0.15;
+
+  /** The chance that the conditions change back, so that the abandoned work is missed. */
+  private static final double REVERSAL_PROBABILITY = 0.15;
+
+  static Comparison comparePlans(
+      Plan running,
+      Prediction remainder,
+      Plan candidate,
+      ExecutionProgress progress,
+      CostModel costModel,
+      int switchCount) {
+    Prediction prediction = costModel.predictPlan(candidate, progress);
+    Set<Long> keptIds = new HashSet<>();
+    Set<List<Object>> newReads = new HashSet<>();
+    for (Stage stage : candidate.stages()) {
+      keptIds.add(stage.id());
+      if (!progress.stages().containsKey(stage.id())) {
+        newReads.add(classifyReads(stage));
+      }
+    }
+    Map<Site, Double> lostSeconds = new HashMap<>();
+    double overrunSeconds = 0;
+    for (Stage stage : running.stages()) {
+      DispatchedStage dispatched = progress.stages().get(stage.id());
+      if (dispatched == null || keptIds.contains(stage.id())) {
+        continue;
+      }
+      double attainedSeconds =
+          RemainingWork.getAttainedSeconds(costModel, stage, dispatched.progress());
+      lostSeconds.merge(stage.site(), attainedSeconds, Double::sum);
+      if (RemainingWork.getFinishedFraction(dispatched.progress()) == 0
+          && newReads.contains(classifyReads(stage))) {
+        overrunSeconds =
+            Math.max(overrunSeconds, attainedSeconds - stage.work().expected().idleSeconds());
+      }
+    }
+    // If an overrun is work, a stage with the same reads has it too, and as much again is left.
+    double uncertaintySeconds =
+        REPORT_AGE_SECONDS
+            + (1 + switchCount) * MODEL_ERROR_FRACTION * remainder.seconds()
+            + Math.max(0, getSpread(prediction) - getSpread(remainder)) / 2
+            + 2 * overrunSeconds;
+    return new Comparison(
+        candidate,
+        prediction,
+        Math.min(
+            remainder.seconds() - prediction.seconds(),
+            remainder.objectiveSeconds() - prediction.objectiveSeconds()),
+        lostSeconds.values().stream().max(Double::compare).orElse(0.0),
+        uncertaintySeconds);
+  }
+
+  /** Returns a positive number if the switch is expected to pay. */
+  double computeSurplusSeconds() {
+    return gainSeconds - REVERSAL_PROBABILITY * lostSeconds - uncertaintySeconds;
+  }
+
+  /** Returns whether it pays by so much that the running plan is not worth keeping as a hedge. */
+  boolean repaysLostWork() {
+    return gainSeconds > lostSeconds + uncertaintySeconds;
+  }
+
+  PlanSwitch toSwitch(Plan running, String reason) {
+    return new PlanSwitch(
+        SwitchKind.classifySwitch(running, candidate),
+        candidate,
+        prediction,
+        reason,
+        Math.max(0, gainSeconds));
+  }
+
+  private static double getSpread(Prediction prediction) {
+    return prediction.p90Seconds() - prediction.seconds();
+  }
+
+  /**
+   * Returns the source and the tables that a stage scans or searches; nothing for a node's stage.
+   */
+  private static List<Object> classifyReads(Stage stage) {
+    return stage.site() instanceof Site.Server server
+        ? List.of(
+            server.source(),
+            stage.work().expected().pageReads().stream()
+                .map(reads -> List.of(reads.table(), reads.access() == PageReads.Access.INDEX))
+                .collect(Collectors.toSet()))
+        : List.of();
+  }
+}

@@ -1,0 +1,136 @@
+package io.crosswind.planner.adaptive;
+
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.RemainingWork;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a running plan is predicted again, which is cheap, and when that is a reason to
+ * search for another. All times are seconds since the execution started.
+ */
+public final class ReviewSchedule {
+  /**
+   * A new plan is reviewed only for its rows during this time. Until their reservations expire, its
+   * stages may count twice in a distant server's backlog.
+   */
+  private static final double RESERVATION_SECONDS = 0.3;
+
+  private static final double MIN_INTERVAL_SECONDS = 0.1;
+
+  /** A long query is searched this often without a cause, because models also change gradually. */
+  private static final double MAX_INTERVAL_SECONDS = 1;
+
+  /** A change that no model reports is noticed within this fraction of the remaining time. */
+  private static final double INTERVAL_FRACTION = 0.1;
+
+  private final boolean reviewsEachStage;
+
+  /** The row count of each stage at its last violation, which is the centre of its new range. */
+  private final Map<Long, Double> reviewedRowCounts = new HashMap<>();
+
+  private final Set<Long> finishedStageIds = new HashSet<>();
+  private @Nullable String rowViolation;
+  private long modelChangeCount = -1;
+  private boolean hasModelChanged;
+  private double expectedFinishSeconds;
+  private double searchSeconds;
+  private double earliestReviewSeconds;
+  private double nextReviewSeconds;
+
+  ReviewSchedule(boolean reviewsEachStage) {
+    this.reviewsEachStage = reviewsEachStage;
+  }
+
+  /** Records the prediction of a plan that starts now. */
+  public void expectRemainder(Prediction prediction, double elapsedSeconds) {
+    recordSearch(prediction, elapsedSeconds);
+    earliestReviewSeconds = elapsedSeconds + RESERVATION_SECONDS;
+    nextReviewSeconds = earliestReviewSeconds;
+  }
+
+  /** A violation is a stage above its range of rows, or finished below it or after a violation. */
+  public void observeStage(Stage stage, StageProgress progress) {
+    if (finishedStageIds.contains(stage.id())) {
+      return;
+    }
+    boolean isFinished = progress.state() == StageProgress.State.FINISHED;
+    Double reviewed = reviewedRowCounts.get(stage.id());
+    double expected = stage.work().expected().rowCount();
+    double rowCount = RemainingWork.projectRowCount(progress);
+    if (rowCount > ValidityRanges.computeMaxRowCount(reviewed == null ? expected : reviewed)
+        || (isFinished
+            && (reviewsEachStage
+                || reviewed != null
+                || expected > ValidityRanges.computeMaxRowCount(rowCount)))) {
+      reviewedRowCounts.put(stage.id(), rowCount);
+      rowViolation =
+          String.format(
+              Locale.ROOT,
+              "stage at %s: expected %.0f rows, observed %d%s",
+              stage.site().getName(),
+              expected,
+              progress.rowCount(),
+              isFinished ? "" : " so far");
+    }
+    if (isFinished) {
+      finishedStageIds.add(stage.id());
+    }
+  }
+
+  /** {@code newModelChangeCount} increases at each change point of a model. */
+  public boolean isReviewDue(long newModelChangeCount, double elapsedSeconds) {
+    hasModelChanged |= modelChangeCount >= 0 && newModelChangeCount != modelChangeCount;
+    modelChangeCount = newModelChangeCount;
+    return rowViolation != null
+        || elapsedSeconds >= (hasModelChanged ? earliestReviewSeconds : nextReviewSeconds);
+  }
+
+  /** Records a review, and returns the reason for a search if there is one. */
+  Optional<String> findReason(
+      Prediction remainder, boolean hasLateStatement, double elapsedSeconds) {
+    earliestReviewSeconds = Math.max(earliestReviewSeconds, elapsedSeconds + MIN_INTERVAL_SECONDS);
+    nextReviewSeconds =
+        Math.max(
+            earliestReviewSeconds,
+            elapsedSeconds
+                + Math.min(MAX_INTERVAL_SECONDS, INTERVAL_FRACTION * remainder.seconds()));
+    double finishSeconds = elapsedSeconds + remainder.seconds();
+    boolean hasSlipped =
+        finishSeconds
+            > searchSeconds + ValidityRanges.addMaxSlip(expectedFinishSeconds - searchSeconds);
+    // No plan that starts now overtakes one that is about to end.
+    boolean canBeOvertaken = remainder.seconds() > RESERVATION_SECONDS;
+    String reason = rowViolation;
+    if (reason == null
+        && (hasLateStatement
+            || (canBeOvertaken
+                && (hasSlipped
+                    || hasModelChanged
+                    || elapsedSeconds - searchSeconds >= MAX_INTERVAL_SECONDS)))) {
+      reason =
+          String.format(
+              Locale.ROOT,
+              "%s: expected to finish at %.0f ms, now predicted %.0f ms",
+              hasSlipped || hasLateStatement ? "slower than planned" : "conditions changed",
+              expectedFinishSeconds * 1e3,
+              finishSeconds * 1e3);
+    }
+    rowViolation = null;
+    hasModelChanged = false;
+
+    return Optional.ofNullable(reason);
+  }
+
+  void recordSearch(Prediction remainder, double elapsedSeconds) {
+    searchSeconds = elapsedSeconds;
+    expectedFinishSeconds = elapsedSeconds + remainder.seconds();
+  }
+}
