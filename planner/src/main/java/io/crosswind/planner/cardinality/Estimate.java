@@ -1,5 +1,8 @@
 package io.crosswind.planner.cardinality;
 
+import io.crosswind.planner.schema.ColumnStatistics;
+import org.jspecify.annotations.Nullable;
+
 import static java.util.Comparator.comparingDouble;
 
 import io.crosswind.planner.algebra.Scalar;
@@ -86,7 +89,13 @@ public record Estimate(
         .anyMatch(VariableStatistics.Origin::hasDisjointRanges);
   }
 
-  public Estimate withRows(List<Variable> newColumns, double newRowCount) {
+  /** Returns the statistics of the stored column that {@code column} has its values from, if any. */
+public @Nullable ColumnStatistics findColumnStatistics(Variable column) {
+  StoredColumn stored = statistics.findStoredColumn(column);
+  return stored == null ? null : stored.findStatistics();
+}
+
+public Estimate withRows(List<Variable> newColumns, double newRowCount) {
     return new Estimate(newColumns, newRowCount, restricted, sourceShares, cost, statistics);
   }
 

@@ -46,11 +46,11 @@ public final class Dataflow {
   private int feedCount;
 
   /** How a node operator reads one of its inputs. */
-  public record Read(Dataset dataset, Routing routing, List<Variable> hashKeys) {
-    public Read(Dataset dataset, Routing routing) {
-      this(dataset, routing, List.of());
-    }
-  }
+  public record Read(Dataset dataset, Routing routing, PartitionKey partitionKey) {
+public Read(Dataset dataset, Routing routing) { this(dataset, routing, PartitionKey.NONE); }
+
+public Read(Dataset dataset, PartitionKey partitionKey) { this(dataset, Routing.PARTITION, partitionKey); }
+}
 
   /** An input within the consumer's fragment. */
   private record Operand(Relation relation, List<Feed> feeds, Estimate estimate, long shape) {}
@@ -90,11 +90,11 @@ public final class Dataflow {
 
   /** Returns a feed of the distinct {@code keys} of all rows. */
   public Feed createKeyFeed(Dataset producer, List<Variable> keys) {
-    return new Feed(feedCount++, producer, keys, Routing.ALL, List.of(), true);
+    return new Feed(feedCount++, producer, keys, Routing.ALL, PartitionKey.NONE, true);
   }
 
   public Feed createFeed(Dataset producer, List<Variable> columns, Routing routing) {
-    return new Feed(feedCount++, producer, columns, routing, List.of(), false);
+    return new Feed(feedCount++, producer, columns, routing, PartitionKey.NONE, false);
   }
 
   /** A private PostgreSQL uses one core for a stage, so each node gets several such stages. */
@@ -356,10 +356,10 @@ public final class Dataflow {
                 List.of()),
             feeds,
             placements,
-            isPartial && reads.size() == 1
+            (isPartial && reads.size() == 1
                 ? OperatorEstimator.estimatePartial(
                     operator, estimates.getFirst(), placements.size())
-                : OperatorEstimator.estimateOperator(operator, estimates),
+                : OperatorEstimator.estimateOperator(operator, estimates)).addSeconds(engine == Engine.JAVA ? estimateIdleCoreSeconds(operator, estimates.getFirst(), placements) : 0),
             shape,
             logicalKey);
     List<Dataset> origins = new ArrayList<>(Lists.transform(feeds, Feed::producer));
@@ -413,13 +413,23 @@ public final class Dataflow {
         : Engine.JAVA;
   }
 
-  private static boolean isFusable(Read read, List<Placement> placements) {
+  /** Java evaluates a window partition on one core, so few partitions leave the other cores idle. */
+private double estimateIdleCoreSeconds(Relation operator, Estimate input, List<Placement> placements) {
+  if (!(operator instanceof Relation.Window window) || input.rowCount() <= MAX_FUSED_ROW_COUNT) {
+    return 0;
+  }
+  double coreCount = placements.size() * costModel.getLoad(placements.getFirst().site()).coreCount();
+  return WorkFormulas.estimateSortSeconds(input.rowCount(), input.rowCount())
+      * Math.max(0, coreCount / input.countGroups(window.partitionKeys(), 1) - 1);
+}
+
+private static boolean isFusable(Read read, List<Placement> placements) {
     Dataset dataset = read.dataset();
     Fragment fragment = dataset.getFragments().getFirst();
     return !dataset.isShared()
         && dataset.getFragments().size() == 1
         && fragment.task() instanceof Task.Evaluation
-        && read.routing() != Routing.HASH
+        && read.routing() != Routing.PARTITION
         && (read.routing() != Routing.ALL || placements.size() == 1)
         && Lists.transform(fragment.placements(), Placement::site)
             .equals(Lists.transform(placements, Placement::site));
@@ -435,7 +445,7 @@ public final class Dataflow {
       return new Operand(task.relation(), fragment.feeds(), fragment.estimate(), fragment.shape());
     }
     var feed =
-        new Feed(feedCount++, dataset, dataset.columns(), read.routing(), read.hashKeys(), false);
+        new Feed(feedCount++, dataset, dataset.columns(), read.routing(), read.partitionKey(), false);
     double rowCount = dataset.rowCount();
     double repeatedRowCount =
         read.routing() == Routing.ALL ? rowCount * (placements.size() - 1) : 0;
@@ -454,7 +464,7 @@ public final class Dataflow {
     List<List<Variable>> keys =
         switch (first.routing()) {
           case ALL -> List.of();
-          case HASH -> List.of(first.hashKeys());
+          case PARTITION -> first.partitionKey().keepsKeysTogether() ? List.of(first.partitionKey().columns()) : List.of();
           case SAME_NODE, SAME_INDEX -> first.dataset().getProperties().partitionKeys();
         };
     return operator instanceof Aggregate aggregate

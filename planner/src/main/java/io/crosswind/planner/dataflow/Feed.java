@@ -16,7 +16,7 @@ public record Feed(
     Dataset producer,
     List<Variable> columns,
     Routing routing,
-    List<Variable> hashKeys,
+    PartitionKey partitionKey,
     boolean isKeySet) {
   public Relation.Input toRelation() {
     return new Relation.Input(id, columns);

@@ -96,7 +96,7 @@ public final class PlanEmitter {
     }
     // The coordinator pins and moves the producers of the result one by one.
     unitedStagesByDataset.put(result, stagesByDataset.get(result));
-    var feed = new Feed(0, result, columns, Routing.ALL, List.of(), false);
+    var feed = new Feed(0, result, columns, Routing.ALL, PartitionKey.NONE, false);
     Input input =
         createInput(
             feed,
@@ -126,7 +126,7 @@ public final class PlanEmitter {
       for (Feed feed : bound.feeds()) {
         Set<Variable> needed = neededColumns.computeIfAbsent(feed.producer(), _ -> new HashSet<>());
         needed.addAll(feed.columns());
-        needed.addAll(feed.hashKeys());
+        needed.addAll(feed.partitionKey().columns());
       }
     }
   }
@@ -135,7 +135,7 @@ public final class PlanEmitter {
     List<Feed> feeds = new ArrayList<>(fragment.feeds());
     if (!(fragment.task() instanceof Task.Evaluation task)) {
       if (fragment.task() instanceof Task.Selection) {
-        feeds.set(0, withColumns(feeds.getFirst(), layout));
+        feeds.set(0, withColumns(feeds.getFirst(), layout.stream().filter(feeds.getFirst().columns()::contains).toList()));
       }
       return new BoundFragment(null, feeds);
     }
@@ -181,7 +181,7 @@ public final class PlanEmitter {
   }
 
   private static Feed withColumns(Feed feed, List<Variable> columns) {
-    return new Feed(feed.id(), feed.producer(), columns, feed.routing(), feed.hashKeys(), false);
+    return new Feed(feed.id(), feed.producer(), columns, feed.routing(), feed.partitionKey(), false);
   }
 
   private void emitFragment(Fragment fragment, List<Variable> layout, List<Stage> emitted) {
@@ -268,7 +268,7 @@ public final class PlanEmitter {
       Fragment fragment, BoundFragment bound, List<Variable> layout) {
     Operation operation;
     switch (fragment.task()) {
-      case Task.Summary _ -> operation = new Operation.KeySummaryBuild();
+      case Task.Summary summary -> operation = summary.operation();
       case Task.Selection selection -> operation = selection.operations().apply(layout);
       case Task.Evaluation task -> {
         Relation relation = requireNonNull(bound.relation());
@@ -340,14 +340,7 @@ public final class PlanEmitter {
                 .mapToObj(producers::get)
                 .toList();
       }
-      case HASH ->
-          projection =
-              projection.withPartitioning(
-                  Partitioning.of(
-                      feed.hashKeys().stream().map(layout::indexOf).toList(),
-                      feed.hashKeys().stream().map(Variable::type).toList(),
-                      consumers.size(),
-                      consumerIndex));
+      case PARTITION -> projection = projection.withPartitioning(feed.partitionKey().createPartitioning(layout, consumers.size(), consumerIndex));
     }
     return new Input(
         producers.stream().map(Stage::id).toList(),

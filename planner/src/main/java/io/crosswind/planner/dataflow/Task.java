@@ -18,13 +18,13 @@ public sealed interface Task {
   record Evaluation(Engine engine, Relation relation, List<Scan> divisibleScans) implements Task {}
 
   /**
-   * An operation that passes on rows of its first feed.
+   * An operation that passes on rows of its first feed, and may append a column.
    *
-   * @param operations creates it from the columns of that feed, which include {@code keys}
+   * @param operations creates it from the columns of its output, which include {@code keys}
    */
   record Selection(List<Variable> keys, Function<List<Variable>, Operation> operations)
       implements Task {}
 
-  /** The key summary of the only feed. */
-  record Summary() implements Task {}
+  /** An operation that describes the only feed, and whose consumers read all its columns. */
+record Summary(Operation operation) implements Task {}
 }

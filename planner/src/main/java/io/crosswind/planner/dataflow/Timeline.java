@@ -124,7 +124,7 @@ public final class Timeline {
           Arrival arrival =
               predictArrival(
                   getSchedule(producer),
-                  ownByteCount * (feed.routing() == Routing.HASH ? share.getValue() : 1),
+                  ownByteCount * (feed.routing() == Routing.PARTITION ? share.getValue() : 1),
                   share.getKey(),
                   feed.routing());
           startSeconds.merge(share.getKey(), arrival.seconds(), Math::max);
@@ -164,7 +164,7 @@ public final class Timeline {
     double seconds = 0;
     double linkSeconds = 0;
     for (NodeOutput output : producer.outputs().values()) {
-      if (routing == Routing.ALL || routing == Routing.HASH || output.destination().equals(node)) {
+      if (routing == Routing.ALL || routing == Routing.PARTITION || output.destination().equals(node)) {
         double transferSeconds =
             costModel.predictTransferSeconds(output.node(), node, byteCount * output.share());
         seconds = Math.max(seconds, output.finishSeconds() + transferSeconds);

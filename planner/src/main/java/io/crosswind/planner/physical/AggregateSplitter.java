@@ -44,7 +44,7 @@ final class AggregateSplitter {
     return mergeCalls;
   }
 
-  /** Returns the value of {@code call} over the merge calls, or empty if it has no exact split. */
+  /** Returns the value of {@code call} over the merge calls, or empty if it has no exact split. The parts of a DISTINCT call must have disjoint arguments. */
   Optional<Scalar> splitCall(AggregateCall call) {
     if (call.routine().schema() != null || !call.order().isEmpty() || call.isWithinGroup()) {
       return Optional.empty();
@@ -164,10 +164,11 @@ final class AggregateSplitter {
         arguments.stream().map(each -> Types.getBaseName(each.type())).toArray(String[]::new));
   }
 
-  private static Scalar computeNumeric(String symbol, Scalar left, Scalar right) {
+  static Scalar computeNumeric(String symbol, Scalar left, Scalar right) {
     String implementation =
         switch (symbol) {
-          case "*" -> "numeric_mul";
+          case "+" -> "numeric_add";
+case "*" -> "numeric_mul";
           case "-" -> "numeric_sub";
           default -> "numeric_div";
         };
@@ -186,7 +187,7 @@ final class AggregateSplitter {
       String mergeName,
       ValueType mergedType) {
     return mergedValues.computeIfAbsent(
-        List.of(name, arguments, Optional.ofNullable(call.filter())),
+        List.of(name, arguments, Optional.ofNullable(call.filter()), call.isDistinct()),
         _ -> {
           Variable partial = allocator.createVariable(partialType);
           Variable merged = allocator.createVariable(mergedType);
@@ -194,11 +195,7 @@ final class AggregateSplitter {
               new AggregateCall(
                   partial,
                   createRoutine(name, arguments),
-                  arguments,
-                  false,
-                  List.of(),
-                  false,
-                  call.filter()));
+                  arguments, call.isDistinct(), List.of(), false, call.filter()));
           mergeCalls.add(
               AggregateCall.of(merged, createRoutine(mergeName, List.of(partial)), partial));
           return merged;

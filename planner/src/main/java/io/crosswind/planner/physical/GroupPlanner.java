@@ -1,5 +1,10 @@
 package io.crosswind.planner.physical;
 
+import static java.util.Objects.requireNonNull;
+import java.util.BitSet;
+import io.crosswind.planner.dataflow.PartitionKey;
+import io.crosswind.planner.algebra.Relation.Sort;
+
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Filter;
@@ -46,9 +51,9 @@ final class GroupPlanner {
   private enum Destination {
     COORDINATOR,
     SAME_NODE,
-    MAIN_NODE,
-    ALL_NODES
-  }
+    MAIN_NODE, ALL_NODES,
+/** All nodes, with the rows of one group divided among them. */
+ALL_NODES_SPLITTING_GROUPS }
 
   GroupPlanner(PlanBuilder builder) {
     this.builder = builder;
@@ -127,7 +132,7 @@ final class GroupPlanner {
         operator, input.getProperties().isOrdered() ? null : steps, input, demand.outputFraction());
   }
 
-  private Dataset placeOperator(
+  Dataset placeOperator(
       Relation operator, @Nullable PartialSteps steps, Dataset input, double outputFraction) {
     boolean isComplete = input.isPartitionedBy(KeyFilterPushdown.listGroupKeys(operator));
     boolean isSmall = input.getEstimate().getByteCount() <= JoinPlacer.MAX_GATHERED_BYTES;
@@ -148,22 +153,32 @@ final class GroupPlanner {
           isReduced ? Reduction.IN_EACH_STAGE : Reduction.NONE,
           Destination.COORDINATOR);
     });
-    for (Reduction reduction : Reduction.values()) {
-      for (Destination destination : Destination.values()) {
-        options.add(() -> reduceAndMove(operator, steps, input, reduction, destination));
-      }
-    }
-    return builder.chooseDataset(
-        query.getKey(operator, "placement"),
-        options,
-        _ -> !isSmall || hasLongScan,
+    BitSet uncostedOptions = new BitSet();
+for (Reduction reduction : Reduction.values()) {
+  for (Destination destination : Destination.values()) {
+    uncostedOptions.set(options.size(), !isWorthCosting(operator, steps, input, reduction, destination));
+    options.add(() -> reduceAndMove(operator, steps, input, reduction, destination));
+  }
+}
+return builder.chooseDataset(query.getKey(operator, "placement"), options, index -> (!isSmall || hasLongScan) && !uncostedOptions.get(index),
         dataset ->
             dataflow
                 .getTimeline()
                 .scoreDataset(dataset, outputFraction, input.getSequenceNumber()));
   }
 
-  private @Nullable Dataset reduceAndMove(
+  /** Few rows do not repay a further hop to all nodes, and many groups need no splitting. */
+private static boolean isWorthCosting(Relation operator, @Nullable PartialSteps steps, Dataset input, Reduction reduction, Destination destination) {
+  if (destination != Destination.ALL_NODES && destination != Destination.ALL_NODES_SPLITTING_GROUPS) {
+    return true;
+  }
+  Estimate moved = reduction == Reduction.NONE || steps == null ? input.getEstimate()
+      : OperatorEstimator.estimatePartial(steps.partial(), input.getEstimate(), input.countParts());
+  return moved.getByteCount() > JoinPlacer.MAX_GATHERED_BYTES
+      && (destination == Destination.ALL_NODES || moved.countGroups(KeyFilterPushdown.listGroupKeys(operator), 1) < WindowSplitPlanner.RANGE_COUNT / 2.0);
+}
+
+private @Nullable Dataset reduceAndMove(
       Relation operator,
       @Nullable PartialSteps steps,
       Dataset input,
@@ -175,7 +190,7 @@ final class GroupPlanner {
     if (steps == null
         || (input.countParts() == 1
             && !input.isOpenAtSources()
-            && destination != Destination.ALL_NODES)
+            && destination != Destination.ALL_NODES && destination != Destination.ALL_NODES_SPLITTING_GROUPS)
         || (reduction != Reduction.IN_EACH_NODE
             && !dataflow.canApplyAtSources(input, steps.partial()))) {
       return null;
@@ -257,9 +272,33 @@ final class GroupPlanner {
         if (hashKeys.isEmpty() || placements.size() == 1 || input.getProperties().isOrdered()) {
           return null;
         }
-        read = new Dataflow.Read(input, Routing.HASH, hashKeys);
-      }
+        read = new Dataflow.Read(input, PartitionKey.ofHash(hashKeys)); }
+case ALL_NODES_SPLITTING_GROUPS -> {
+  return input.getProperties().isOrdered() ? null : splitGroups(operator, input);
+}
     }
     return dataflow.evaluate(operator, List.of(read), placements, false);
   }
+
+private @Nullable Dataset splitGroups(Relation operator, Dataset input) {
+  return switch (operator) {
+    case Sort sort -> new RangePartitioner(builder, sort, sort.order()).sortRanges(input);
+    case Window window -> new WindowSplitPlanner(builder).planWindow(window, input);
+    case Aggregate aggregate -> splitDistinctValues(aggregate, input);
+    default -> null;
+  };
+}
+
+private @Nullable Dataset splitDistinctValues(Aggregate aggregate, Dataset input) {
+  PartialSteps steps = PartialSteps.splitByDistinctArgument(query, aggregate).orElse(null);
+  List<Placement> placements = dataflow.placeOnAllNodes(aggregate);
+  if (steps == null || placements.size() == 1) {
+    return null;
+  }
+  var read = new Dataflow.Read(input, PartitionKey.ofHash(List.of(PartialSteps.findDistinctArgument(aggregate).orElseThrow())));
+  Dataset parts = dataflow.evaluate(steps.partial(), List.of(read), placements, true);
+  return builder.applyRowwise(
+      dataflow.evaluate(steps.finalOperator(), List.of(new Dataflow.Read(parts, Routing.ALL)), dataflow.placeAtCoordinator(), false),
+      requireNonNull(steps.projection()));
+}
 }

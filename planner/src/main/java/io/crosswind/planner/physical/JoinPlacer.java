@@ -86,7 +86,7 @@ final class JoinPlacer {
                     ? null
                     : gatherInputs(join, left, right, rightNode),
             () -> broadcastRight(join, left, right),
-            () -> partitionInputs(join, left, right),
+            () -> partitionInputs(key, join, left, right),
             () -> trackMatches(join, left, right),
             () -> shipRight(join, left, right));
     boolean isLarge = firstBytes + secondBytes > MAX_GATHERED_BYTES;
@@ -122,16 +122,13 @@ final class JoinPlacer {
         false);
   }
 
-  private @Nullable Dataset partitionInputs(Join join, Dataset left, Dataset right) {
+  private @Nullable Dataset partitionInputs(long key, Join join, Dataset left, Dataset right) {
     List<Placement> placements = dataflow.placeOnAllNodes(join);
     KeyedInputs inputs = placements.size() == 1 ? null : findKeys(join, left, right);
     return inputs == null
         ? null
         : dataflow.evaluate(
-            join,
-            List.of(
-                new Dataflow.Read(inputs.left(), Routing.HASH, inputs.leftKeys()),
-                new Dataflow.Read(inputs.right(), Routing.HASH, inputs.rightKeys())),
+            join, HotKeys.partitionInputs(builder, key, join.kind(), inputs, placements.size()),
             placements,
             false);
   }

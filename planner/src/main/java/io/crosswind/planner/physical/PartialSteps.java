@@ -1,5 +1,7 @@
 package io.crosswind.planner.physical;
 
+import java.util.HashSet;
+
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
@@ -57,7 +59,35 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
     return query.derive(operator, PartialSteps.class, () -> createSteps(query, operator));
   }
 
-  private static Optional<PartialSteps> createSteps(LogicalQuery query, Relation operator) {
+  /**
+ * Splits an aggregate whose DISTINCT calls have one argument, for parts with disjoint values of {@link #findDistinctArgument}. One
+ * large group is then divided among all parts.
+ */
+static Optional<PartialSteps> splitByDistinctArgument(LogicalQuery query, Aggregate aggregate) {
+  return query.derive(aggregate, "distinct", () -> findDistinctArgument(aggregate)
+      .filter(argument -> query.javaSupport.canHash(argument.type()) && aggregate.groupingSets().isEmpty())
+      .flatMap(_ -> SplitCalls.split(query, aggregate, _ -> true))
+      .map(calls -> {
+        var partial = new Aggregate(aggregate.input(), aggregate.keys(), List.of(), calls.partialCalls());
+        Aggregate merge = calls.createMerge(aggregate, partial);
+        return new PartialSteps(partial, merge, calls.createProjection(aggregate, merge));
+      }));
+}
+
+/** Returns the one column that all DISTINCT calls count or add. */
+static Optional<Variable> findDistinctArgument(Aggregate aggregate) {
+  Set<List<Scalar>> arguments = new HashSet<>();
+  for (AggregateCall call : aggregate.calls().stream().filter(AggregateCall::isDistinct).toList()) {
+    String name = call.routine().name();
+    if (!name.equals("count") && !((name.equals("sum") || name.equals("avg")) && Types.isInteger(call.arguments().getFirst().type()))) {
+      return Optional.empty();
+    }
+    arguments.add(call.arguments());
+  }
+  return arguments.size() == 1 && arguments.iterator().next().getFirst() instanceof Variable argument ? Optional.of(argument) : Optional.empty();
+}
+
+private static Optional<PartialSteps> createSteps(LogicalQuery query, Relation operator) {
     boolean keepsFirstRows = query.isEnabled(Rewrite.TOP_N_PUSHDOWN);
     return switch (operator) {
       case Aggregate aggregate when query.isEnabled(Rewrite.PARTIAL_AGGREGATION) ->

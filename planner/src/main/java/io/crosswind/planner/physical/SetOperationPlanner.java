@@ -1,5 +1,7 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.dataflow.PartitionKey;
+
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.SetOperator;
@@ -112,9 +114,7 @@ final class SetOperationPlanner {
                         inputs.stream()
                             .map(each ->
                                 new Dataflow.Read(
-                                    each,
-                                    Routing.HASH,
-                                    keyIndexes.stream().map(each.columns()::get).toList()))
+                                    each, PartitionKey.ofHash(keyIndexes.stream().map(each.columns()::get).toList())))
                             .toList(),
                         dataflow.placeOnAllNodes(operation),
                         false));

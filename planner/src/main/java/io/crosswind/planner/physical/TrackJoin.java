@@ -97,7 +97,7 @@ final class TrackJoin {
             leftRows.statistics());
     return dataflow.createDataset(
         dataflow.createFragment(
-            new Task.Summary(),
+            new Task.Summary(new Operation.KeySummaryBuild()),
             List.of(dataflow.createFeed(inputs.left(), inputs.leftKeys(), Routing.SAME_NODE)),
             List.of(Placement.ofNode(node, 1)),
             estimate,

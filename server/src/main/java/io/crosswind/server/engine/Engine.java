@@ -1,5 +1,9 @@
 package io.crosswind.server.engine;
 
+import io.crosswind.server.engine.partition.RangeAssigner;
+import io.crosswind.server.engine.partition.RowSampler;
+import io.crosswind.server.engine.partition.TransferPartitioner;
+
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
@@ -101,26 +105,16 @@ public final class Engine implements AutoCloseable {
       String user,
       Consumer<Throwable> failureListener,
       CancellationToken cancellation) {
-    Partitioning partitioning = Objects.requireNonNull(projection.partitioning());
-    List<KeyColumn> keys =
-        KeyColumn.listColumns(partitioning.keyColumns(), partitioning.keyTypes());
-    int count = partitioning.partitionCount();
+    var partitioner = new TransferPartitioner(projection);
     var runCancellation = new CancellationToken();
     var context =
         new StageContext(pool, spoolFactory, user, runCancellation, _ -> {}, ForcedSpills.NONE);
-    var partitions =
-        new PartitionedRows(
-            context,
-            count,
-            batch ->
-                PartitionedRows.assignPartitions(
-                    Keys.encodeRows(batch, keys).computeHashes(), 0, count),
-            batch -> batch.selectColumns(projection.columns()));
+    PartitionedRows partitions = partitioner.createPartitions(context);
     Thread.startVirtualThread(() -> {
       try (var _ =
           cancellation.onCancel(
               () -> runCancellation.cancel(cancellation.findReason().orElseThrow()))) {
-        new SpoolScan(context, rows).produceRows(partitions::addBatch);
+        new SpoolScan(context, rows).produceRows(batch -> partitioner.labelRows(batch, partitions::addBatch));
         context.runTask(rows.getRowCount(), partitions::finish);
       } catch (RuntimeException failure) {
         failureListener.accept(failure);
@@ -186,7 +180,12 @@ public final class Engine implements AutoCloseable {
                           column, VectorType.of(request.inputs().getFirst().types().get(column))))
                   .toList(),
               isNegated);
-      default -> throw new IllegalArgumentException("not a Java stage: " + request.operation());
+      case Operation.RowSample(int rowCount) -> new RowSampler(context, spools.getFirst(), rowCount);
+case Operation.RangeAssignment(var keys, int rangeCount) -> new RangeAssigner(context,
+    new SpoolScan(context, spools.get(0), false), new SpoolScan(context, spools.get(1), false),
+    keys.stream().map(key -> new KeyColumn(key.column(), VectorType.of(request.inputs().getFirst().types().get(key.column())), key.isDescending(), key.areNullsFirst())).toList(), rangeCount);
+case Operation.Concatenation _ -> sink -> spools.getFirst().forEach(spool -> new SpoolScan(context, List.of(spool), true).produceRows(sink));
+default -> throw new IllegalArgumentException("not a Java stage: " + request.operation());
     };
   }
 }

@@ -130,7 +130,28 @@ public final class Keys {
     return words[getStart(row)];
   }
 
-  /** Returns a copy of one key. */
+  /**
+ * Locates each of {@code rowKeys} among these keys, which must be distinct and ascending: {@code 2 * i + 1} if it equals key
+ * {@code i}, and {@code 2 * i} if it lies just before that key.
+ */
+public int[] findPositions(Keys rowKeys) {
+  int[] positions = new int[rowKeys.getRowCount()];
+  for (int row = 0; row < positions.length; row++) {
+    int low = 0;
+    int high = getRowCount();
+    int order = 1;
+    while (low < high && order != 0) {
+      int middle = (low + high) >>> 1;
+      order = rowKeys.compareRows(row, this, middle);
+      low = order < 0 ? low : middle + order;
+      high = order < 0 ? middle : high;
+    }
+    positions[row] = 2 * low + (order == 0 ? 1 : 0);
+  }
+  return positions;
+}
+
+/** Returns a copy of one key. */
   public Keys copyRow(int row) {
     long[] copy = Arrays.copyOfRange(words, getStart(row), getStart(row + 1));
     return new Keys(copy, new int[] {0, copy.length});

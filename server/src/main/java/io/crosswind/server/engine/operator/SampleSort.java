@@ -66,7 +66,7 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
         new PartitionedRows(
             context,
             2 * bounds.getRowCount() + 1,
-            batch -> assignRanges(batch, bounds),
+            batch -> bounds.findPositions(Keys.encodeRows(batch, keys)),
             UnaryOperator.identity())) {
       new SpoolScan(context, rows).produceRows(ranges::addBatch);
       context.runTask(rows.getRowCount(), ranges::finish);
@@ -147,22 +147,5 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
     return Keys.concatenate(boundaries);
   }
 
-  /** Range {@code 2 * i + 1} holds the rows that equal boundary {@code i}. */
-  private int[] assignRanges(Batch batch, Keys boundaries) {
-    Keys rowKeys = Keys.encodeRows(batch, keys);
-    int[] ranges = new int[batch.rowCount()];
-    for (int row = 0; row < ranges.length; row++) {
-      int low = 0;
-      int high = boundaries.getRowCount();
-      int order = 1;
-      while (low < high && order != 0) {
-        int middle = (low + high) >>> 1;
-        order = rowKeys.compareRows(row, boundaries, middle);
-        low = order < 0 ? low : middle + order;
-        high = order < 0 ? middle : high;
-      }
-      ranges[row] = 2 * low + (order == 0 ? 1 : 0);
-    }
-    return ranges;
-  }
+  
 }
