@@ -316,7 +316,8 @@ public Read(Dataset dataset, PartitionKey partitionKey) { this(dataset, Routing.
                   operator, List.of(fragment.estimate(), feed.producer().getEstimate()))
               .addSeconds(
                   WorkFormulas.estimateInputSeconds(rowCount, feed.columns().size())
-                      + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0));
+                      + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0)
+ + WorkFormulas.estimateGroupSpillSeconds(fragment.estimate().rowCount(), Math.min(feed.countRows(), fragment.estimate().rowCount() / partCount)));
     }
     return createFragment(
         new Task.Evaluation(

@@ -1,5 +1,7 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.algebra.Scalar.Comparison;
+
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.Fingerprints;
@@ -51,7 +53,10 @@ final class JoinPlanner {
    */
   private static final double SELECTIVE_COST_FACTOR = 0.02;
 
-  private final PlanBuilder builder;
+  /** A member with more than this fraction of a join's rows is not expected to move to them. */
+private static final double MAX_MOVED_FRACTION = 0.1;
+
+private final PlanBuilder builder;
   private final LogicalQuery query;
   private final Join join;
   private final Demand demand;
@@ -64,7 +69,10 @@ final class JoinPlanner {
   /** The equalities that join the results of domain joins to their outer rows. */
   private final List<Scalar> domainConditions = new ArrayList<>();
 
-  /** How to fetch a member: by key filters, or else by a join with the values of {@code outer}. */
+  /** The variables that the joins so far have made equal, as a disjoint-set forest. */
+private final Map<Variable, Variable> equalVariables = new HashMap<>();
+
+/** How to fetch a member: by key filters, or else by a join with the values of {@code outer}. */
   private record Access(
       double filteredSeconds, double domainSeconds, @Nullable Dataset outer, boolean isSelective) {
     double getSeconds() {
@@ -280,12 +288,39 @@ final class JoinPlanner {
               JoinKind.INNER,
               first,
               second,
-              listConditions(first, second),
-              outputFraction));
+              removeImpliedEqualities(listConditions(first, second)),
+areOthersSmall(Math.max(first.rowCount(), second.rowCount())) ? outputFraction : 1));
     }
   }
 
-  private double estimateJoinSeconds(Dataset left, Dataset right, boolean isLast) {
+  /** A partial step follows a join where it runs only if the remaining members can move there too. */
+private boolean areOthersSmall(double rowCount) {
+  return components.stream().allMatch(each -> each.rowCount() < MAX_MOVED_FRACTION * rowCount);
+}
+
+/** Drops each equality that follows from the others and from earlier joins, which keeps keys narrow. */
+private List<Scalar> removeImpliedEqualities(List<Scalar> conditions) {
+  List<Scalar> kept = new ArrayList<>();
+  for (Scalar condition : conditions) {
+    if (condition instanceof Comparison(_, Variable left, Variable right) && JoinGraph.isTransitiveEquality(condition) && right.type().collation() == null && left.type().collation() == null) {
+      Variable leftClass = findEqualityClass(left);
+      Variable rightClass = findEqualityClass(right);
+      if (leftClass.equals(rightClass)) {
+        continue;
+      }
+      equalVariables.put(leftClass, rightClass);
+    }
+    kept.add(condition);
+  }
+  return kept;
+}
+
+private Variable findEqualityClass(Variable variable) {
+  Variable parent = equalVariables.get(variable);
+  return parent == null ? variable : findEqualityClass(parent);
+}
+
+private double estimateJoinSeconds(Dataset left, Dataset right, boolean isLast) {
     List<Scalar> conditions = listConditions(left, right);
     if (conditions.isEmpty()) {
       // Any join comes before a product, and a smaller product before a larger one.

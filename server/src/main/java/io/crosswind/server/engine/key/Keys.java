@@ -110,7 +110,19 @@ public final class Keys {
     return hashes;
   }
 
-  public int compareRows(int row, Keys other, int otherRow) {
+  /** Like {@link #computeHashes}, but a key of one word is its own code. The caller must not modify the array. */
+public long[] computeCodes() {
+  if (offsets == null) {
+    return words;
+  }
+  long[] codes = computeHashes();
+  for (int row = 0; row < codes.length; row++) {
+    codes[row] = isSingleWord(row) ? getFirstWord(row) : codes[row];
+  }
+  return codes;
+}
+
+public int compareRows(int row, Keys other, int otherRow) {
     return compareWords(row, other.words, other.getStart(otherRow));
   }
 
@@ -175,8 +187,19 @@ public int[] findPositions(Keys rowKeys) {
 
   private static Keys interleave(List<Keys> parts, int rowCount) {
     int[] offsets = new int[rowCount + 1];
-    for (Keys part : parts) {
-      for (int row = 1; row <= rowCount; row++) {
+if (parts.stream().allMatch(Keys::hasSingleWords)) {
+  int stride = parts.size();
+  long[] words = new long[stride * rowCount];
+  for (int index = 0; index < stride; index++) {
+    long[] part = parts.get(index).words;
+    for (int row = 0; row < rowCount; row++) {
+      words[row * stride + index] = part[row];
+      offsets[row + 1] = (row + 1) * stride;
+    }
+  }
+  return new Keys(words, offsets);
+}
+for (Keys part : parts) { for (int row = 1; row <= rowCount; row++) {
         offsets[row] += part.getStart(row);
       }
     }

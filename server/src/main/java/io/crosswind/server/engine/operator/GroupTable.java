@@ -18,7 +18,12 @@ import java.util.function.Supplier;
 
 /** The keys and the aggregate states of some groups. One thread changes it. */
 final class GroupTable implements AutoCloseable {
-  private final List<KeyColumn> keys;
+  /** A full table that has the groups of fewer rows than this costs more than it saves. */
+private static final double MIN_HIT_FRACTION = 0.1;
+
+private static final int MAX_SKIPPED_BATCH_COUNT = 16;
+
+private final List<KeyColumn> keys;
   private final int maxGroupCount;
   private final List<Accumulator> accumulators;
   private final MemoryReservation memory;
@@ -30,6 +35,7 @@ final class GroupTable implements AutoCloseable {
   private long keyByteCount;
   private long accountedByteCount;
   private boolean isFull;
+private int skippedBatchCount;
 
   /** The keys are the first columns of the batches that the table reads. */
   GroupTable(
@@ -58,7 +64,8 @@ final class GroupTable implements AutoCloseable {
         overflowRows[row - count] = row;
         count += group == KeyTable.ABSENT ? 0 : 1;
       }
-      if (count < rows.length) {
+      skippedBatchCount = count < MIN_HIT_FRACTION * rows.length ? MAX_SKIPPED_BATCH_COUNT : 0;
+if (count < rows.length) {
         overflow.accept(batch.filterRows(overflowRows, rows.length - count));
       }
       if (count == 0) {
@@ -73,7 +80,13 @@ final class GroupTable implements AutoCloseable {
     reserveMemory();
   }
 
-  /** Adds the {@code sourceGroups} of {@code source}, whose key values are {@code sourceKeys}. */
+  /** Returns false for some batches after one that mostly overflowed. */
+boolean isWorthSearching() {
+  skippedBatchCount = Math.max(-1, skippedBatchCount - 1);
+  return skippedBatchCount < 0;
+}
+
+/** Adds the {@code sourceGroups} of {@code source}, whose key values are {@code sourceKeys}. */
   void mergeGroups(GroupTable source, Batch sourceKeys, int[] sourceGroups) {
     int[] groups = findGroups(sourceKeys.filterRows(sourceGroups, sourceGroups.length), true);
     for (int index = 0; index < accumulators.size(); index++) {

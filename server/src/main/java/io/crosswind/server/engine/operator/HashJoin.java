@@ -1,5 +1,7 @@
 package io.crosswind.server.engine.operator;
 
+import io.crosswind.server.engine.runtime.ConcurrentPartitioner;
+
 import com.google.common.collect.Sets;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
@@ -101,18 +103,20 @@ public record HashJoin(
   private void joinInputs(
       boolean isTableLeft, @Nullable EndOfDemand swapSignal, Consumer<Batch> sink) {
     RowSource probeInput = isTableLeft ? right : left;
-    try (var collector =
-        new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE)) {
-      (isTableLeft ? left : right)
-          .produceRows(batch -> {
-            collector.addBatch(batch);
-            if (swapSignal != null && shouldStreamRight(collector)) {
-              throw swapSignal;
-            }
-          });
-      List<Spool> partitions = collector.finishPartitions();
-      if (partitions != null) {
-        joinPartitions(partitions, isTableLeft, probeInput, sink);
+    try (var collector = new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE);
+ var probeRows = new ConcurrentPartitioner(context, probeInput, definition.getKeys(!isTableLeft), depth)) {
+  (isTableLeft ? left : right).produceRows(batch -> {
+    collector.addBatch(batch);
+    if (swapSignal != null && shouldStreamRight(collector) && probeRows.tryAbandon()) {
+      throw swapSignal;
+    }
+    if (depth == 0 && collector.isPartitioned()) {
+      probeRows.start();
+    }
+  });
+  List<Spool> partitions = collector.finishPartitions();
+  if (partitions != null) {
+    joinPartitions(partitions, isTableLeft, probeRows.finish(), sink);
       } else if (!isTableLeft && isLeftSmaller(collector.getRowCount())) {
         new HashJoin(
                 context,
@@ -151,13 +155,7 @@ public record HashJoin(
 
   private void joinPartitions(
       List<Spool> tablePartitions,
-      boolean isTableLeft,
-      RowSource probeInput,
-      Consumer<Batch> sink) {
-    try (var probeRows =
-        PartitionedRows.createForOperator(context, definition.getKeys(!isTableLeft), depth)) {
-      probeInput.produceRows(probeRows::addBatch);
-      context.runTask(Integer.MAX_VALUE, probeRows::finish);
+      boolean isTableLeft, PartitionedRows probeRows, Consumer<Batch> sink) {
       long maxSmallProbeRowCount =
           MAX_SMALL_PARTITION_SKEW
               * PartitionWaves.countRows(probeRows.listSpools())
@@ -188,7 +186,6 @@ public record HashJoin(
                           wave.get(index), isTableLeft, probeOf.apply(wave.get(index)), sink)),
           tableSpool ->
               joinLargePartition(tableSpool, isTableLeft, probeOf.apply(tableSpool), sink));
-    }
   }
 
   /** Runs within one task. */

@@ -101,10 +101,10 @@ final class JoinProbe {
   private void findEqualPairs(Pairs pairs) {
     Batch batch = pairs.batch;
     Keys keys = Keys.encodeRows(batch, definition.getKeys(!isTableLeft));
-    long[] hashes = keys.computeHashes();
-    int[] rows = new int[hashes.length];
-    int[] links = new int[hashes.length];
-    int count = findChains(hashes, definition.findNullKeys(batch, !isTableLeft), rows, links);
+    long[] codes = keys.computeCodes();
+    int[] rows = new int[codes.length];
+    int[] links = new int[codes.length];
+    int count = findChains(codes, definition.findNullKeys(batch, !isTableLeft), rows, links);
 
     // Without a residual, whoever matched a row of the table goes on to match its duplicates.
     boolean stopsAtMatchedRow =
@@ -121,7 +121,7 @@ final class JoinProbe {
         int row = rows[index];
         int tableRow = links[index] - 1;
         int link = table.links[tableRow];
-        long difference = table.hashes[tableRow] ^ hashes[row];
+        long difference = table.codes[tableRow] ^ codes[row];
         int isMatch = (int) (~(difference | -difference) >>> 63);
         if (needsFirstMatchOnly && pairs.matchedRows[row]) {
           continue;
@@ -166,16 +166,17 @@ final class JoinProbe {
                 Math.min(rowCount, (index + 1) * stride)));
   }
 
-  private int findChains(long[] hashes, BitSet nullKeys, int[] rows, int[] links) {
+  private int findChains(long[] codes, BitSet nullKeys, int[] rows, int[] links) {
     int[] slots = table.slots;
-    for (int row = 0; row < hashes.length; row++) {
-      links[row] = slots[(int) hashes[row] & (slots.length - 1)];
+int[] rowSlots = table.findSlots(codes);
+    for (int row = 0; row < codes.length; row++) {
+      links[row] = slots[rowSlots[row]];
     }
     for (int row = nullKeys.nextSetBit(0); row >= 0; row = nullKeys.nextSetBit(row + 1)) {
       links[row] = 0;
     }
     int count = 0;
-    for (int row = 0; row < hashes.length; row++) {
+    for (int row = 0; row < codes.length; row++) {
       int link = links[row];
       rows[count] = row;
       links[count] = link;

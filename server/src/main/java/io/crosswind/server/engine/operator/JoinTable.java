@@ -23,15 +23,18 @@ final class JoinTable {
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final ColumnVector UNUSED_COLUMN = Vectors.createNulls(VectorType.OPAQUE, 0);
 
-  /** A link is a row's index + 1, or 0 at the end of a chain. */
+  /** Codes that differ only in this many low bits never share a slot. */
+private static final int RUN_BIT_COUNT = 10;
+
+/** A link is a row's index + 1, or 0 at the end of a chain. */
   final int[] slots;
 
   final int[] links;
-  final long[] hashes;
+  final long[] codes;
   final Batch rows;
   final long maxRowByteCount;
 
-  /** Null if every key is one word, which its hash identifies. */
+  /** Null if every key is one word, which is its code. */
   private final @Nullable Keys keys;
 
   JoinTable(TaskRunner runner, JoinDefinition definition, boolean isLeft, List<Batch> batches) {
@@ -42,7 +45,7 @@ final class JoinTable {
     int rowCount = firstRows[batches.size()];
     slots = new int[Integer.highestOneBit(Math.max(1, 3 * rowCount))];
     links = new int[rowCount];
-    hashes = new long[rowCount];
+    codes = new long[rowCount];
     int firstColumn = isLeft ? 0 : definition.leftColumnCount();
     int columnCount =
         isLeft ? definition.leftColumnCount() : definition.types().size() - firstColumn;
@@ -58,7 +61,7 @@ final class JoinTable {
           if (index >= 0) {
             keyParts[index] = Keys.encodeRows(batches.get(index), definition.getKeys(isLeft));
             insertRows(
-                keyParts[index].computeHashes(),
+                keyParts[index].computeCodes(),
                 definition.findNullKeys(batches.get(index), isLeft),
                 firstRows[index]);
           } else if (rowCount > 0 && definition.usedColumns().contains(firstColumn + task)) {
@@ -74,14 +77,27 @@ final class JoinTable {
             : Keys.concatenate(List.of(keyParts));
   }
 
-  /** Returns whether two keys whose hashes are equal are equal. */
+  /**
+ * Returns the slot of each code. Consecutive integers get consecutive slots, so inputs in the order of a
+ * serial key read the table sequentially.
+ */
+int[] findSlots(long[] rowCodes) {
+  int[] rowSlots = new int[rowCodes.length];
+  int mask = slots.length - 1;
+  for (int row = 0; row < rowSlots.length; row++) {
+    rowSlots[row] = (int) (rowCodes[row] + Keys.mixBits(rowCodes[row] >>> RUN_BIT_COUNT)) & mask;
+  }
+  return rowSlots;
+}
+
+/** Returns whether two keys whose codes are equal are equal. */
   boolean hasEqualKey(int row, Keys probeKeys, int probeRow) {
     return keys == null
         ? probeKeys.isSingleWord(probeRow)
         : keys.compareRows(row, probeKeys, probeRow) == 0;
   }
 
-  /** Moves the pairs with equal keys, of {@code count} pairs with equal hashes, to the front. */
+  /** Moves the pairs with equal keys, of {@code count} pairs with equal codes, to the front. */
   int retainEqualKeys(int[] tableRows, Keys probeKeys, int[] probeRows, int count) {
     if (keys == null && probeKeys.hasSingleWords()) {
       return count;
@@ -98,17 +114,17 @@ final class JoinTable {
     return equalCount;
   }
 
-  private void insertRows(long[] rowHashes, BitSet nullKeys, int firstRow) {
-    System.arraycopy(rowHashes, 0, hashes, firstRow, rowHashes.length);
-    int mask = slots.length - 1;
+  private void insertRows(long[] rowCodes, BitSet nullKeys, int firstRow) {
+    System.arraycopy(rowCodes, 0, codes, firstRow, rowCodes.length);
+    int[] rowSlots = findSlots(rowCodes);
     // Plain loads overlap their cache misses, which the atomic exchanges would take one by one.
-    for (int row = 0; row < rowHashes.length; row++) {
-      links[firstRow + row] = slots[(int) rowHashes[row] & mask];
+    for (int row = 0; row < rowCodes.length; row++) {
+      links[firstRow + row] = slots[rowSlots[row]];
     }
-    for (int row = 0; row < rowHashes.length; row++) {
+    for (int row = 0; row < rowCodes.length; row++) {
       if (!nullKeys.get(row)) {
         links[firstRow + row] =
-            (int) SLOTS.getAndSet(slots, (int) rowHashes[row] & mask, firstRow + row + 1);
+            (int) SLOTS.getAndSet(slots, rowSlots[row], firstRow + row + 1);
       }
     }
   }

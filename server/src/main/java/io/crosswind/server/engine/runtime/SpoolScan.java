@@ -51,9 +51,9 @@ public record SpoolScan(StageContext context, List<Spool> spools, boolean isOrde
 
   /** Waits until every spool holds all its rows. */
   public void awaitCompletion() {
-    context.getWaitListener().setWaiting(true);
+    context.changeActiveDriverCount(-1);
     spools.forEach(spool -> spool.awaitFinished(context.getCancellation()));
-    context.getWaitListener().setWaiting(false);
+    context.changeActiveDriverCount(1);
   }
 
   @Override

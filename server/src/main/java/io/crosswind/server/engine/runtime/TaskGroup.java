@@ -29,7 +29,7 @@ final class TaskGroup implements AutoCloseable {
 
   /** Waits for one of {@code changes}, unless a task fails first. */
   void awaitInput(List<CompletableFuture<?>> changes) {
-    context.getWaitListener().setWaiting(true);
+    context.changeActiveDriverCount(-1);
     try {
       var _ =
           context
@@ -39,7 +39,7 @@ final class TaskGroup implements AutoCloseable {
                       Stream.concat(changes.stream(), Stream.of(failure))
                           .toArray(CompletableFuture<?>[]::new)));
     } finally {
-      context.getWaitListener().setWaiting(false);
+      context.changeActiveDriverCount(1);
       throwIfFailed();
     }
   }
