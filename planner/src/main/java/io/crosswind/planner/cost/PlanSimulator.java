@@ -215,8 +215,7 @@ final class PlanSimulator {
     int columnCount = projection.columns().size();
     double byteCount =
         producer.work.byteCount()
-            * columnCount
-            / Math.max(1, requireNonNull(producer.stage).columnCount());
+            * projection.estimateByteFraction(requireNonNull(producer.stage).columnCount());
     if (projection.isKeySet()) {
       byteCount = Math.min(byteCount, producer.work.rowCount() * columnCount * MAX_KEY_BYTE_COUNT);
     }

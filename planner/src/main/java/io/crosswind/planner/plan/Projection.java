@@ -35,7 +35,12 @@ public record Projection(
     return new Projection(columns, true, types.stream().map(VectorType::of).toList(), null);
   }
 
-  public Projection withPartitioning(@Nullable Partitioning newPartitioning) {
+  /** Returns the expected fraction of the bytes of a producer with {@code producerColumnCount} columns. */
+public double estimateByteFraction(int producerColumnCount) {
+  return (double) columns.size() / Math.max(1, producerColumnCount) / (partitioning == null ? 1 : partitioning.partitionCount());
+}
+
+public Projection withPartitioning(@Nullable Partitioning newPartitioning) {
     return new Projection(columns, isKeySet, keySetTypes, newPartitioning);
   }
 }

@@ -1,5 +1,7 @@
 package io.crosswind.planner.cost;
 
+import io.crosswind.planner.plan.Partitioning;
+
 import static io.crosswind.planner.plan.ExecutionProgress.NOT_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -45,6 +47,18 @@ class PlanSimulatorTest {
   }
 
   @Test
+void transfersOnlyThePartitionThatAConsumerReads() {
+  Stage scan = createScan(0, 1e9, 0.01);
+  Stage rows = Stage.create(new Site.Node("eu", 0), new Operation.LocalSql("SELECT 1"), List.of(), 1, scan.work());
+  Input whole = createInput(rows);
+  var partition = new Input(whole.producerIds(), whole.projection().withPartitioning(Partitioning.of(List.of(0), whole.types(), 4, 0)), whole.types(), false, List.of());
+  var model = new ClusterCostModel("us", cluster.build(), new WorkModel());
+
+  assertThat(model.predictPlan(new Plan(List.of(rows), partition), NOT_STARTED).seconds())
+      .isCloseTo(predictSeconds(rows) / 4, within(0.2));
+}
+
+@Test
   void scalesOnlyExecutionWithSlowdown() {
     cluster.addServer(EU_SERVER, "eu", LoadState.of(1, 4, 4), LAN);
     assertThat(predictSeconds(createScan(0, 100, 0.2))).isCloseTo(0.902, within(0.002));

@@ -47,8 +47,7 @@ record Demand(long stageId, Resource resource, double amount) {
       Stage producer = requireNonNull(stages.get(producerId));
       double byteCount =
           producer.work().expected().byteCount()
-              * input.projection().columns().size()
-              / Math.max(1, producer.columnCount());
+              * input.projection().estimateByteFraction(producer.columnCount());
       if (byteCount >= MIN_QUEUED_BYTE_COUNT && !producer.site().node().equals(toNode)) {
         demands.add(
             new Demand(

@@ -69,7 +69,7 @@ final class RouteChanges {
         stream.producer.isFinished()
             ? (double) stream.producer.getReportedProgress().byteCount()
             : producer.work().expected().byteCount();
-    return byteCount * stream.projection.columns().size() / Math.max(1, producer.columnCount());
+    return byteCount * stream.projection.estimateByteFraction(producer.columnCount());
   }
 
   /** Returns 0 if the link model has not seen the change yet. */
