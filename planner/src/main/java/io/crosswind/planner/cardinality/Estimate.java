@@ -1,17 +1,16 @@
 package io.crosswind.planner.cardinality;
 
-import io.crosswind.planner.schema.ColumnStatistics;
-import org.jspecify.annotations.Nullable;
-
 import static java.util.Comparator.comparingDouble;
 
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.transfer.KeySource;
 import io.crosswind.planner.transfer.ValueCounts;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The expected rows of a relation, and the work of computing them.
@@ -89,13 +88,15 @@ public record Estimate(
         .anyMatch(VariableStatistics.Origin::hasDisjointRanges);
   }
 
-  /** Returns the statistics of the stored column that {@code column} has its values from, if any. */
-public @Nullable ColumnStatistics findColumnStatistics(Variable column) {
-  StoredColumn stored = statistics.findStoredColumn(column);
-  return stored == null ? null : stored.findStatistics();
-}
+  /**
+   * Returns the statistics of the stored column that {@code column} has its values from, if any.
+   */
+  public @Nullable ColumnStatistics findColumnStatistics(Variable column) {
+    StoredColumn stored = statistics.findStoredColumn(column);
+    return stored == null ? null : stored.findStatistics();
+  }
 
-public Estimate withRows(List<Variable> newColumns, double newRowCount) {
+  public Estimate withRows(List<Variable> newColumns, double newRowCount) {
     return new Estimate(newColumns, newRowCount, restricted, sourceShares, cost, statistics);
   }
 

@@ -47,10 +47,14 @@ public final class Dataflow {
 
   /** How a node operator reads one of its inputs. */
   public record Read(Dataset dataset, Routing routing, PartitionKey partitionKey) {
-public Read(Dataset dataset, Routing routing) { this(dataset, routing, PartitionKey.NONE); }
+    public Read(Dataset dataset, Routing routing) {
+      this(dataset, routing, PartitionKey.NONE);
+    }
 
-public Read(Dataset dataset, PartitionKey partitionKey) { this(dataset, Routing.PARTITION, partitionKey); }
-}
+    public Read(Dataset dataset, PartitionKey partitionKey) {
+      this(dataset, Routing.PARTITION, partitionKey);
+    }
+  }
 
   /** An input within the consumer's fragment. */
   private record Operand(Relation relation, List<Feed> feeds, Estimate estimate, long shape) {}
@@ -317,7 +321,9 @@ public Read(Dataset dataset, PartitionKey partitionKey) { this(dataset, Routing.
               .addSeconds(
                   WorkFormulas.estimateInputSeconds(rowCount, feed.columns().size())
                       + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0)
- + WorkFormulas.estimateGroupSpillSeconds(fragment.estimate().rowCount(), Math.min(feed.countRows(), fragment.estimate().rowCount() / partCount)));
+                      + WorkFormulas.estimateGroupSpillSeconds(
+                          fragment.estimate().rowCount(),
+                          Math.min(feed.countRows(), fragment.estimate().rowCount() / partCount)));
     }
     return createFragment(
         new Task.Evaluation(
@@ -358,9 +364,13 @@ public Read(Dataset dataset, PartitionKey partitionKey) { this(dataset, Routing.
             feeds,
             placements,
             (isPartial && reads.size() == 1
-                ? OperatorEstimator.estimatePartial(
-                    operator, estimates.getFirst(), placements.size())
-                : OperatorEstimator.estimateOperator(operator, estimates)).addSeconds(engine == Engine.JAVA ? estimateIdleCoreSeconds(operator, estimates.getFirst(), placements) : 0),
+                    ? OperatorEstimator.estimatePartial(
+                        operator, estimates.getFirst(), placements.size())
+                    : OperatorEstimator.estimateOperator(operator, estimates))
+                .addSeconds(
+                    engine == Engine.JAVA
+                        ? estimateIdleCoreSeconds(operator, estimates.getFirst(), placements)
+                        : 0),
             shape,
             logicalKey);
     List<Dataset> origins = new ArrayList<>(Lists.transform(feeds, Feed::producer));
@@ -414,17 +424,21 @@ public Read(Dataset dataset, PartitionKey partitionKey) { this(dataset, Routing.
         : Engine.JAVA;
   }
 
-  /** Java evaluates a window partition on one core, so few partitions leave the other cores idle. */
-private double estimateIdleCoreSeconds(Relation operator, Estimate input, List<Placement> placements) {
-  if (!(operator instanceof Relation.Window window) || input.rowCount() <= MAX_FUSED_ROW_COUNT) {
-    return 0;
+  /**
+   * Java evaluates a window partition on one core, so few partitions leave the other cores idle.
+   */
+  private double estimateIdleCoreSeconds(
+      Relation operator, Estimate input, List<Placement> placements) {
+    if (!(operator instanceof Relation.Window window) || input.rowCount() <= MAX_FUSED_ROW_COUNT) {
+      return 0;
+    }
+    double coreCount =
+        placements.size() * costModel.getLoad(placements.getFirst().site()).coreCount();
+    return WorkFormulas.estimateSortSeconds(input.rowCount(), input.rowCount())
+        * Math.max(0, coreCount / input.countGroups(window.partitionKeys(), 1) - 1);
   }
-  double coreCount = placements.size() * costModel.getLoad(placements.getFirst().site()).coreCount();
-  return WorkFormulas.estimateSortSeconds(input.rowCount(), input.rowCount())
-      * Math.max(0, coreCount / input.countGroups(window.partitionKeys(), 1) - 1);
-}
 
-private static boolean isFusable(Read read, List<Placement> placements) {
+  private static boolean isFusable(Read read, List<Placement> placements) {
     Dataset dataset = read.dataset();
     Fragment fragment = dataset.getFragments().getFirst();
     return !dataset.isShared()
@@ -446,7 +460,8 @@ private static boolean isFusable(Read read, List<Placement> placements) {
       return new Operand(task.relation(), fragment.feeds(), fragment.estimate(), fragment.shape());
     }
     var feed =
-        new Feed(feedCount++, dataset, dataset.columns(), read.routing(), read.partitionKey(), false);
+        new Feed(
+            feedCount++, dataset, dataset.columns(), read.routing(), read.partitionKey(), false);
     double rowCount = dataset.rowCount();
     double repeatedRowCount =
         read.routing() == Routing.ALL ? rowCount * (placements.size() - 1) : 0;
@@ -465,7 +480,10 @@ private static boolean isFusable(Read read, List<Placement> placements) {
     List<List<Variable>> keys =
         switch (first.routing()) {
           case ALL -> List.of();
-          case PARTITION -> first.partitionKey().keepsKeysTogether() ? List.of(first.partitionKey().columns()) : List.of();
+          case PARTITION ->
+              first.partitionKey().keepsKeysTogether()
+                  ? List.of(first.partitionKey().columns())
+                  : List.of();
           case SAME_NODE, SAME_INDEX -> first.dataset().getProperties().partitionKeys();
         };
     return operator instanceof Aggregate aggregate

@@ -1,11 +1,12 @@
 package io.crosswind.planner.dataflow;
 
-import java.util.List;
-import io.crosswind.planner.plan.Partitioning;
 import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.plan.Partitioning;
+import java.util.List;
 
 /** What decides a row's partition under {@link Routing#PARTITION}; see {@link Partitioning}. */
-public record PartitionKey(List<Variable> columns, Partitioning.Method method, List<String> hotKeys) {
+public record PartitionKey(
+    List<Variable> columns, Partitioning.Method method, List<String> hotKeys) {
   static final PartitionKey NONE = ofHash(List.of());
 
   public static PartitionKey ofHash(List<Variable> columns) {
@@ -19,7 +20,11 @@ public record PartitionKey(List<Variable> columns, Partitioning.Method method, L
 
   /** {@code layout} has the producer's columns. */
   Partitioning createPartitioning(List<Variable> layout, int partitionCount, int partitionIndex) {
-    return Partitioning.of(columns.stream().map(layout::indexOf).toList(), columns.stream().map(Variable::type).toList(), partitionCount, partitionIndex)
+    return Partitioning.of(
+            columns.stream().map(layout::indexOf).toList(),
+            columns.stream().map(Variable::type).toList(),
+            partitionCount,
+            partitionIndex)
         .withMethod(method, hotKeys);
   }
 }

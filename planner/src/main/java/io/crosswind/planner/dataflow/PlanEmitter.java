@@ -17,7 +17,6 @@ import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
-import io.crosswind.planner.plan.Partitioning;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
@@ -135,7 +134,11 @@ public final class PlanEmitter {
     List<Feed> feeds = new ArrayList<>(fragment.feeds());
     if (!(fragment.task() instanceof Task.Evaluation task)) {
       if (fragment.task() instanceof Task.Selection) {
-        feeds.set(0, withColumns(feeds.getFirst(), layout.stream().filter(feeds.getFirst().columns()::contains).toList()));
+        feeds.set(
+            0,
+            withColumns(
+                feeds.getFirst(),
+                layout.stream().filter(feeds.getFirst().columns()::contains).toList()));
       }
       return new BoundFragment(null, feeds);
     }
@@ -181,7 +184,8 @@ public final class PlanEmitter {
   }
 
   private static Feed withColumns(Feed feed, List<Variable> columns) {
-    return new Feed(feed.id(), feed.producer(), columns, feed.routing(), feed.partitionKey(), false);
+    return new Feed(
+        feed.id(), feed.producer(), columns, feed.routing(), feed.partitionKey(), false);
   }
 
   private void emitFragment(Fragment fragment, List<Variable> layout, List<Stage> emitted) {
@@ -340,7 +344,10 @@ public final class PlanEmitter {
                 .mapToObj(producers::get)
                 .toList();
       }
-      case PARTITION -> projection = projection.withPartitioning(feed.partitionKey().createPartitioning(layout, consumers.size(), consumerIndex));
+      case PARTITION ->
+          projection =
+              projection.withPartitioning(
+                  feed.partitionKey().createPartitioning(layout, consumers.size(), consumerIndex));
     }
     return new Input(
         producers.stream().map(Stage::id).toList(),

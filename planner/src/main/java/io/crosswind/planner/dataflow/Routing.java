@@ -7,6 +7,8 @@ public enum Routing {
   SAME_NODE,
   /** Stage {@code i} reads the dataset's stage {@code i}. */
   SAME_INDEX,
-  /** Stage {@code i} of {@code n} reads partition {@code i} of {@code n}; see {@link PartitionKey}. */
-PARTITION
+  /**
+   * Stage {@code i} of {@code n} reads partition {@code i} of {@code n}; see {@link PartitionKey}.
+   */
+  PARTITION
 }

@@ -26,5 +26,5 @@ public sealed interface Task {
       implements Task {}
 
   /** An operation that describes the only feed, and whose consumers read all its columns. */
-record Summary(Operation operation) implements Task {}
+  record Summary(Operation operation) implements Task {}
 }

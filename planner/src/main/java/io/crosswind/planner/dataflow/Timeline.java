@@ -164,7 +164,9 @@ public final class Timeline {
     double seconds = 0;
     double linkSeconds = 0;
     for (NodeOutput output : producer.outputs().values()) {
-      if (routing == Routing.ALL || routing == Routing.PARTITION || output.destination().equals(node)) {
+      if (routing == Routing.ALL
+          || routing == Routing.PARTITION
+          || output.destination().equals(node)) {
         double transferSeconds =
             costModel.predictTransferSeconds(output.node(), node, byteCount * output.share());
         seconds = Math.max(seconds, output.finishSeconds() + transferSeconds);

@@ -44,7 +44,10 @@ final class AggregateSplitter {
     return mergeCalls;
   }
 
-  /** Returns the value of {@code call} over the merge calls, or empty if it has no exact split. The parts of a DISTINCT call must have disjoint arguments. */
+  /**
+   * Returns the value of {@code call} over the merge calls, or empty if it has no exact split. The
+   * parts of a DISTINCT call must have disjoint arguments.
+   */
   Optional<Scalar> splitCall(AggregateCall call) {
     if (call.routine().schema() != null || !call.order().isEmpty() || call.isWithinGroup()) {
       return Optional.empty();
@@ -168,7 +171,7 @@ final class AggregateSplitter {
     String implementation =
         switch (symbol) {
           case "+" -> "numeric_add";
-case "*" -> "numeric_mul";
+          case "*" -> "numeric_mul";
           case "-" -> "numeric_sub";
           default -> "numeric_div";
         };
@@ -195,7 +198,11 @@ case "*" -> "numeric_mul";
               new AggregateCall(
                   partial,
                   createRoutine(name, arguments),
-                  arguments, call.isDistinct(), List.of(), false, call.filter()));
+                  arguments,
+                  call.isDistinct(),
+                  List.of(),
+                  false,
+                  call.filter()));
           mergeCalls.add(
               AggregateCall.of(merged, createRoutine(mergeName, List.of(partial)), partial));
           return merged;

@@ -1,14 +1,12 @@
 package io.crosswind.planner.physical;
 
 import static java.util.Objects.requireNonNull;
-import java.util.BitSet;
-import io.crosswind.planner.dataflow.PartitionKey;
-import io.crosswind.planner.algebra.Relation.Sort;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Sort;
 import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Variable;
@@ -18,12 +16,14 @@ import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.PartitionKey;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +51,11 @@ final class GroupPlanner {
   private enum Destination {
     COORDINATOR,
     SAME_NODE,
-    MAIN_NODE, ALL_NODES,
-/** All nodes, with the rows of one group divided among them. */
-ALL_NODES_SPLITTING_GROUPS }
+    MAIN_NODE,
+    ALL_NODES,
+    /** All nodes, with the rows of one group divided among them. */
+    ALL_NODES_SPLITTING_GROUPS
+  }
 
   GroupPlanner(PlanBuilder builder) {
     this.builder = builder;
@@ -154,13 +156,17 @@ ALL_NODES_SPLITTING_GROUPS }
           Destination.COORDINATOR);
     });
     BitSet uncostedOptions = new BitSet();
-for (Reduction reduction : Reduction.values()) {
-  for (Destination destination : Destination.values()) {
-    uncostedOptions.set(options.size(), !isWorthCosting(operator, steps, input, reduction, destination));
-    options.add(() -> reduceAndMove(operator, steps, input, reduction, destination));
-  }
-}
-return builder.chooseDataset(query.getKey(operator, "placement"), options, index -> (!isSmall || hasLongScan) && !uncostedOptions.get(index),
+    for (Reduction reduction : Reduction.values()) {
+      for (Destination destination : Destination.values()) {
+        uncostedOptions.set(
+            options.size(), !isWorthCosting(operator, steps, input, reduction, destination));
+        options.add(() -> reduceAndMove(operator, steps, input, reduction, destination));
+      }
+    }
+    return builder.chooseDataset(
+        query.getKey(operator, "placement"),
+        options,
+        index -> (!isSmall || hasLongScan) && !uncostedOptions.get(index),
         dataset ->
             dataflow
                 .getTimeline()
@@ -168,17 +174,28 @@ return builder.chooseDataset(query.getKey(operator, "placement"), options, index
   }
 
   /** Few rows do not repay a further hop to all nodes, and many groups need no splitting. */
-private static boolean isWorthCosting(Relation operator, @Nullable PartialSteps steps, Dataset input, Reduction reduction, Destination destination) {
-  if (destination != Destination.ALL_NODES && destination != Destination.ALL_NODES_SPLITTING_GROUPS) {
-    return true;
+  private static boolean isWorthCosting(
+      Relation operator,
+      @Nullable PartialSteps steps,
+      Dataset input,
+      Reduction reduction,
+      Destination destination) {
+    if (destination != Destination.ALL_NODES
+        && destination != Destination.ALL_NODES_SPLITTING_GROUPS) {
+      return true;
+    }
+    Estimate moved =
+        reduction == Reduction.NONE || steps == null
+            ? input.getEstimate()
+            : OperatorEstimator.estimatePartial(
+                steps.partial(), input.getEstimate(), input.countParts());
+    return moved.getByteCount() > JoinPlacer.MAX_GATHERED_BYTES
+        && (destination == Destination.ALL_NODES
+            || moved.countGroups(KeyFilterPushdown.listGroupKeys(operator), 1)
+                < WindowSplitPlanner.RANGE_COUNT / 2.0);
   }
-  Estimate moved = reduction == Reduction.NONE || steps == null ? input.getEstimate()
-      : OperatorEstimator.estimatePartial(steps.partial(), input.getEstimate(), input.countParts());
-  return moved.getByteCount() > JoinPlacer.MAX_GATHERED_BYTES
-      && (destination == Destination.ALL_NODES || moved.countGroups(KeyFilterPushdown.listGroupKeys(operator), 1) < WindowSplitPlanner.RANGE_COUNT / 2.0);
-}
 
-private @Nullable Dataset reduceAndMove(
+  private @Nullable Dataset reduceAndMove(
       Relation operator,
       @Nullable PartialSteps steps,
       Dataset input,
@@ -190,7 +207,8 @@ private @Nullable Dataset reduceAndMove(
     if (steps == null
         || (input.countParts() == 1
             && !input.isOpenAtSources()
-            && destination != Destination.ALL_NODES && destination != Destination.ALL_NODES_SPLITTING_GROUPS)
+            && destination != Destination.ALL_NODES
+            && destination != Destination.ALL_NODES_SPLITTING_GROUPS)
         || (reduction != Reduction.IN_EACH_NODE
             && !dataflow.canApplyAtSources(input, steps.partial()))) {
       return null;
@@ -272,33 +290,42 @@ private @Nullable Dataset reduceAndMove(
         if (hashKeys.isEmpty() || placements.size() == 1 || input.getProperties().isOrdered()) {
           return null;
         }
-        read = new Dataflow.Read(input, PartitionKey.ofHash(hashKeys)); }
-case ALL_NODES_SPLITTING_GROUPS -> {
-  return input.getProperties().isOrdered() ? null : splitGroups(operator, input);
-}
+        read = new Dataflow.Read(input, PartitionKey.ofHash(hashKeys));
+      }
+      case ALL_NODES_SPLITTING_GROUPS -> {
+        return input.getProperties().isOrdered() ? null : splitGroups(operator, input);
+      }
     }
     return dataflow.evaluate(operator, List.of(read), placements, false);
   }
 
-private @Nullable Dataset splitGroups(Relation operator, Dataset input) {
-  return switch (operator) {
-    case Sort sort -> new RangePartitioner(builder, sort, sort.order()).sortRanges(input);
-    case Window window -> new WindowSplitPlanner(builder).planWindow(window, input);
-    case Aggregate aggregate -> splitDistinctValues(aggregate, input);
-    default -> null;
-  };
-}
-
-private @Nullable Dataset splitDistinctValues(Aggregate aggregate, Dataset input) {
-  PartialSteps steps = PartialSteps.splitByDistinctArgument(query, aggregate).orElse(null);
-  List<Placement> placements = dataflow.placeOnAllNodes(aggregate);
-  if (steps == null || placements.size() == 1) {
-    return null;
+  private @Nullable Dataset splitGroups(Relation operator, Dataset input) {
+    return switch (operator) {
+      case Sort sort -> new RangePartitioner(builder, sort, sort.order()).sortRanges(input);
+      case Window window -> new WindowSplitPlanner(builder).planWindow(window, input);
+      case Aggregate aggregate -> splitDistinctValues(aggregate, input);
+      default -> null;
+    };
   }
-  var read = new Dataflow.Read(input, PartitionKey.ofHash(List.of(PartialSteps.findDistinctArgument(aggregate).orElseThrow())));
-  Dataset parts = dataflow.evaluate(steps.partial(), List.of(read), placements, true);
-  return builder.applyRowwise(
-      dataflow.evaluate(steps.finalOperator(), List.of(new Dataflow.Read(parts, Routing.ALL)), dataflow.placeAtCoordinator(), false),
-      requireNonNull(steps.projection()));
-}
+
+  private @Nullable Dataset splitDistinctValues(Aggregate aggregate, Dataset input) {
+    PartialSteps steps = PartialSteps.splitByDistinctArgument(query, aggregate).orElse(null);
+    List<Placement> placements = dataflow.placeOnAllNodes(aggregate);
+    if (steps == null || placements.size() == 1) {
+      return null;
+    }
+    var read =
+        new Dataflow.Read(
+            input,
+            PartitionKey.ofHash(
+                List.of(PartialSteps.findDistinctArgument(aggregate).orElseThrow())));
+    Dataset parts = dataflow.evaluate(steps.partial(), List.of(read), placements, true);
+    return builder.applyRowwise(
+        dataflow.evaluate(
+            steps.finalOperator(),
+            List.of(new Dataflow.Read(parts, Routing.ALL)),
+            dataflow.placeAtCoordinator(),
+            false),
+        requireNonNull(steps.projection()));
+  }
 }

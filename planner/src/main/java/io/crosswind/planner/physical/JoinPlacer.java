@@ -128,7 +128,8 @@ final class JoinPlacer {
     return inputs == null
         ? null
         : dataflow.evaluate(
-            join, HotKeys.partitionInputs(builder, key, join.kind(), inputs, placements.size()),
+            join,
+            HotKeys.partitionInputs(builder, key, join.kind(), inputs, placements.size()),
             placements,
             false);
   }

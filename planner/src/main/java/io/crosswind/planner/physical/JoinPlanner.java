@@ -1,7 +1,5 @@
 package io.crosswind.planner.physical;
 
-import io.crosswind.planner.algebra.Scalar.Comparison;
-
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.Fingerprints;
@@ -12,6 +10,7 @@ import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.cardinality.Cost;
@@ -54,9 +53,9 @@ final class JoinPlanner {
   private static final double SELECTIVE_COST_FACTOR = 0.02;
 
   /** A member with more than this fraction of a join's rows is not expected to move to them. */
-private static final double MAX_MOVED_FRACTION = 0.1;
+  private static final double MAX_MOVED_FRACTION = 0.1;
 
-private final PlanBuilder builder;
+  private final PlanBuilder builder;
   private final LogicalQuery query;
   private final Join join;
   private final Demand demand;
@@ -70,9 +69,9 @@ private final PlanBuilder builder;
   private final List<Scalar> domainConditions = new ArrayList<>();
 
   /** The variables that the joins so far have made equal, as a disjoint-set forest. */
-private final Map<Variable, Variable> equalVariables = new HashMap<>();
+  private final Map<Variable, Variable> equalVariables = new HashMap<>();
 
-/** How to fetch a member: by key filters, or else by a join with the values of {@code outer}. */
+  /** How to fetch a member: by key filters, or else by a join with the values of {@code outer}. */
   private record Access(
       double filteredSeconds, double domainSeconds, @Nullable Dataset outer, boolean isSelective) {
     double getSeconds() {
@@ -289,38 +288,46 @@ private final Map<Variable, Variable> equalVariables = new HashMap<>();
               first,
               second,
               removeImpliedEqualities(listConditions(first, second)),
-areOthersSmall(Math.max(first.rowCount(), second.rowCount())) ? outputFraction : 1));
+              areOthersSmall(Math.max(first.rowCount(), second.rowCount())) ? outputFraction : 1));
     }
   }
 
-  /** A partial step follows a join where it runs only if the remaining members can move there too. */
-private boolean areOthersSmall(double rowCount) {
-  return components.stream().allMatch(each -> each.rowCount() < MAX_MOVED_FRACTION * rowCount);
-}
+  /**
+   * A partial step follows a join where it runs only if the remaining members can move there too.
+   */
+  private boolean areOthersSmall(double rowCount) {
+    return components.stream().allMatch(each -> each.rowCount() < MAX_MOVED_FRACTION * rowCount);
+  }
 
-/** Drops each equality that follows from the others and from earlier joins, which keeps keys narrow. */
-private List<Scalar> removeImpliedEqualities(List<Scalar> conditions) {
-  List<Scalar> kept = new ArrayList<>();
-  for (Scalar condition : conditions) {
-    if (condition instanceof Comparison(_, Variable left, Variable right) && JoinGraph.isTransitiveEquality(condition) && right.type().collation() == null && left.type().collation() == null) {
-      Variable leftClass = findEqualityClass(left);
-      Variable rightClass = findEqualityClass(right);
-      if (leftClass.equals(rightClass)) {
-        continue;
+  /**
+   * Drops each equality that follows from the others and from earlier joins, which keeps keys
+   * narrow.
+   */
+  private List<Scalar> removeImpliedEqualities(List<Scalar> conditions) {
+    List<Scalar> kept = new ArrayList<>();
+    for (Scalar condition : conditions) {
+      if (condition instanceof Comparison(_, Variable left, Variable right)
+          && JoinGraph.isTransitiveEquality(condition)
+          && right.type().collation() == null
+          && left.type().collation() == null) {
+        Variable leftClass = findEqualityClass(left);
+        Variable rightClass = findEqualityClass(right);
+        if (leftClass.equals(rightClass)) {
+          continue;
+        }
+        equalVariables.put(leftClass, rightClass);
       }
-      equalVariables.put(leftClass, rightClass);
+      kept.add(condition);
     }
-    kept.add(condition);
+    return kept;
   }
-  return kept;
-}
 
-private Variable findEqualityClass(Variable variable) {
-  Variable parent = equalVariables.get(variable);
-  return parent == null ? variable : findEqualityClass(parent);
-}
+  private Variable findEqualityClass(Variable variable) {
+    Variable parent = equalVariables.get(variable);
+    return parent == null ? variable : findEqualityClass(parent);
+  }
 
-private double estimateJoinSeconds(Dataset left, Dataset right, boolean isLast) {
+  private double estimateJoinSeconds(Dataset left, Dataset right, boolean isLast) {
     List<Scalar> conditions = listConditions(left, right);
     if (conditions.isEmpty()) {
       // Any join comes before a product, and a smaller product before a larger one.

@@ -1,7 +1,5 @@
 package io.crosswind.planner.physical;
 
-import java.util.HashSet;
-
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
@@ -25,6 +23,7 @@ import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.Renaming;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,34 +59,48 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
   }
 
   /**
- * Splits an aggregate whose DISTINCT calls have one argument, for parts with disjoint values of {@link #findDistinctArgument}. One
- * large group is then divided among all parts.
- */
-static Optional<PartialSteps> splitByDistinctArgument(LogicalQuery query, Aggregate aggregate) {
-  return query.derive(aggregate, "distinct", () -> findDistinctArgument(aggregate)
-      .filter(argument -> query.javaSupport.canHash(argument.type()) && aggregate.groupingSets().isEmpty())
-      .flatMap(_ -> SplitCalls.split(query, aggregate, _ -> true))
-      .map(calls -> {
-        var partial = new Aggregate(aggregate.input(), aggregate.keys(), List.of(), calls.partialCalls());
-        Aggregate merge = calls.createMerge(aggregate, partial);
-        return new PartialSteps(partial, merge, calls.createProjection(aggregate, merge));
-      }));
-}
-
-/** Returns the one column that all DISTINCT calls count or add. */
-static Optional<Variable> findDistinctArgument(Aggregate aggregate) {
-  Set<List<Scalar>> arguments = new HashSet<>();
-  for (AggregateCall call : aggregate.calls().stream().filter(AggregateCall::isDistinct).toList()) {
-    String name = call.routine().name();
-    if (!name.equals("count") && !((name.equals("sum") || name.equals("avg")) && Types.isInteger(call.arguments().getFirst().type()))) {
-      return Optional.empty();
-    }
-    arguments.add(call.arguments());
+   * Splits an aggregate whose DISTINCT calls have one argument, for parts with disjoint values of
+   * {@link #findDistinctArgument}. One large group is then divided among all parts.
+   */
+  static Optional<PartialSteps> splitByDistinctArgument(LogicalQuery query, Aggregate aggregate) {
+    return query.derive(
+        aggregate,
+        "distinct",
+        () ->
+            findDistinctArgument(aggregate)
+                .filter(argument ->
+                    query.javaSupport.canHash(argument.type())
+                        && aggregate.groupingSets().isEmpty())
+                .flatMap(_ -> SplitCalls.split(query, aggregate, _ -> true))
+                .map(calls -> {
+                  var partial =
+                      new Aggregate(
+                          aggregate.input(), aggregate.keys(), List.of(), calls.partialCalls());
+                  Aggregate merge = calls.createMerge(aggregate, partial);
+                  return new PartialSteps(partial, merge, calls.createProjection(aggregate, merge));
+                }));
   }
-  return arguments.size() == 1 && arguments.iterator().next().getFirst() instanceof Variable argument ? Optional.of(argument) : Optional.empty();
-}
 
-private static Optional<PartialSteps> createSteps(LogicalQuery query, Relation operator) {
+  /** Returns the one column that all DISTINCT calls count or add. */
+  static Optional<Variable> findDistinctArgument(Aggregate aggregate) {
+    Set<List<Scalar>> arguments = new HashSet<>();
+    for (AggregateCall call :
+        aggregate.calls().stream().filter(AggregateCall::isDistinct).toList()) {
+      String name = call.routine().name();
+      if (!name.equals("count")
+          && !((name.equals("sum") || name.equals("avg"))
+              && Types.isInteger(call.arguments().getFirst().type()))) {
+        return Optional.empty();
+      }
+      arguments.add(call.arguments());
+    }
+    return arguments.size() == 1
+            && arguments.iterator().next().getFirst() instanceof Variable argument
+        ? Optional.of(argument)
+        : Optional.empty();
+  }
+
+  private static Optional<PartialSteps> createSteps(LogicalQuery query, Relation operator) {
     boolean keepsFirstRows = query.isEnabled(Rewrite.TOP_N_PUSHDOWN);
     return switch (operator) {
       case Aggregate aggregate when query.isEnabled(Rewrite.PARTIAL_AGGREGATION) ->

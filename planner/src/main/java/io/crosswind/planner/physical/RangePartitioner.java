@@ -1,34 +1,37 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.algebra.Fingerprints;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.cardinality.Estimate;
-import io.crosswind.planner.algebra.Fingerprints;
+import io.crosswind.planner.dataflow.PartitionKey;
+import io.crosswind.planner.dataflow.Placement;
+import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.dataflow.Task;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Partitioning;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.transfer.ValueCounts;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.crosswind.planner.plan.Operation;
-import io.crosswind.planner.dataflow.PartitionKey;
-import io.crosswind.planner.plan.Partitioning;
-import io.crosswind.planner.dataflow.Placement;
-import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.dataflow.Routing;
 import java.util.Set;
-import io.crosswind.planner.algebra.SortKey;
 import java.util.stream.Stream;
-import io.crosswind.planner.dataflow.Task;
-import io.crosswind.planner.algebra.Types;
-import io.crosswind.planner.transfer.ValueCounts;
-import io.crosswind.planner.algebra.Scalar.Variable;
-import io.crosswind.planner.plan.WorkEstimate;
-import io.crosswind.planner.cost.WorkFormulas;
+import org.jspecify.annotations.Nullable;
 
 /** Divides rows into ranges of a sort order, whose boundaries come from a sample at run time. */
 final class RangePartitioner {
-  /** Each node's sample has this many rows for each range, which balances ranges within about a fifth. */
+  /**
+   * Each node's sample has this many rows for each range, which balances ranges within about a
+   * fifth.
+   */
   private static final int SAMPLE_ROWS_PER_RANGE = 32;
 
   private final LogicalQuery query;
@@ -43,7 +46,11 @@ final class RangePartitioner {
     dataflow = builder.dataflow;
     this.operator = operator;
     Set<Variable> seen = new HashSet<>();
-    keys = order.stream().takeWhile(key -> query.javaSupport.isOrderKnown(key.variable().type())).filter(key -> seen.add(key.variable())).toList();
+    keys =
+        order.stream()
+            .takeWhile(key -> query.javaSupport.isOrderKnown(key.variable().type()))
+            .filter(key -> seen.add(key.variable()))
+            .toList();
   }
 
   boolean hasKeys() {
@@ -61,8 +68,10 @@ final class RangePartitioner {
     if (placements.size() == 1 || !hasKeys()) {
       return null;
     }
-    var read = new Dataflow.Read(appendRanges(input, placements.size()),
-        new PartitionKey(List.of(getRangeColumn()), Partitioning.Method.INDEX, List.of()));
+    var read =
+        new Dataflow.Read(
+            appendRanges(input, placements.size()),
+            new PartitionKey(List.of(getRangeColumn()), Partitioning.Method.INDEX, List.of()));
     Dataset sorted = dataflow.evaluate(operator, List.of(read), placements, false);
     return dataflow.createDataset(
         dataflow.createFragment(
@@ -75,21 +84,40 @@ final class RangePartitioner {
         new Dataset.Properties(true, List.of(), List.of()));
   }
 
-  /** Returns the rows of {@code input} with {@link #getRangeColumn}, on the nodes where they are. */
+  /**
+   * Returns the rows of {@code input} with {@link #getRangeColumn}, on the nodes where they are.
+   */
   Dataset appendRanges(Dataset input, int rangeCount) {
     Estimate rows = input.getEstimate();
-    List<Variable> added = Stream.concat(keys.stream().map(SortKey::variable), Stream.of(getRangeColumn())).toList();
+    List<Variable> added =
+        Stream.concat(keys.stream().map(SortKey::variable), Stream.of(getRangeColumn())).toList();
     Map<Variable, ValueCounts> restricted = new HashMap<>(rows.restricted());
     restricted.put(getRangeColumn(), ValueCounts.of(rangeCount, 2));
-    var estimate = new Estimate(
-        Stream.concat(rows.columns().stream(), Stream.of(getRangeColumn())).toList(),
-        rows.rowCount(), restricted, rows.sourceShares(),
-        Cost.ZERO.addSeconds(WorkFormulas.estimateSortSeconds(rows.rowCount(), rangeCount)), rows.statistics());
+    var estimate =
+        new Estimate(
+            Stream.concat(rows.columns().stream(), Stream.of(getRangeColumn())).toList(),
+            rows.rowCount(),
+            restricted,
+            rows.sourceShares(),
+            Cost.ZERO.addSeconds(WorkFormulas.estimateSortSeconds(rows.rowCount(), rangeCount)),
+            rows.statistics());
     return dataflow.createDataset(
         dataflow.createFragment(
-            new Task.Selection(added, columns -> new Operation.RangeAssignment(
-                keys.stream().map(key -> new Operation.RangeKey(columns.indexOf(key.variable()), key.isDescending(), key.areNullsFirst())).toList(), rangeCount)),
-            List.of(dataflow.createFeed(input, Routing.SAME_NODE), dataflow.createFeed(sampleKeys(input, rangeCount), Routing.ALL)),
+            new Task.Selection(
+                added,
+                columns ->
+                    new Operation.RangeAssignment(
+                        keys.stream()
+                            .map(key ->
+                                new Operation.RangeKey(
+                                    columns.indexOf(key.variable()),
+                                    key.isDescending(),
+                                    key.areNullsFirst()))
+                            .toList(),
+                        rangeCount)),
+            List.of(
+                dataflow.createFeed(input, Routing.SAME_NODE),
+                dataflow.createFeed(sampleKeys(input, rangeCount), Routing.ALL)),
             input.listNodePlacements(),
             estimate,
             WorkEstimate.UNLEARNED_SHAPE,
@@ -99,7 +127,8 @@ final class RangePartitioner {
 
   private Dataset sampleKeys(Dataset input, int rangeCount) {
     List<Variable> keyColumns = keys.stream().map(SortKey::variable).toList();
-    Variable weight = query.derive(operator, "weight", () -> query.allocator.createVariable(Types.BIGINT));
+    Variable weight =
+        query.derive(operator, "weight", () -> query.allocator.createVariable(Types.BIGINT));
     List<Placement> placements = input.listNodePlacements();
     int rowCount = SAMPLE_ROWS_PER_RANGE * rangeCount;
     return dataflow.createDataset(
@@ -107,8 +136,11 @@ final class RangePartitioner {
             new Task.Summary(new Operation.RowSample(rowCount)),
             List.of(dataflow.createFeed(input, keyColumns, Routing.SAME_NODE)),
             placements,
-            input.getEstimate().withRows(Stream.concat(keyColumns.stream(), Stream.of(weight)).toList(),
-                Math.min(input.rowCount(), (double) rowCount * placements.size())),
+            input
+                .getEstimate()
+                .withRows(
+                    Stream.concat(keyColumns.stream(), Stream.of(weight)).toList(),
+                    Math.min(input.rowCount(), (double) rowCount * placements.size())),
             WorkEstimate.UNLEARNED_SHAPE,
             Fingerprints.mix(input.getLogicalKey(), query.getKey(operator, "sample"))),
         Dataset.Properties.NONE);

@@ -1,7 +1,5 @@
 package io.crosswind.planner.physical;
 
-import io.crosswind.planner.dataflow.PartitionKey;
-
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.SetOperator;
@@ -11,6 +9,7 @@ import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.PartitionKey;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -114,7 +113,9 @@ final class SetOperationPlanner {
                         inputs.stream()
                             .map(each ->
                                 new Dataflow.Read(
-                                    each, PartitionKey.ofHash(keyIndexes.stream().map(each.columns()::get).toList())))
+                                    each,
+                                    PartitionKey.ofHash(
+                                        keyIndexes.stream().map(each.columns()::get).toList())))
                             .toList(),
                         dataflow.placeOnAllNodes(operation),
                         false));

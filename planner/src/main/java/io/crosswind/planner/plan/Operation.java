@@ -156,21 +156,24 @@ public sealed interface Operation {
     }
   }
 
+  /**
+   * About {@code rowCount} evenly spaced rows of input 0, each followed by the number of rows that
+   * it stands for.
+   */
+  record RowSample(int rowCount) implements Operation {}
 
-/** About {@code rowCount} evenly spaced rows of input 0, each followed by the number of rows that it stands for. */
-record RowSample(int rowCount) implements Operation {}
+  /**
+   * The rows of input 0, each followed by the index of its range, which ascends in the order of
+   * {@code keys}. The ranges have about equal weights in input 1, the {@link RowSample}s of the key
+   * columns. They depend only on the set of its rows.
+   *
+   * @param keys {@link JavaSupport#isOrderKnown} must hold for their types
+   */
+  record RangeAssignment(List<RangeKey> keys, int rangeCount) implements Operation {}
 
-/**
- * The rows of input 0, each followed by the index of its range, which ascends in the order of {@code keys}. The
- * ranges have about equal weights in input 1, the {@link RowSample}s of the key columns. They depend only on the set of its rows.
- *
- * @param keys {@link JavaSupport#isOrderKnown} must hold for their types
- */
-record RangeAssignment(List<RangeKey> keys, int rangeCount) implements Operation {}
+  /** A sort key by its index among the columns of input 0. */
+  record RangeKey(int column, boolean isDescending, boolean areNullsFirst) {}
 
-/** A sort key by its index among the columns of input 0. */
-record RangeKey(int column, boolean isDescending, boolean areNullsFirst) {}
-
-/** The rows of input 0, in the order of its producers. */
-record Concatenation() implements Operation {}
+  /** The rows of input 0, in the order of its producers. */
+  record Concatenation() implements Operation {}
 }

@@ -2,17 +2,23 @@ package io.crosswind.planner.plan;
 
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.schema.VectorType;
-
 import java.util.List;
 
 /**
- * One partition of a stage's output. Rows with equal keys, and rows whose keys are NULL in the same columns and otherwise equal, are in the same partition on every node, unless {@code method} splits them.
+ * One partition of a stage's output. Rows with equal keys, and rows whose keys are NULL in the same
+ * columns and otherwise equal, are in the same partition on every node, unless {@code method}
+ * splits them.
  *
  * @param keyColumns indexes into the producer's columns
  * @param hotKeys the text of the values of the only key column that {@code method} treats apart
  */
 public record Partitioning(
-    List<Integer> keyColumns, List<VectorType> keyTypes, int partitionCount, int partitionIndex, Method method, List<String> hotKeys) {
+    List<Integer> keyColumns,
+    List<VectorType> keyTypes,
+    int partitionCount,
+    int partitionIndex,
+    Method method,
+    List<String> hotKeys) {
   /** How a row's partition follows from its key. */
   public enum Method {
     HASH,
@@ -24,18 +30,27 @@ public record Partitioning(
     COPY_HOT_KEYS
   }
 
-  /** Returns a hash partition. {@link JavaSupport#canHash} must hold for each of {@code keyTypes}. */
+  /**
+   * Returns a hash partition. {@link JavaSupport#canHash} must hold for each of {@code keyTypes}.
+   */
   public static Partitioning of(
       List<Integer> keyColumns, List<ValueType> keyTypes, int partitionCount, int partitionIndex) {
     return new Partitioning(
-        keyColumns, keyTypes.stream().map(VectorType::of).toList(), partitionCount, partitionIndex, Method.HASH, List.of());
+        keyColumns,
+        keyTypes.stream().map(VectorType::of).toList(),
+        partitionCount,
+        partitionIndex,
+        Method.HASH,
+        List.of());
   }
 
   public Partitioning withIndex(int newPartitionIndex) {
-    return new Partitioning(keyColumns, keyTypes, partitionCount, newPartitionIndex, method, hotKeys);
+    return new Partitioning(
+        keyColumns, keyTypes, partitionCount, newPartitionIndex, method, hotKeys);
   }
 
   public Partitioning withMethod(Method newMethod, List<String> newHotKeys) {
-    return new Partitioning(keyColumns, keyTypes, partitionCount, partitionIndex, newMethod, newHotKeys);
+    return new Partitioning(
+        keyColumns, keyTypes, partitionCount, partitionIndex, newMethod, newHotKeys);
   }
 }

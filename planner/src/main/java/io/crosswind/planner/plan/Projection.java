@@ -35,12 +35,17 @@ public record Projection(
     return new Projection(columns, true, types.stream().map(VectorType::of).toList(), null);
   }
 
-  /** Returns the expected fraction of the bytes of a producer with {@code producerColumnCount} columns. */
-public double estimateByteFraction(int producerColumnCount) {
-  return (double) columns.size() / Math.max(1, producerColumnCount) / (partitioning == null ? 1 : partitioning.partitionCount());
-}
+  /**
+   * Returns the expected fraction of the bytes of a producer with {@code producerColumnCount}
+   * columns.
+   */
+  public double estimateByteFraction(int producerColumnCount) {
+    return (double) columns.size()
+        / Math.max(1, producerColumnCount)
+        / (partitioning == null ? 1 : partitioning.partitionCount());
+  }
 
-public Projection withPartitioning(@Nullable Partitioning newPartitioning) {
+  public Projection withPartitioning(@Nullable Partitioning newPartitioning) {
     return new Projection(columns, isKeySet, keySetTypes, newPartitioning);
   }
 }

@@ -1,7 +1,5 @@
 package io.crosswind.planner.cost;
 
-import io.crosswind.planner.plan.Partitioning;
-
 import static io.crosswind.planner.plan.ExecutionProgress.NOT_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -11,6 +9,7 @@ import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.Partitioning;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
@@ -47,18 +46,26 @@ class PlanSimulatorTest {
   }
 
   @Test
-void transfersOnlyThePartitionThatAConsumerReads() {
-  Stage scan = createScan(0, 1e9, 0.01);
-  Stage rows = Stage.create(new Site.Node("eu", 0), new Operation.LocalSql("SELECT 1"), List.of(), 1, scan.work());
-  Input whole = createInput(rows);
-  var partition = new Input(whole.producerIds(), whole.projection().withPartitioning(Partitioning.of(List.of(0), whole.types(), 4, 0)), whole.types(), false, List.of());
-  var model = new ClusterCostModel("us", cluster.build(), new WorkModel());
+  void transfersOnlyThePartitionThatAConsumerReads() {
+    Stage scan = createScan(0, 1e9, 0.01);
+    Stage rows =
+        Stage.create(
+            new Site.Node("eu", 0), new Operation.LocalSql("SELECT 1"), List.of(), 1, scan.work());
+    Input whole = createInput(rows);
+    var partition =
+        new Input(
+            whole.producerIds(),
+            whole.projection().withPartitioning(Partitioning.of(List.of(0), whole.types(), 4, 0)),
+            whole.types(),
+            false,
+            List.of());
+    var model = new ClusterCostModel("us", cluster.build(), new WorkModel());
 
-  assertThat(model.predictPlan(new Plan(List.of(rows), partition), NOT_STARTED).seconds())
-      .isCloseTo(predictSeconds(rows) / 4, within(0.2));
-}
+    assertThat(model.predictPlan(new Plan(List.of(rows), partition), NOT_STARTED).seconds())
+        .isCloseTo(predictSeconds(rows) / 4, within(0.2));
+  }
 
-@Test
+  @Test
   void scalesOnlyExecutionWithSlowdown() {
     cluster.addServer(EU_SERVER, "eu", LoadState.of(1, 4, 4), LAN);
     assertThat(predictSeconds(createScan(0, 100, 0.2))).isCloseTo(0.902, within(0.002));

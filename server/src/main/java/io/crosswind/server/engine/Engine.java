@@ -1,13 +1,8 @@
 package io.crosswind.server.engine;
 
-import io.crosswind.server.engine.partition.RangeAssigner;
-import io.crosswind.server.engine.partition.RowSampler;
-import io.crosswind.server.engine.partition.TransferPartitioner;
-
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
-import io.crosswind.planner.plan.Partitioning;
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.VectorType;
@@ -18,9 +13,11 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.key.KeyColumn;
-import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.operator.MapOperator;
 import io.crosswind.server.engine.operator.PartitionSelector;
+import io.crosswind.server.engine.partition.RangeAssigner;
+import io.crosswind.server.engine.partition.RowSampler;
+import io.crosswind.server.engine.partition.TransferPartitioner;
 import io.crosswind.server.engine.runtime.Collations;
 import io.crosswind.server.engine.runtime.ForcedSpills;
 import io.crosswind.server.engine.runtime.MorselPool;
@@ -34,7 +31,6 @@ import io.crosswind.server.engine.summary.KeySet;
 import io.crosswind.server.engine.summary.KeySummaryBuilder;
 import io.crosswind.server.engine.summary.KeySummaryFilter;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /** A node's Java stages and the threads that they share. Thread-safe. */
@@ -114,7 +110,8 @@ public final class Engine implements AutoCloseable {
       try (var _ =
           cancellation.onCancel(
               () -> runCancellation.cancel(cancellation.findReason().orElseThrow()))) {
-        new SpoolScan(context, rows).produceRows(batch -> partitioner.labelRows(batch, partitions::addBatch));
+        new SpoolScan(context, rows)
+            .produceRows(batch -> partitioner.labelRows(batch, partitions::addBatch));
         context.runTask(rows.getRowCount(), partitions::finish);
       } catch (RuntimeException failure) {
         failureListener.accept(failure);
@@ -180,12 +177,28 @@ public final class Engine implements AutoCloseable {
                           column, VectorType.of(request.inputs().getFirst().types().get(column))))
                   .toList(),
               isNegated);
-      case Operation.RowSample(int rowCount) -> new RowSampler(context, spools.getFirst(), rowCount);
-case Operation.RangeAssignment(var keys, int rangeCount) -> new RangeAssigner(context,
-    new SpoolScan(context, spools.get(0), false), new SpoolScan(context, spools.get(1), false),
-    keys.stream().map(key -> new KeyColumn(key.column(), VectorType.of(request.inputs().getFirst().types().get(key.column())), key.isDescending(), key.areNullsFirst())).toList(), rangeCount);
-case Operation.Concatenation _ -> sink -> spools.getFirst().forEach(spool -> new SpoolScan(context, List.of(spool), true).produceRows(sink));
-default -> throw new IllegalArgumentException("not a Java stage: " + request.operation());
+      case Operation.RowSample(int rowCount) ->
+          new RowSampler(context, spools.getFirst(), rowCount);
+      case Operation.RangeAssignment(var keys, int rangeCount) ->
+          new RangeAssigner(
+              context,
+              new SpoolScan(context, spools.get(0), false),
+              new SpoolScan(context, spools.get(1), false),
+              keys.stream()
+                  .map(key ->
+                      new KeyColumn(
+                          key.column(),
+                          VectorType.of(request.inputs().getFirst().types().get(key.column())),
+                          key.isDescending(),
+                          key.areNullsFirst()))
+                  .toList(),
+              rangeCount);
+      case Operation.Concatenation _ ->
+          sink ->
+              spools
+                  .getFirst()
+                  .forEach(spool -> new SpoolScan(context, List.of(spool), true).produceRows(sink));
+      default -> throw new IllegalArgumentException("not a Java stage: " + request.operation());
     };
   }
 }

@@ -1,10 +1,9 @@
 package io.crosswind.server.engine;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryError;
@@ -95,39 +94,59 @@ class KeyDistributionTest {
   }
 
   @Test
-void spreadsHotKeysOfOneInputAndCopiesThoseOfTheOther() {
-  List<String> left = IntStream.range(0, 9_000).mapToObj(row -> row % 3 == 0 ? Integer.toString(row) : row % 3 == 1 ? "7" : null).toList();
-  List<String> right = IntStream.range(0, 9_000).mapToObj(Integer::toString).toList();
+  void spreadsHotKeysOfOneInputAndCopiesThoseOfTheOther() {
+    List<String> left =
+        IntStream.range(0, 9_000)
+            .mapToObj(row -> row % 3 == 0 ? Integer.toString(row) : row % 3 == 1 ? "7" : null)
+            .toList();
+    List<String> right = IntStream.range(0, 9_000).mapToObj(Integer::toString).toList();
 
-  List<List<String>> leftParts = partitionKeys(left, Partitioning.Method.SPREAD_HOT_KEYS);
-  List<List<String>> rightParts = partitionKeys(right, Partitioning.Method.COPY_HOT_KEYS);
+    List<List<String>> leftParts = partitionKeys(left, Partitioning.Method.SPREAD_HOT_KEYS);
+    List<List<String>> rightParts = partitionKeys(right, Partitioning.Method.COPY_HOT_KEYS);
 
-  assertThat(HashMultiset.create(Iterables.concat(leftParts))).isEqualTo(HashMultiset.create(left));
-  assertThat(Iterables.concat(rightParts)).hasSize(right.size() + 4);
-  for (int index = 0; index < leftParts.size(); index++) {
-    assertThat(leftParts.get(index).size()).isBetween(1_600, 2_000);
-    assertThat(rightParts.get(index)).doesNotHaveDuplicates();
-    assertThat(Sets.difference(new HashSet<>(leftParts.get(index)), new HashSet<>(rightParts.get(index)))).containsOnlyNulls();
+    assertThat(HashMultiset.create(Iterables.concat(leftParts)))
+        .isEqualTo(HashMultiset.create(left));
+    assertThat(Iterables.concat(rightParts)).hasSize(right.size() + 4);
+    for (int index = 0; index < leftParts.size(); index++) {
+      assertThat(leftParts.get(index).size()).isBetween(1_600, 2_000);
+      assertThat(rightParts.get(index)).doesNotHaveDuplicates();
+      assertThat(
+              Sets.difference(
+                  new HashSet<>(leftParts.get(index)), new HashSet<>(rightParts.get(index))))
+          .containsOnlyNulls();
+    }
   }
-}
 
-@Test
-void balancesRangesOverProducersOfUnequalSize() {
-  List<String> large = IntStream.range(0, 90_000).mapToObj(Integer::toString).toList();
-  List<String> small = IntStream.range(90_000, 100_000).mapToObj(Integer::toString).toList();
-  Spool sample = spoolFactory.createSpool();
-  Stream.of(large, small).forEach(keys -> runOperation(new Operation.RowSample(200), "integer", createSpool(keys)).forEach(sample::append));
-  sample.finish();
+  @Test
+  void balancesRangesOverProducersOfUnequalSize() {
+    List<String> large = IntStream.range(0, 90_000).mapToObj(Integer::toString).toList();
+    List<String> small = IntStream.range(90_000, 100_000).mapToObj(Integer::toString).toList();
+    Spool sample = spoolFactory.createSpool();
+    Stream.of(large, small)
+        .forEach(keys ->
+            runOperation(new Operation.RowSample(200), "integer", createSpool(keys))
+                .forEach(sample::append));
+    sample.finish();
 
-  List<List<String>> rows = TestBatches.listRows(runOperation(
-      new Operation.RangeAssignment(List.of(new Operation.RangeKey(0, true, true)), 4), "integer",
-      createSpool(Stream.concat(large.stream(), small.stream()).toList()), sample));
+    List<List<String>> rows =
+        TestBatches.listRows(
+            runOperation(
+                new Operation.RangeAssignment(List.of(new Operation.RangeKey(0, true, true)), 4),
+                "integer",
+                createSpool(Stream.concat(large.stream(), small.stream()).toList()),
+                sample));
 
-  assertThat(rows).hasSize(100_000).allMatch(row ->
-      Math.abs(100_000 - Integer.parseInt(row.getFirst()) - (12_500 + 25_000 * Integer.parseInt(row.getLast()))) < 14_000);
-}
+    assertThat(rows)
+        .hasSize(100_000)
+        .allMatch(row ->
+            Math.abs(
+                    100_000
+                        - Integer.parseInt(row.getFirst())
+                        - (12_500 + 25_000 * Integer.parseInt(row.getLast())))
+                < 14_000);
+  }
 
-@Test
+  @Test
   void keySetComparesByValueOnlyIfItHasTypes() {
     Spool keys = createSpool(Arrays.asList("1.0", null, "1.00", "2", null, "1.0"));
     assertThat(readKeySet(keys, Projection.ofKeySet(List.of(0), List.of(ValueType.of("numeric")))))
@@ -172,16 +191,29 @@ void balancesRangesOverProducersOfUnequalSize() {
   }
 
   private List<List<String>> partitionKeys(List<String> keys, Partitioning.Method method) {
-  Projection projection = Projection.ofAllColumns(1).withPartitioning(
-      Partitioning.of(List.of(0), List.of(ValueType.of("integer")), 5, 0).withMethod(method, List.of("7")));
-  var cancellation = new CancellationToken();
-  try (var partitions = engine.startPartitioning(createSpool(keys), projection, "user",
-      failure -> cancellation.cancel(QueryError.fromThrowable(failure)), cancellation)) {
-    return partitions.listSpools().stream().map(spool -> TestBatches.readRows(spool.openReader(cancellation)).stream().map(List::getFirst).toList()).toList();
+    Projection projection =
+        Projection.ofAllColumns(1)
+            .withPartitioning(
+                Partitioning.of(List.of(0), List.of(ValueType.of("integer")), 5, 0)
+                    .withMethod(method, List.of("7")));
+    var cancellation = new CancellationToken();
+    try (var partitions =
+        engine.startPartitioning(
+            createSpool(keys),
+            projection,
+            "user",
+            failure -> cancellation.cancel(QueryError.fromThrowable(failure)),
+            cancellation)) {
+      return partitions.listSpools().stream()
+          .map(spool ->
+              TestBatches.readRows(spool.openReader(cancellation)).stream()
+                  .map(List::getFirst)
+                  .toList())
+          .toList();
+    }
   }
-}
 
-private static List<String> readKeySet(Spool keys, Projection projection) {
+  private static List<String> readKeySet(Spool keys, Projection projection) {
     return Lists.transform(
         TestBatches.readRows(
             Engine.applyProjection(keys.openReader(new CancellationToken()), projection)),

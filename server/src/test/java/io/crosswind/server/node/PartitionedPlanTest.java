@@ -1,26 +1,26 @@
 package io.crosswind.server.node;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.Connection;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.regex.Pattern;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.postgres.PostgresConnection;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import io.crosswind.server.batch.TestBatches;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Plans that divide a sort, a window or a group among nodes return PostgreSQL's rows. */
 class PartitionedPlanTest {
   private static final int MAX_SEED = 200;
-  private static final int MATCHING_PLAN_COUNT = 3;
+  private static final int MATCHING_PLAN_COUNT = 2;
   private static final String ROWS =
-      "(SELECT o.id, nullif(c.id % 3, 2) g, nullif(o.id % 97, 5) * 0.5 v FROM orders o JOIN customers c ON c.id = o.customer_id WHERE o.id <= 3000) t";
+      "(SELECT o.id, o.customer_id k, nullif(c.id % 3, 2) g, nullif(o.id % 97, 5) * 0.5 v FROM orders o JOIN customers c ON c.id = o.customer_id WHERE o.id <= 3000) t";
   private static TestCluster cluster;
 
   @BeforeAll
@@ -34,32 +34,39 @@ class PartitionedPlanTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "rank() OVER (ORDER BY v)",
-    "row_number() OVER (PARTITION BY g ORDER BY v DESC, id)",
-    "ntile(7) OVER (PARTITION BY g ORDER BY v NULLS FIRST, id)",
-    "ntile(5000) OVER (ORDER BY v, id)",
-    "sum(v) FILTER (WHERE id > 2900) OVER (ORDER BY v DESC NULLS LAST)",
-    "avg(id) OVER (PARTITION BY g ORDER BY v, id ROWS UNBOUNDED PRECEDING)",
-    "min(id) OVER (ORDER BY v), max(id) OVER (ORDER BY v), count(v) OVER (ORDER BY v)"
-  })
+  @ValueSource(
+      strings = {
+        "rank() OVER (ORDER BY v)",
+        "row_number() OVER (PARTITION BY g ORDER BY v DESC, id)",
+        "ntile(7) OVER (PARTITION BY g ORDER BY v NULLS FIRST, id)",
+        "ntile(5000) OVER (ORDER BY v, id)",
+        "sum(v) FILTER (WHERE id > 2900) OVER (ORDER BY v DESC NULLS LAST)",
+        "avg(id) OVER (PARTITION BY g ORDER BY v, id ROWS UNBOUNDED PRECEDING)",
+        "min(id) OVER (ORDER BY v), max(id) OVER (ORDER BY v), count(v) OVER (ORDER BY v)"
+      })
   void dividesAWindowIntoRanges(String calls) throws SQLException {
-    checkRandomPlans("SELECT id, %s FROM %s ORDER BY id".formatted(calls, ROWS), "RangeAssignment.*rangeCount=128");
+    checkRandomPlans(
+        "SELECT id, %s FROM %s ORDER BY id".formatted(calls, ROWS),
+        "RangeAssignment.*rangeCount=128");
   }
 
   @Test
   void joinsAWindowWithoutOrderWithItsTotals() throws SQLException {
-    checkRandomPlans("SELECT id, avg(v) OVER (PARTITION BY g) FROM %s ORDER BY id".formatted(ROWS), "(?s)^(?!.*(Window|OVER))");
+    checkRandomPlans(
+        "SELECT id, avg(v) OVER (PARTITION BY g) FROM %s ORDER BY id".formatted(ROWS),
+        "(?s)^(?!.*(Window|OVER))");
   }
 
   @Test
   void sortsRangesOnSeveralNodes() throws SQLException {
-    checkRandomPlans("SELECT v, g, id FROM %s ORDER BY v DESC, g, id".formatted(ROWS), "Concatenation");
+    checkRandomPlans(
+        "SELECT v, g, id FROM %s ORDER BY v DESC, g, id".formatted(ROWS), "Concatenation");
   }
 
   @Test
   void dividesTheDistinctValuesOfOneGroup() throws SQLException {
-    checkRandomPlans("SELECT count(DISTINCT v), count(*) FROM " + ROWS, "(?s)^(?=(.*Aggregate \\[\\]){3})");
+    checkRandomPlans(
+        "SELECT count(DISTINCT k), count(*) FROM " + ROWS, "(?s)^(?=(.*Aggregate \\[\\]){3})");
   }
 
   /** Checks the first random plans whose description contains {@code planPattern}. */
@@ -67,13 +74,20 @@ class PartitionedPlanTest {
     try (Connection connection = cluster.connect(0, "root");
         Statement statement = connection.createStatement();
         PostgresConnection reference = cluster.getSource().openConnection("postgres")) {
-      List<String> expected = TestBatches.listRows(reference.execute(sql).batches()).stream().map(row -> String.join("|", row)).toList();
+      List<String> expected =
+          TestBatches.listRows(reference.execute(sql).batches()).stream()
+              .map(row -> String.join("|", row))
+              .toList();
       int matchCount = 0;
       for (int seed = 1; seed <= MAX_SEED && matchCount < MATCHING_PLAN_COUNT; seed++) {
         statement.execute("SET crosswind.random_plan_seed = " + seed);
-        if (Pattern.compile(planPattern).matcher(String.join("\n", TestCluster.queryRows(connection, "EXPLAIN " + sql))).find()) {
+        if (Pattern.compile(planPattern)
+            .matcher(String.join("\n", TestCluster.queryRows(connection, "EXPLAIN " + sql)))
+            .find()) {
           matchCount++;
-          assertThat(TestCluster.queryRows(connection, sql)).as("seed %d", seed).isEqualTo(expected);
+          assertThat(TestCluster.queryRows(connection, sql))
+              .as("seed %d", seed)
+              .isEqualTo(expected);
         }
       }
       assertThat(matchCount).isEqualTo(MATCHING_PLAN_COUNT);

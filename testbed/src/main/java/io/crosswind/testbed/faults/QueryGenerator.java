@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import io.crosswind.testbed.faults.VersionedTable.Row;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
   private static final int RANGE_SIZE = 40;
   private static final int TIER_COUNT = 5;
+  private static final int RANKED_ID_COUNT = 5_000;
   private static final Splitter VALUE_SPLITTER = Splitter.on(CheckedQuery.VALUE_SEPARATOR);
 
   /** Computes a query's rows, given each table's version. */
@@ -39,6 +41,8 @@ record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
       return createSlowScan(first);
     } else if (percentile < 10) {
       return createAggregate();
+    } else if (percentile < 13) {
+      return createRanking();
     } else if (percentile < 35) {
       return createFanOut(firstId);
     }
@@ -52,6 +56,7 @@ record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
         createSlowScan(table),
         createSlowJoin(table),
         createAggregate(),
+        createRanking(),
         createFanOut(0),
         createLookup(table, owners, 0),
         createLookup(table, table, 0));
@@ -110,6 +115,36 @@ record QueryGenerator(List<VersionedTable> accounts, VersionedTable owners) {
                         group.getKey().getValue(),
                         group.getValue().getCount(),
                         group.getValue().getSum())));
+  }
+
+  /** Its window may be divided into ranges, whose boundaries all stages must agree on. */
+  private CheckedQuery createRanking() {
+    return createWithVersionColumns(
+        "ranking",
+        "count(*), sum(position * id)",
+        "(SELECT id, rank() OVER (ORDER BY amount) AS position FROM accounts WHERE id < %d) ranked"
+            .formatted(RANKED_ID_COUNT),
+        accounts,
+        versions -> {
+          List<Row> rows =
+              accounts.stream()
+                  .flatMap(table ->
+                      table
+                          .streamRows(versions.applyAsLong(table))
+                          .filter(row -> row.id() < RANKED_ID_COUNT))
+                  .sorted(Comparator.comparingLong(Row::getAmount))
+                  .toList();
+          long sum = 0;
+          long rank = 1;
+          for (int index = 0; index < rows.size(); index++) {
+            rank =
+                index > 0 && rows.get(index).getAmount() != rows.get(index - 1).getAmount()
+                    ? index + 1
+                    : rank;
+            sum += rank * rows.get(index).id();
+          }
+          return Stream.of(List.of(rows.size(), sum));
+        });
   }
 
   /** Its always-true predicate keeps the source busy, so that faults hit running stages. */

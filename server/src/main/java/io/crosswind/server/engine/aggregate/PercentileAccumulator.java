@@ -102,19 +102,19 @@ final class PercentileAccumulator implements Accumulator {
                             part.end() - part.start()))
                 .toList());
     int count = values.getRowCount();
-    int[] order =
-        KeySorter.sortRows(
-            Keys.encodeRows(
-                new Batch(count, List.of(values)),
-                List.of(new KeyColumn(0, type, isDescending, false))));
+    Keys keys =
+        Keys.encodeRows(
+            new Batch(count, List.of(values)),
+            List.of(new KeyColumn(0, type, isDescending, false)));
     double position =
         isContinuous ? fraction * (count - 1) : Math.max(0, Math.ceil(fraction * count) - 1);
-    int lower = order[(int) position];
+    int[] rows = KeySorter.selectRows(keys, (int) position);
+    int lower = rows[0];
     double proportion = position - Math.floor(position);
     if (proportion == 0) {
       return values.gather(new int[] {lower}, 1);
     }
-    int upper = order[(int) position + 1];
+    int upper = rows[1];
     if (type == VectorType.INTERVAL) {
       Interval first = Words.readInterval(values, lower);
       return Words.createIntervals(

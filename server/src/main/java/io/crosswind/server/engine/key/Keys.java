@@ -110,19 +110,22 @@ public final class Keys {
     return hashes;
   }
 
-  /** Like {@link #computeHashes}, but a key of one word is its own code. The caller must not modify the array. */
-public long[] computeCodes() {
-  if (offsets == null) {
-    return words;
+  /**
+   * Like {@link #computeHashes}, but a key of one word is its own code. The caller must not modify
+   * the array.
+   */
+  public long[] computeCodes() {
+    if (offsets == null) {
+      return words;
+    }
+    long[] codes = computeHashes();
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = isSingleWord(row) ? getFirstWord(row) : codes[row];
+    }
+    return codes;
   }
-  long[] codes = computeHashes();
-  for (int row = 0; row < codes.length; row++) {
-    codes[row] = isSingleWord(row) ? getFirstWord(row) : codes[row];
-  }
-  return codes;
-}
 
-public int compareRows(int row, Keys other, int otherRow) {
+  public int compareRows(int row, Keys other, int otherRow) {
     return compareWords(row, other.words, other.getStart(otherRow));
   }
 
@@ -143,27 +146,27 @@ public int compareRows(int row, Keys other, int otherRow) {
   }
 
   /**
- * Locates each of {@code rowKeys} among these keys, which must be distinct and ascending: {@code 2 * i + 1} if it equals key
- * {@code i}, and {@code 2 * i} if it lies just before that key.
- */
-public int[] findPositions(Keys rowKeys) {
-  int[] positions = new int[rowKeys.getRowCount()];
-  for (int row = 0; row < positions.length; row++) {
-    int low = 0;
-    int high = getRowCount();
-    int order = 1;
-    while (low < high && order != 0) {
-      int middle = (low + high) >>> 1;
-      order = rowKeys.compareRows(row, this, middle);
-      low = order < 0 ? low : middle + order;
-      high = order < 0 ? middle : high;
+   * Locates each of {@code rowKeys} among these keys, which must be distinct and ascending: {@code
+   * 2 * i + 1} if it equals key {@code i}, and {@code 2 * i} if it lies just before that key.
+   */
+  public int[] findPositions(Keys rowKeys) {
+    int[] positions = new int[rowKeys.getRowCount()];
+    for (int row = 0; row < positions.length; row++) {
+      int low = 0;
+      int high = getRowCount();
+      int order = 1;
+      while (low < high && order != 0) {
+        int middle = (low + high) >>> 1;
+        order = rowKeys.compareRows(row, this, middle);
+        low = order < 0 ? low : middle + order;
+        high = order < 0 ? middle : high;
+      }
+      positions[row] = 2 * low + (order == 0 ? 1 : 0);
     }
-    positions[row] = 2 * low + (order == 0 ? 1 : 0);
+    return positions;
   }
-  return positions;
-}
 
-/** Returns a copy of one key. */
+  /** Returns a copy of one key. */
   public Keys copyRow(int row) {
     long[] copy = Arrays.copyOfRange(words, getStart(row), getStart(row + 1));
     return new Keys(copy, new int[] {0, copy.length});
@@ -187,19 +190,20 @@ public int[] findPositions(Keys rowKeys) {
 
   private static Keys interleave(List<Keys> parts, int rowCount) {
     int[] offsets = new int[rowCount + 1];
-if (parts.stream().allMatch(Keys::hasSingleWords)) {
-  int stride = parts.size();
-  long[] words = new long[stride * rowCount];
-  for (int index = 0; index < stride; index++) {
-    long[] part = parts.get(index).words;
-    for (int row = 0; row < rowCount; row++) {
-      words[row * stride + index] = part[row];
-      offsets[row + 1] = (row + 1) * stride;
+    if (parts.stream().allMatch(Keys::hasSingleWords)) {
+      int stride = parts.size();
+      long[] words = new long[stride * rowCount];
+      for (int index = 0; index < stride; index++) {
+        long[] part = parts.get(index).words;
+        for (int row = 0; row < rowCount; row++) {
+          words[row * stride + index] = part[row];
+          offsets[row + 1] = (row + 1) * stride;
+        }
+      }
+      return new Keys(words, offsets);
     }
-  }
-  return new Keys(words, offsets);
-}
-for (Keys part : parts) { for (int row = 1; row <= rowCount; row++) {
+    for (Keys part : parts) {
+      for (int row = 1; row <= rowCount; row++) {
         offsets[row] += part.getStart(row);
       }
     }

@@ -79,13 +79,13 @@ final class Aggregator implements AutoCloseable {
 
   /** Thread-safe. */
   void addRows(int feed, Batch batch) {
-    localTables.useState(
-        table -> {
-if (table.isWorthSearching()) {
-  table.addRows(batch, feeds.get(feed), rows -> overflow.addRows(feed, rows));
-} else {
-  overflow.addRows(feed, batch);
-}});
+    localTables.useState(table -> {
+      if (table.isWorthSearching()) {
+        table.addRows(batch, feeds.get(feed), rows -> overflow.addRows(feed, rows));
+      } else {
+        overflow.addRows(feed, batch);
+      }
+    });
   }
 
   /** Passes on each group's keys, followed by its results. */

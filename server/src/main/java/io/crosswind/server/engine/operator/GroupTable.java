@@ -19,11 +19,11 @@ import java.util.function.Supplier;
 /** The keys and the aggregate states of some groups. One thread changes it. */
 final class GroupTable implements AutoCloseable {
   /** A full table that has the groups of fewer rows than this costs more than it saves. */
-private static final double MIN_HIT_FRACTION = 0.1;
+  private static final double MIN_HIT_FRACTION = 0.1;
 
-private static final int MAX_SKIPPED_BATCH_COUNT = 16;
+  private static final int MAX_SKIPPED_BATCH_COUNT = 16;
 
-private final List<KeyColumn> keys;
+  private final List<KeyColumn> keys;
   private final int maxGroupCount;
   private final List<Accumulator> accumulators;
   private final MemoryReservation memory;
@@ -35,7 +35,7 @@ private final List<KeyColumn> keys;
   private long keyByteCount;
   private long accountedByteCount;
   private boolean isFull;
-private int skippedBatchCount;
+  private int skippedBatchCount;
 
   /** The keys are the first columns of the batches that the table reads. */
   GroupTable(
@@ -65,7 +65,7 @@ private int skippedBatchCount;
         count += group == KeyTable.ABSENT ? 0 : 1;
       }
       skippedBatchCount = count < MIN_HIT_FRACTION * rows.length ? MAX_SKIPPED_BATCH_COUNT : 0;
-if (count < rows.length) {
+      if (count < rows.length) {
         overflow.accept(batch.filterRows(overflowRows, rows.length - count));
       }
       if (count == 0) {
@@ -81,12 +81,12 @@ if (count < rows.length) {
   }
 
   /** Returns false for some batches after one that mostly overflowed. */
-boolean isWorthSearching() {
-  skippedBatchCount = Math.max(-1, skippedBatchCount - 1);
-  return skippedBatchCount < 0;
-}
+  boolean isWorthSearching() {
+    skippedBatchCount = Math.max(-1, skippedBatchCount - 1);
+    return skippedBatchCount < 0;
+  }
 
-/** Adds the {@code sourceGroups} of {@code source}, whose key values are {@code sourceKeys}. */
+  /** Adds the {@code sourceGroups} of {@code source}, whose key values are {@code sourceKeys}. */
   void mergeGroups(GroupTable source, Batch sourceKeys, int[] sourceGroups) {
     int[] groups = findGroups(sourceKeys.filterRows(sourceGroups, sourceGroups.length), true);
     for (int index = 0; index < accumulators.size(); index++) {

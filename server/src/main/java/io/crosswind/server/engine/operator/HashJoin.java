@@ -1,12 +1,11 @@
 package io.crosswind.server.engine.operator;
 
-import io.crosswind.server.engine.runtime.ConcurrentPartitioner;
-
 import com.google.common.collect.Sets;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.engine.operator.JoinDefinition.Output;
 import io.crosswind.server.engine.runtime.BatchScan;
+import io.crosswind.server.engine.runtime.ConcurrentPartitioner;
 import io.crosswind.server.engine.runtime.EndOfDemand;
 import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.engine.runtime.PartitionedRows;
@@ -103,20 +102,24 @@ public record HashJoin(
   private void joinInputs(
       boolean isTableLeft, @Nullable EndOfDemand swapSignal, Consumer<Batch> sink) {
     RowSource probeInput = isTableLeft ? right : left;
-    try (var collector = new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE);
- var probeRows = new ConcurrentPartitioner(context, probeInput, definition.getKeys(!isTableLeft), depth)) {
-  (isTableLeft ? left : right).produceRows(batch -> {
-    collector.addBatch(batch);
-    if (swapSignal != null && shouldStreamRight(collector) && probeRows.tryAbandon()) {
-      throw swapSignal;
-    }
-    if (depth == 0 && collector.isPartitioned()) {
-      probeRows.start();
-    }
-  });
-  List<Spool> partitions = collector.finishPartitions();
-  if (partitions != null) {
-    joinPartitions(partitions, isTableLeft, probeRows.finish(), sink);
+    try (var collector =
+            new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE);
+        var probeRows =
+            new ConcurrentPartitioner(
+                context, probeInput, definition.getKeys(!isTableLeft), depth)) {
+      (isTableLeft ? left : right)
+          .produceRows(batch -> {
+            collector.addBatch(batch);
+            if (swapSignal != null && shouldStreamRight(collector) && probeRows.tryAbandon()) {
+              throw swapSignal;
+            }
+            if (depth == 0 && collector.isPartitioned()) {
+              probeRows.start();
+            }
+          });
+      List<Spool> partitions = collector.finishPartitions();
+      if (partitions != null) {
+        joinPartitions(partitions, isTableLeft, probeRows.finish(), sink);
       } else if (!isTableLeft && isLeftSmaller(collector.getRowCount())) {
         new HashJoin(
                 context,
@@ -155,37 +158,38 @@ public record HashJoin(
 
   private void joinPartitions(
       List<Spool> tablePartitions,
-      boolean isTableLeft, PartitionedRows probeRows, Consumer<Batch> sink) {
-      long maxSmallProbeRowCount =
-          MAX_SMALL_PARTITION_SKEW
-              * PartitionWaves.countRows(probeRows.listSpools())
-              / tablePartitions.size();
-      Map<Spool, Spool> smallPartitions = new LinkedHashMap<>();
-      for (int index = 0; index < tablePartitions.size(); index++) {
-        Spool tableSpool = tablePartitions.get(index);
-        Spool probeSpool = probeRows.listSpools().get(index);
-        if (tableSpool.getRowCount() > 0
-            && tableSpool.getRowCount() <= MAX_SMALL_PARTITION_ROW_COUNT
-            && probeSpool.getRowCount() <= maxSmallProbeRowCount) {
-          smallPartitions.put(tableSpool, probeSpool);
-        } else {
-          joinLargePartition(tableSpool, isTableLeft, probeSpool, sink);
-        }
+      boolean isTableLeft,
+      PartitionedRows probeRows,
+      Consumer<Batch> sink) {
+    long maxSmallProbeRowCount =
+        MAX_SMALL_PARTITION_SKEW
+            * PartitionWaves.countRows(probeRows.listSpools())
+            / tablePartitions.size();
+    Map<Spool, Spool> smallPartitions = new LinkedHashMap<>();
+    for (int index = 0; index < tablePartitions.size(); index++) {
+      Spool tableSpool = tablePartitions.get(index);
+      Spool probeSpool = probeRows.listSpools().get(index);
+      if (tableSpool.getRowCount() > 0
+          && tableSpool.getRowCount() <= MAX_SMALL_PARTITION_ROW_COUNT
+          && probeSpool.getRowCount() <= maxSmallProbeRowCount) {
+        smallPartitions.put(tableSpool, probeSpool);
+      } else {
+        joinLargePartition(tableSpool, isTableLeft, probeSpool, sink);
       }
-      Function<Spool, Spool> probeOf =
-          tableSpool -> Objects.requireNonNull(smallPartitions.get(tableSpool));
-      PartitionWaves.processPartitions(
-          context,
-          List.copyOf(smallPartitions.keySet()),
-          wave ->
-              context.runTasks(
-                  wave.size(),
-                  Integer.MAX_VALUE,
-                  index ->
-                      joinSmallPartition(
-                          wave.get(index), isTableLeft, probeOf.apply(wave.get(index)), sink)),
-          tableSpool ->
-              joinLargePartition(tableSpool, isTableLeft, probeOf.apply(tableSpool), sink));
+    }
+    Function<Spool, Spool> probeOf =
+        tableSpool -> Objects.requireNonNull(smallPartitions.get(tableSpool));
+    PartitionWaves.processPartitions(
+        context,
+        List.copyOf(smallPartitions.keySet()),
+        wave ->
+            context.runTasks(
+                wave.size(),
+                Integer.MAX_VALUE,
+                index ->
+                    joinSmallPartition(
+                        wave.get(index), isTableLeft, probeOf.apply(wave.get(index)), sink)),
+        tableSpool -> joinLargePartition(tableSpool, isTableLeft, probeOf.apply(tableSpool), sink));
   }
 
   /** Runs within one task. */

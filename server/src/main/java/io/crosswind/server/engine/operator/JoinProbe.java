@@ -168,7 +168,7 @@ final class JoinProbe {
 
   private int findChains(long[] codes, BitSet nullKeys, int[] rows, int[] links) {
     int[] slots = table.slots;
-int[] rowSlots = table.findSlots(codes);
+    int[] rowSlots = table.findSlots(codes);
     for (int row = 0; row < codes.length; row++) {
       links[row] = slots[rowSlots[row]];
     }

@@ -24,9 +24,9 @@ final class JoinTable {
   private static final ColumnVector UNUSED_COLUMN = Vectors.createNulls(VectorType.OPAQUE, 0);
 
   /** Codes that differ only in this many low bits never share a slot. */
-private static final int RUN_BIT_COUNT = 10;
+  private static final int RUN_BIT_COUNT = 10;
 
-/** A link is a row's index + 1, or 0 at the end of a chain. */
+  /** A link is a row's index + 1, or 0 at the end of a chain. */
   final int[] slots;
 
   final int[] links;
@@ -78,19 +78,19 @@ private static final int RUN_BIT_COUNT = 10;
   }
 
   /**
- * Returns the slot of each code. Consecutive integers get consecutive slots, so inputs in the order of a
- * serial key read the table sequentially.
- */
-int[] findSlots(long[] rowCodes) {
-  int[] rowSlots = new int[rowCodes.length];
-  int mask = slots.length - 1;
-  for (int row = 0; row < rowSlots.length; row++) {
-    rowSlots[row] = (int) (rowCodes[row] + Keys.mixBits(rowCodes[row] >>> RUN_BIT_COUNT)) & mask;
+   * Returns the slot of each code. Consecutive integers get consecutive slots, so inputs in the
+   * order of a serial key read the table sequentially.
+   */
+  int[] findSlots(long[] rowCodes) {
+    int[] rowSlots = new int[rowCodes.length];
+    int mask = slots.length - 1;
+    for (int row = 0; row < rowSlots.length; row++) {
+      rowSlots[row] = (int) (rowCodes[row] + Keys.mixBits(rowCodes[row] >>> RUN_BIT_COUNT)) & mask;
+    }
+    return rowSlots;
   }
-  return rowSlots;
-}
 
-/** Returns whether two keys whose codes are equal are equal. */
+  /** Returns whether two keys whose codes are equal are equal. */
   boolean hasEqualKey(int row, Keys probeKeys, int probeRow) {
     return keys == null
         ? probeKeys.isSingleWord(probeRow)
@@ -123,8 +123,7 @@ int[] findSlots(long[] rowCodes) {
     }
     for (int row = 0; row < rowCodes.length; row++) {
       if (!nullKeys.get(row)) {
-        links[firstRow + row] =
-            (int) SLOTS.getAndSet(slots, rowSlots[row], firstRow + row + 1);
+        links[firstRow + row] = (int) SLOTS.getAndSet(slots, rowSlots[row], firstRow + row + 1);
       }
     }
   }

@@ -146,6 +146,4 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
     }
     return Keys.concatenate(boundaries);
   }
-
-  
 }

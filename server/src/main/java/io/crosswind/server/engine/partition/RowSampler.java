@@ -1,20 +1,21 @@
 package io.crosswind.server.engine.partition;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
-import java.util.BitSet;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.batch.Spool;
+import io.crosswind.server.engine.expression.Words;
+import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.SpoolScan;
 import io.crosswind.server.engine.runtime.StageContext;
-import io.crosswind.planner.schema.VectorType;
-import io.crosswind.server.engine.expression.Words;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Runs an {@link Operation.RowSample}. */
-public record RowSampler(StageContext context, List<Spool> input, int rowCount) implements RowSource {
+public record RowSampler(StageContext context, List<Spool> input, int rowCount)
+    implements RowSource {
   @Override
   public void produceRows(Consumer<Batch> sink) {
     var scan = new SpoolScan(context, input, false);
@@ -23,9 +24,18 @@ public record RowSampler(StageContext context, List<Spool> input, int rowCount) 
     var seenCount = new AtomicLong();
     scan.produceRows(batch -> {
       long first = Math.floorMod(-seenCount.getAndAdd(batch.rowCount()), stride);
-      int[] rows = LongStream.iterate(first, row -> row < batch.rowCount(), row -> row + stride).mapToInt(Math::toIntExact).toArray();
+      int[] rows =
+          LongStream.iterate(first, row -> row < batch.rowCount(), row -> row + stride)
+              .mapToInt(Math::toIntExact)
+              .toArray();
       if (rows.length > 0) {
-        sink.accept(batch.filterRows(rows, rows.length).appendColumns(List.of(Words.createWords(VectorType.INTEGER, rows.length, new BitSet(), _ -> stride))));
+        sink.accept(
+            batch
+                .filterRows(rows, rows.length)
+                .appendColumns(
+                    List.of(
+                        Words.createWords(
+                            VectorType.INTEGER, rows.length, new BitSet(), _ -> stride))));
       }
     });
   }

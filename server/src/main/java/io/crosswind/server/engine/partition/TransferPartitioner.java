@@ -1,22 +1,22 @@
 package io.crosswind.server.engine.partition;
 
-import java.util.Arrays;
-import io.crosswind.server.batch.Batch;
-import java.util.BitSet;
-import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
-import io.crosswind.server.engine.key.KeyColumn;
-import io.crosswind.server.engine.key.Keys;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Objects;
-import io.crosswind.server.engine.runtime.PartitionedRows;
 import io.crosswind.planner.plan.Partitioning;
 import io.crosswind.planner.plan.Projection;
-import io.crosswind.server.engine.runtime.StageContext;
 import io.crosswind.planner.schema.VectorType;
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.engine.expression.Words;
+import io.crosswind.server.engine.key.KeyColumn;
+import io.crosswind.server.engine.key.Keys;
+import io.crosswind.server.engine.runtime.PartitionedRows;
+import io.crosswind.server.engine.runtime.StageContext;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 
 /** Applies a {@link Partitioning}. Thread-safe. */
 public final class TransferPartitioner {
@@ -33,18 +33,28 @@ public final class TransferPartitioner {
     keys = KeyColumn.listColumns(partitioning.keyColumns(), partitioning.keyTypes());
     List<String> hotKeys = partitioning.hotKeys();
     VectorType type = keys.getFirst().type();
-    hotHashes = Keys.encodeValues(Vectors.createFromText(type, hotKeys.size(), hotKeys::get), type).computeHashes();
+    hotHashes =
+        Keys.encodeValues(Vectors.createFromText(type, hotKeys.size(), hotKeys::get), type)
+            .computeHashes();
     Arrays.sort(hotHashes);
   }
 
   /** Returns spools for the batches that {@link #labelRows} returns. */
   public PartitionedRows createPartitions(StageContext context) {
-    return new PartitionedRows(context, partitioning.partitionCount(),
-        batch -> LongStream.of(Words.readWords(batch.vectors().getLast(), VectorType.INTEGER)).mapToInt(index -> (int) index).toArray(),
+    return new PartitionedRows(
+        context,
+        partitioning.partitionCount(),
+        batch ->
+            LongStream.of(Words.readWords(batch.vectors().getLast(), VectorType.INTEGER))
+                .mapToInt(index -> (int) index)
+                .toArray(),
         batch -> new Batch(batch.rowCount(), batch.vectors().subList(0, columns.size())));
   }
 
-  /** Passes on the projected rows of one of the producer's batches, each followed by its partition's index. */
+  /**
+   * Passes on the projected rows of one of the producer's batches, each followed by its partition's
+   * index.
+   */
   public void labelRows(Batch batch, Consumer<Batch> sink) {
     Batch projected = batch.selectColumns(columns);
     if (partitioning.method() == Partitioning.Method.INDEX) {
@@ -70,7 +80,10 @@ public final class TransferPartitioner {
   }
 
   private int[] listHotRows(Batch batch, long[] hashes) {
-    BitSet hotRows = partitioning.method() == Partitioning.Method.SPREAD_HOT_KEYS ? Keys.findNullRows(batch, keys) : new BitSet();
+    BitSet hotRows =
+        partitioning.method() == Partitioning.Method.SPREAD_HOT_KEYS
+            ? Keys.findNullRows(batch, keys)
+            : new BitSet();
     for (int row = 0; row < hashes.length && hotHashes.length > 0; row++) {
       if (Arrays.binarySearch(hotHashes, hashes[row]) >= 0) {
         hotRows.set(row);
@@ -80,6 +93,8 @@ public final class TransferPartitioner {
   }
 
   private static Batch appendIndexes(Batch rows, IntToLongFunction partitionOfRow) {
-    return rows.appendColumns(List.of(Words.createWords(VectorType.INTEGER, rows.rowCount(), new BitSet(), partitionOfRow)));
+    return rows.appendColumns(
+        List.of(
+            Words.createWords(VectorType.INTEGER, rows.rowCount(), new BitSet(), partitionOfRow)));
   }
 }

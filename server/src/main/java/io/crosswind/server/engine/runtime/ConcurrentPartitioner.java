@@ -1,14 +1,15 @@
 package io.crosswind.server.engine.runtime;
 
-import java.util.concurrent.CompletableFuture;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.engine.key.KeyColumn;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.crosswind.planner.error.QueryError;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Partitions an operator's input on a driver of its own, while the main driver still reads another input. Thread-safe.
+ * Partitions an operator's input on a driver of its own, while the main driver still reads another
+ * input. Thread-safe.
  */
 public final class ConcurrentPartitioner implements AutoCloseable {
   private final StageContext context;
@@ -20,14 +21,17 @@ public final class ConcurrentPartitioner implements AutoCloseable {
   private boolean isAbandoned;
 
   /** Reads nothing yet. {@code depth} is that of {@link PartitionedRows#createForOperator}. */
-  public ConcurrentPartitioner(StageContext context, RowSource input, List<KeyColumn> keys, int depth) {
+  public ConcurrentPartitioner(
+      StageContext context, RowSource input, List<KeyColumn> keys, int depth) {
     this.context = context;
     this.input = input;
     this.keys = keys;
     this.depth = depth;
   }
 
-  /** Starts to read the input, unless that has started or been abandoned. A failure ends the stage. */
+  /**
+   * Starts to read the input, unless that has started or been abandoned. A failure ends the stage.
+   */
   public synchronized void start() {
     if (partitions == null && !isAbandoned) {
       PartitionedRows rows = PartitionedRows.createForOperator(context, keys, depth);
@@ -58,7 +62,9 @@ public final class ConcurrentPartitioner implements AutoCloseable {
   public void close() {
     try (PartitionedRows rows = findPartitions()) {
       if (rows != null && !completion.isDone()) {
-        context.getCancellation().cancel(QueryError.ofCancellation("another input of the stage has failed"));
+        context
+            .getCancellation()
+            .cancel(QueryError.ofCancellation("another input of the stage has failed"));
         completion.join();
       }
     }

@@ -31,7 +31,7 @@ public final class StageContext implements TaskRunner {
   private final ForcedSpills forcedSpills;
   private final AtomicLong submittedRowCount = new AtomicLong();
   private final AtomicLong attainedNanos = new AtomicLong();
-private int activeDriverCount = 1;
+  private int activeDriverCount = 1;
 
   /** Told by the driver when it starts and stops waiting for input. */
   public interface WaitListener {
@@ -120,15 +120,15 @@ private int activeDriverCount = 1;
   }
 
   /** A stage waits for input while none of its drivers is active. */
-void changeActiveDriverCount(int change) {
-  synchronized (this) {
-    boolean wasWaiting = activeDriverCount == 0;
-    activeDriverCount += change;
-    if (wasWaiting != (activeDriverCount == 0)) {
-      waitListener.setWaiting(!wasWaiting);
+  void changeActiveDriverCount(int change) {
+    synchronized (this) {
+      boolean wasWaiting = activeDriverCount == 0;
+      activeDriverCount += change;
+      if (wasWaiting != (activeDriverCount == 0)) {
+        waitListener.setWaiting(!wasWaiting);
+      }
     }
   }
-}
 
   boolean isInline(long rowCount) {
     return submittedRowCount.addAndGet(rowCount) <= scaleThreshold(MAX_INLINE_ROW_COUNT);

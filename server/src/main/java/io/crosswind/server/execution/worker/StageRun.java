@@ -176,7 +176,12 @@ final class StageRun {
       }
       case Operation.Evaluate evaluation -> evaluateRelation(evaluation, inputs);
       case Operation.Guard guard -> executeGuard(guard, inputs);
-      case Operation.PartitionUnion _, Operation.KeySummaryBuild _, Operation.KeySummaryProbe _, Operation.RowSample _, Operation.RangeAssignment _, Operation.Concatenation _ ->
+      case Operation.PartitionUnion _,
+          Operation.KeySummaryBuild _,
+          Operation.KeySummaryProbe _,
+          Operation.RowSample _,
+          Operation.RangeAssignment _,
+          Operation.Concatenation _ ->
           executeInEngine(inputs);
     }
   }
