@@ -44,7 +44,7 @@ public final class DeliverySampler {
     double excessSeconds = seconds - getRoundTripSeconds();
     if (!link.hasSettledRoundTrip()
         || excessSeconds < link.getRoundTrip().getNoiseSeconds()
-        || ownByteCount / link.getBandwidth().getMeasuredRate() < excessSeconds / 4) {
+        || ownByteCount / link.getRate(nowSeconds) < excessSeconds / 4) {
       link.recordRoundTrip(nowSeconds, seconds);
     }
   }
@@ -62,7 +62,7 @@ public final class DeliverySampler {
     double seconds = nowSeconds - earliestAckSeconds;
     if (byteCount < MIN_BULK_BYTE_COUNT && windowByteCount == 0) {
       boolean canMeasure =
-          link.getBandwidth().getMeasuredRate() < MAX_SMALL_MESSAGE_BYTES_PER_SECOND
+          link.getRate(nowSeconds) < MAX_SMALL_MESSAGE_BYTES_PER_SECOND
               && unackedByteCount == 0
               && earliestAckSeconds > lastAckSeconds;
       link.addSample(nowSeconds, byteCount, canMeasure ? seconds : 0, seconds);
@@ -75,8 +75,8 @@ public final class DeliverySampler {
       burstStartBytesPerSecond = senderBytesPerSecond;
     }
     windowRampUpSeconds +=
-        link.predictRampUpSeconds(burstStartBytesPerSecond, burstByteCount + byteCount)
-            - link.predictRampUpSeconds(burstStartBytesPerSecond, burstByteCount);
+        link.predictRampUpSeconds(nowSeconds, burstStartBytesPerSecond, burstByteCount + byteCount)
+            - link.predictRampUpSeconds(nowSeconds, burstStartBytesPerSecond, burstByteCount);
     burstByteCount += byteCount;
     windowByteCount += byteCount;
     windowSeconds += Math.max(0, Math.min(seconds, nowSeconds - lastAckSeconds));
@@ -104,11 +104,11 @@ public final class DeliverySampler {
     double excessSeconds =
         Math.min(stalledSeconds, nowSeconds - lastAckSeconds)
             - getLossRepairSeconds()
-            - link.predictRampUpSeconds(senderBytesPerSecond, unackedByteCount);
+            - link.predictRampUpSeconds(nowSeconds, senderBytesPerSecond, unackedByteCount);
     // A small message that is overdue has more likely been lost twice.
     boolean isOverdue =
         unackedByteCount >= MIN_BULK_BYTE_COUNT
-            && excessSeconds > 2 * unackedByteCount / link.getBandwidth().getRate(nowSeconds);
+            && excessSeconds > 2 * unackedByteCount / link.getRate(nowSeconds);
     link.setStalledRate(isOverdue ? unackedByteCount / stalledSeconds : Double.POSITIVE_INFINITY);
   }
 
@@ -119,9 +119,8 @@ public final class DeliverySampler {
   public boolean recordProbe(double nowSeconds, int byteCount, boolean allowsRestart) {
     link.setUnackedByteCount(byteCount);
     probeSeconds = nowSeconds;
-    BandwidthFilter bandwidth = link.getBandwidth();
     if (!allowsRestart
-        || (!bandwidth.isDegraded() && senderBytesPerSecond >= 0.8 * bandwidth.getMeasuredRate())) {
+        || (!link.isDegraded(nowSeconds) && senderBytesPerSecond >= 0.8 * link.getRate(nowSeconds))) {
       return false;
     }
     setSenderRate(senderBytesPerSecond * STARTUP_PACING_GAIN);

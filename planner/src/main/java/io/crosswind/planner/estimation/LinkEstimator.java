@@ -10,8 +10,29 @@ public final class LinkEstimator {
   private static final double LOSS_HALF_LIFE_SECONDS = 4;
   private static final double LOSS_PRIOR_SEGMENT_COUNT = 100;
 
+  private static final double MIN_BYTES_PER_SECOND = 2_000;
+  private static final double MAX_BYTES_PER_SECOND = 5e9;
+  private static final double MEAN_EPISODE_SECONDS = 15;
+  private static final double MAX_LOG_DEVIATION = 0.4;
+
+  /** The probability that the bandwidth has changed when the round trip or its noise has. */
+  private static final double DELAY_HINT_PROBABILITY = 0.7;
+
+  /** The error of a transfer's time, relative to that time, apart from the timing noise. */
+  private static final double RELATIVE_DEVIATION = 0.12;
+
+  /** A retransmission or a busy CPU lengthens a transfer, and hardly anything shortens one. */
+  private static final double SLOW_OUTLIER_LIKELIHOOD = 0.01;
+
+  private static final double FAST_OUTLIER_LIKELIHOOD = 1e-4;
+
   private final RoundTripFilter roundTrip = new RoundTripFilter();
-  private final BandwidthFilter bandwidth = new BandwidthFilter();
+  private final StateFilter secondsPerByte =
+      new StateFilter(
+          1 / MAX_BYTES_PER_SECOND,
+          1 / LinkState.UNMEASURED.bytesPerSecond(),
+          1 / MIN_BYTES_PER_SECOND,
+          MEAN_EPISODE_SECONDS);
   private final boolean isPaced;
   private double initialBytesPerSecond = Double.NaN;
   private double stalledBytesPerSecond = Double.POSITIVE_INFINITY;
@@ -22,7 +43,6 @@ public final class LinkEstimator {
   private double lostSegmentCount;
   private double lossUpdateSeconds;
   private double sampleSeconds = Double.NEGATIVE_INFINITY;
-  private double checkSeconds = Double.NEGATIVE_INFINITY;
   private long changeCount;
 
   /** {@code isPaced} is that of {@link LinkState}. An unpaced sender starts in slow start. */
@@ -32,7 +52,9 @@ public final class LinkEstimator {
 
   public void recordRoundTrip(double nowSeconds, double seconds) {
     sampleSeconds = nowSeconds;
-    roundTrip.addSample(seconds);
+    if (roundTrip.addSample(seconds) && !isCpuSaturated) {
+      secondsPerByte.addStepHint(nowSeconds, DELAY_HINT_PROBABILITY);
+    }
   }
 
   /** Records the segments sent and retransmitted since the last call. */
@@ -55,7 +77,7 @@ public final class LinkEstimator {
   }
 
   public LinkState getState(double nowSeconds) {
-    double bytesPerSecond = Math.min(bandwidth.getRate(nowSeconds), stalledBytesPerSecond);
+    double bytesPerSecond = Math.min(getRate(nowSeconds), stalledBytesPerSecond);
     double defaultInitialRate = isPaced ? bytesPerSecond : computeColdBytesPerSecond();
     return new LinkState(
         isUp,
@@ -66,7 +88,7 @@ public final class LinkEstimator {
             Double.isNaN(initialBytesPerSecond) ? defaultInitialRate : initialBytesPerSecond),
         lostSegmentCount / (segmentCount + LOSS_PRIOR_SEGMENT_COUNT),
         Math.max(0, unackedByteCount - bytesPerSecond * roundTrip.getSeconds()),
-        bandwidth.getLogDeviation(nowSeconds),
+        Math.min(MAX_LOG_DEVIATION, secondsPerByte.getLogDeviation(nowSeconds)),
         isPaced);
   }
 
@@ -83,18 +105,13 @@ public final class LinkEstimator {
     return nowSeconds - sampleSeconds;
   }
 
-  /** Returns the time since a sample that would have shown a change of the bandwidth. */
+  /** Returns the time since a transfer or a probe. */
   public double getBandwidthAgeSeconds(double nowSeconds) {
-    return Math.min(nowSeconds - checkSeconds, bandwidth.getAgeSeconds(nowSeconds));
+    return secondsPerByte.getAgeSeconds(nowSeconds);
   }
 
-  /** Returns whether the last sample was slow, so that one more could confirm a drop. */
-  public boolean isDropSuspected() {
-    return bandwidth.isDropSuspected();
-  }
-
-  public long getChangeCount() {
-    return changeCount + roundTrip.getChangeCount() + bandwidth.getChangeCount();
+    public long getChangeCount() {
+    return changeCount + roundTrip.getChangeCount() + secondsPerByte.getChangeCount();
   }
 
   /**
@@ -104,18 +121,25 @@ public final class LinkEstimator {
    */
   void addSample(double nowSeconds, double byteCount, double minSeconds, double maxSeconds) {
     double noiseSeconds = roundTrip.getNoiseSeconds();
-    var sample =
-        new BandwidthFilter.Sample(
-            byteCount / (Math.max(0, maxSeconds) + noiseSeconds),
-            isCpuSaturated || minSeconds <= noiseSeconds
-                ? Double.POSITIVE_INFINITY
-                : byteCount / (minSeconds - noiseSeconds));
-    bandwidth.addSample(nowSeconds, sample);
+    double boundedMinSeconds = Math.min(minSeconds, byteCount / MIN_BYTES_PER_SECOND);
+    boolean isLowerBound = isCpuSaturated || minSeconds <= 0;
+    secondsPerByte.addEvidence(
+        nowSeconds,
+        value -> {
+          double seconds = value * byteCount;
+          double deviationSeconds = Math.hypot(noiseSeconds, RELATIVE_DEVIATION * seconds);
+          // Without an upper bound, any tolerance below the noise would favor ever higher rates.
+          double excessSeconds = seconds - maxSeconds - (isLowerBound ? noiseSeconds : 0);
+          if (excessSeconds > 0) {
+            return StateFilter.computeLikelihood(
+                excessSeconds / deviationSeconds, FAST_OUTLIER_LIKELIHOOD);
+          }
+          return isLowerBound
+              ? 1
+              : StateFilter.computeLikelihood(
+                  Math.max(0, boundedMinSeconds - seconds) / deviationSeconds, SLOW_OUTLIER_LIKELIHOOD);
+        });
     sampleSeconds = nowSeconds;
-    if (!bandwidth.isDegraded()
-        && ProbeScheduler.VISIBLE_DROP_RATIO * sample.lowerBound() > bandwidth.getMeasuredRate()) {
-      checkSeconds = nowSeconds;
-    }
   }
 
   /** Bounds the bandwidth while a transfer is overdue. Infinity removes the bound. */
@@ -141,8 +165,18 @@ public final class LinkEstimator {
     return isCpuSaturated;
   }
 
-  BandwidthFilter getBandwidth() {
-    return bandwidth;
+  /** Returns the bandwidth without the bound of a stalled transfer. */
+  double getRate(double nowSeconds) {
+    return 1 / secondsPerByte.getValue(nowSeconds);
+  }
+
+  /** Returns whether the bandwidth is well below that of the undisturbed path. */
+  boolean isDegraded(double nowSeconds) {
+    return secondsPerByte.getValue(nowSeconds) > 2 * secondsPerByte.getBaseline();
+  }
+
+  StateFilter getSecondsPerByte() {
+    return secondsPerByte;
   }
 
   RoundTripFilter getRoundTrip() {
@@ -150,11 +184,11 @@ public final class LinkEstimator {
   }
 
   /** Returns the time that a sender loses if it starts at {@code startBytesPerSecond}. */
-  double predictRampUpSeconds(double startBytesPerSecond, double byteCount) {
+  double predictRampUpSeconds(double nowSeconds, double startBytesPerSecond, double byteCount) {
     return new LinkState(
             true,
             roundTrip.getSeconds(),
-            bandwidth.getMeasuredRate(),
+            getRate(nowSeconds),
             startBytesPerSecond,
             0,
             0,

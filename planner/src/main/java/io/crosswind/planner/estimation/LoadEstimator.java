@@ -12,14 +12,21 @@ import io.crosswind.planner.cost.LoadState;
  * also shows that {@code c >= (n + 1) / slowdown}.
  */
 public final class LoadEstimator {
-  private static final double VARIANCE_PER_SECOND = 0.003;
+  /** Activity samples find most steps between two gap probes, and so only the rest count. */
+  private static final double MEAN_EPISODE_SECONDS = 120;
+
+  /** One probe shows a step, while one slow stage more likely had more work than expected. */
+  private static final double PROBE_OUTLIER_LIKELIHOOD = 1e-6;
+
+  private static final double STAGE_OUTLIER_LIKELIHOOD = 0.02;
+  private static final double SUSPECTED_STEP_PROBABILITY = 0.15;
   private static final double PROBE_LOG_DEVIATION = 0.14;
   private static final double MAX_LOG_DEVIATION = 0.7;
 
   /**
    * Slowdown that probes do not confirm fades, so that a server which plans avoid is tried again.
    */
-  private static final double RESIDUAL_HALF_LIFE_SECONDS = 15;
+  private static final double RESIDUAL_EPISODE_SECONDS = 20;
 
   /** Smaller residuals are more likely errors of the work model than contention. */
   private static final double MIN_LOG_RESIDUAL = Math.log(1.6);
@@ -28,28 +35,27 @@ public final class LoadEstimator {
    * Stage times are divided by the work factor before the work model learns them, so an unbounded
    * factor would let one absurd estimate corrupt every shape at the server.
    */
-  private static final double MAX_LOG_RESIDUAL = Math.log(16);
+  private static final double MAX_RESIDUAL = 16;
 
-  private static final double MAX_LOG_SPEEDUP = Math.log(1.5);
+  private static final double MAX_SPEEDUP = 1.5;
   private static final double MAX_LOG_SPEED_FACTOR = Math.log(3);
   private static final double MAX_SLOWDOWN = 200;
   private static final double MAX_UNLOADED_SLOWDOWN = 1.5;
   private static final double SPEED_LEARNING_RATE = 0.01;
 
-  private final StepFilter logSlowdown = new StepFilter(0, VARIANCE_PER_SECOND);
-  private final StepFilter logResidual = new StepFilter(0, VARIANCE_PER_SECOND);
+  private final StateFilter probedSlowdown =
+      new StateFilter(1 / MAX_SPEEDUP, 1, MAX_SLOWDOWN, MEAN_EPISODE_SECONDS);
+  private final StateFilter residual =
+      new StateFilter(1 / MAX_SPEEDUP, 1, MAX_RESIDUAL, RESIDUAL_EPISODE_SECONDS);
   private final SampleWindow coreCountBounds = new SampleWindow(32);
   private final double minCoreCount;
   private double logSpeedFactor;
-  private double residualSeconds;
-  private double probeSeconds = Double.NEGATIVE_INFINITY;
-  private long changeCount;
+  private double lastSlowdown = 1;
   private boolean isCoreCountConfirmed;
 
   /** {@code minCoreCount} is the core count if it is known, and otherwise 1. */
   public LoadEstimator(double minCoreCount) {
     this.minCoreCount = minCoreCount;
-    logResidual.reset(0, 0, 0.01);
   }
 
   /**
@@ -59,8 +65,7 @@ public final class LoadEstimator {
    * @param ownStageCount the mean number of our processes that were runnable during the probe
    */
   public boolean recordProbe(double nowSeconds, double slowdown, double ownStageCount) {
-    probeSeconds = nowSeconds;
-    double priorSlowdown = Math.exp(logSlowdown.getMean());
+    double priorSlowdown = lastSlowdown;
     double coreCountBound = (ownStageCount + 1) / slowdown;
     // Beside background load the bound is far below the core count, and would displace better ones.
     if (ownStageCount >= getCoreCount() - 0.5
@@ -76,12 +81,13 @@ public final class LoadEstimator {
             * (1
                 + (slowdown < MAX_UNLOADED_SLOWDOWN ? 0 : ownSlowdown)
                     / Math.sqrt(priorSlowdown * backgroundSlowdown));
-    boolean isStep =
-        logSlowdown.addSample(nowSeconds, Math.log(backgroundSlowdown), deviation, true);
+    long changeCount = probedSlowdown.getChangeCount();
+    probedSlowdown.addSample(nowSeconds, backgroundSlowdown, deviation, PROBE_OUTLIER_LIKELIHOOD);
+    lastSlowdown = Math.max(1, probedSlowdown.getValue(nowSeconds));
+    boolean isStep = probedSlowdown.getChangeCount() != changeCount;
     if (isStep) {
       // The stages that were slow before the probe are now explained by CPU contention.
-      logResidual.reset(nowSeconds, 0, 0.01);
-      changeCount++;
+      residual.addStepHint(nowSeconds, 1);
     }
     return isStep;
   }
@@ -92,16 +98,10 @@ public final class LoadEstimator {
    * @param logRatio the logarithm of actual over predicted time, with the work factor included
    */
   public void recordResidual(double nowSeconds, double logRatio, double deviation) {
-    double appliedLogResidual = getLogResidual(nowSeconds);
-    double decayedMean = logResidual.getMean() * computeResidualDecay(nowSeconds);
-    if (Math.abs(decayedMean - logResidual.getMean()) > 0.1) {
-      logResidual.reset(nowSeconds, decayedMean, logResidual.getVariance(nowSeconds));
-    }
-    residualSeconds = nowSeconds;
-    double sample = Math.clamp(logRatio + appliedLogResidual, -MAX_LOG_SPEEDUP, MAX_LOG_RESIDUAL);
-    if (logResidual.addSample(nowSeconds, sample, deviation, false)) {
-      changeCount++;
-    }
+    double sample =
+        Math.clamp(
+            logRatio + getLogResidual(nowSeconds), -Math.log(MAX_SPEEDUP), Math.log(MAX_RESIDUAL));
+    residual.addSample(nowSeconds, Math.exp(sample), deviation, STAGE_OUTLIER_LIKELIHOOD);
     logSpeedFactor =
         Math.clamp(
             logSpeedFactor
@@ -112,7 +112,7 @@ public final class LoadEstimator {
 
   public LoadState getState(double nowSeconds, int slotCount, Backlog backlog) {
     double coreCount = getCoreCount();
-    double slowdown = Math.exp(logSlowdown.getMean());
+    double slowdown = lastSlowdown;
     // A slowdown of 1 says only that a core was free; the background is then taken to be idle.
     double backgroundProcessCount =
         slowdown > 1.15 ? slowdown * coreCount - 1 : Math.max(0, slowdown - 1);
@@ -122,12 +122,12 @@ public final class LoadEstimator {
         Math.exp(logSpeedFactor + getLogResidual(nowSeconds)),
         slotCount,
         backlog,
-        Math.min(MAX_LOG_DEVIATION, Math.sqrt(logSlowdown.getVariance(nowSeconds))));
+        Math.min(MAX_LOG_DEVIATION, probedSlowdown.getLogDeviation(nowSeconds)));
   }
 
   /** Returns the slowdown of a single stage that CPU contention and recent residuals explain. */
   public double getSlowdown(double nowSeconds) {
-    return Math.exp(logSlowdown.getMean() + getLogResidual(nowSeconds));
+    return lastSlowdown * Math.exp(getLogResidual(nowSeconds));
   }
 
   /**
@@ -145,19 +145,20 @@ public final class LoadEstimator {
   boolean mayHaveMoreCores(double ownStageCount) {
     return !isCoreCountConfirmed
         && ownStageCount > getCoreCount() + 0.5
-        && Math.exp(logSlowdown.getMean()) < MAX_UNLOADED_SLOWDOWN;
+        && lastSlowdown < MAX_UNLOADED_SLOWDOWN;
   }
 
   public double getProbeAgeSeconds(double nowSeconds) {
-    return nowSeconds - probeSeconds;
+    return probedSlowdown.getAgeSeconds(nowSeconds);
   }
 
-  public boolean isStepSuspected() {
-    return logSlowdown.isStepSuspected();
+  public boolean isStepSuspected(double nowSeconds) {
+    return probedSlowdown.computeErrorProbability(nowSeconds, StateFilter.STEP_RATIO)
+        > SUSPECTED_STEP_PROBABILITY;
   }
 
   public long getChangeCount() {
-    return changeCount;
+    return probedSlowdown.getChangeCount() + residual.getChangeCount();
   }
 
   private double getCoreCount() {
@@ -167,11 +168,7 @@ public final class LoadEstimator {
   }
 
   private double getLogResidual(double nowSeconds) {
-    double mean = logResidual.getMean() * computeResidualDecay(nowSeconds);
-    return mean < MIN_LOG_RESIDUAL ? 0 : mean;
-  }
-
-  private double computeResidualDecay(double nowSeconds) {
-    return Math.pow(0.5, Math.max(0, nowSeconds - residualSeconds) / RESIDUAL_HALF_LIFE_SECONDS);
+    double logValue = Math.log(residual.getValue(nowSeconds));
+    return logValue < MIN_LOG_RESIDUAL ? 0 : logValue;
   }
 }

@@ -66,7 +66,7 @@ public final class LoadProber {
     double idleSeconds = nowSeconds - lastProbeSeconds;
     ProbeKind kind = ProbeKind.NONE;
     if (idleSeconds >= minIntervalSeconds) {
-      boolean isUrgent = hasActivityChanged || load.isStepSuspected();
+      boolean isUrgent = hasActivityChanged || load.isStepSuspected(nowSeconds);
       // The first probe of a step may have begun before it, and one sample can be a third off.
       boolean isRepeatDue =
           hasUnconfirmedChange

@@ -5,17 +5,23 @@ import io.crosswind.planner.cost.LinkState;
 /**
  * Decides when to send padding over a path whose bandwidth real transfers have not shown lately.
  *
- * <p>A path in use gets the smallest probe that would show a drop. A degraded path gets the
- * smallest that would show a recovery, even if it is unused, because plans avoid it. A suspected
- * drop is checked at once with another size: a delay that is not the path's does not scale.
+ * <p>A probe is due when the estimate is likely enough to be wrong: after some seconds without a
+ * sample, after a shift of the round trip, or after a sample that contradicts it. The probe is the
+ * smallest that would show the error.
  */
 public final class ProbeScheduler {
-  static final double VISIBLE_DROP_RATIO = 3;
+  /** The error of the estimate that probes look for. */
+  private static final double ERROR_RATIO = 2;
+
+  /** The probability of that error at which a probe is due, and at which it may overdraw. */
+  private static final double DUE_PROBABILITY = 0.04;
+
+  private static final double URGENT_PROBABILITY = 0.2;
 
   /** A probe occupies the path for this many times the timing noise, at the rate it tests for. */
-  private static final double NOISE_MULTIPLE = 4;
+  private static final double NOISE_MULTIPLE = 3;
 
-  private static final double BUDGET_FRACTION = 0.004;
+  private static final double BUDGET_FRACTION = 0.005;
 
   /** The budget pays for the largest probe in 5 s. */
   private static final double MAX_PROBE_SECONDS = 5 * BUDGET_FRACTION;
@@ -23,8 +29,6 @@ public final class ProbeScheduler {
   /** A budget from a lower estimate would stop the probes that could correct that estimate. */
   private static final double MIN_BUDGETED_BYTES_PER_SECOND = 125_000;
 
-  private static final double INTERVAL_SECONDS = 1.5;
-  private static final double DELAY_CHANGE_FRACTION = 0.08;
   private static final double IN_USE_SECONDS = 12;
   private static final int MIN_BYTE_COUNT = 1_300;
   private static final int MAX_LINK_BYTE_COUNT = 64 << 10;
@@ -41,8 +45,6 @@ public final class ProbeScheduler {
 
   private double lastUseSeconds = Double.NEGATIVE_INFINITY;
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
-  private double lastRoundTripSeconds = Double.NaN;
-  private int lastByteCount = MIN_BYTE_COUNT;
   private int searchByteCount;
 
   private ProbeScheduler(int maxByteCount, int searchByteCount) {
@@ -81,71 +83,65 @@ public final class ProbeScheduler {
     return Math.max(MIN_BUDGETED_BYTES_PER_SECOND, state.bytesPerSecond());
   }
 
+  /** Returns whether a probe should follow without delay, if the budget allows. */
+  public boolean isUrgent(double nowSeconds, LinkEstimator link) {
+    return isSearching() || computeErrorProbability(nowSeconds, link) > URGENT_PROBABILITY;
+  }
+
   /** Returns the size of the probe to send now, or 0. */
   public int chooseProbe(double nowSeconds, LinkEstimator link) {
-    BandwidthFilter bandwidth = link.getBandwidth();
     LinkState state = link.getState(nowSeconds);
     double balance = budget.refillTokens(nowSeconds, BUDGET_FRACTION);
-    double idleSeconds = nowSeconds - lastProbeSeconds;
     if (!state.isUp()
         || !link.hasSettledRoundTrip()
         || link.getUnackedByteCount() > 0
-        || idleSeconds < state.roundTripSeconds()) {
+        || nowSeconds - lastProbeSeconds < state.roundTripSeconds()) {
       return 0;
     }
     int byteCount;
     if (isSearching()) {
-      byteCount = continueSearch(bandwidth);
+      byteCount = continueSearch(link.getRate(nowSeconds));
     } else {
-      boolean isWatched = bandwidth.isDegraded() || isInUse(nowSeconds);
-      // Congestion usually begins and ends with a change of delay.
-      boolean hasDelayChanged =
-          Math.abs(state.roundTripSeconds() - lastRoundTripSeconds)
-              > DELAY_CHANGE_FRACTION * lastRoundTripSeconds
-                  + link.getRoundTrip().getNoiseSeconds();
-      boolean isUrgent = bandwidth.isDropSuspected() || (isWatched && hasDelayChanged);
-      boolean isDue =
-          isUrgent
-              ? balance > -MAX_PROBE_SECONDS
-              : balance > 0
-                  && isWatched
-                  && Math.min(idleSeconds, link.getBandwidthAgeSeconds(nowSeconds))
-                      > INTERVAL_SECONDS;
-      if (!isDue || (link.isCpuSaturated() && !bandwidth.isDegraded())) {
+      // Plans avoid a degraded path, so nothing else would show its recovery.
+      boolean isWatched =
+          link.isDegraded(nowSeconds) || (isInUse(nowSeconds) && !link.isCpuSaturated());
+      double probability = isWatched ? computeErrorProbability(nowSeconds, link) : 0;
+      if (probability < DUE_PROBABILITY
+          || balance < (probability > URGENT_PROBABILITY ? -MAX_PROBE_SECONDS : 0)) {
         return 0;
       }
-      byteCount = chooseByteCount(link, MAX_PROBE_SECONDS * getBudgetedRate(state));
+      byteCount = chooseByteCount(nowSeconds, link, MAX_PROBE_SECONDS * getBudgetedRate(state));
       budget.spendTokens(byteCount / getBudgetedRate(state));
     }
     lastProbeSeconds = nowSeconds;
-    lastByteCount = byteCount;
-    lastRoundTripSeconds = state.roundTripSeconds();
     return byteCount;
   }
 
-  private int continueSearch(BandwidthFilter bandwidth) {
+  private static double computeErrorProbability(double nowSeconds, LinkEstimator link) {
+    return link.getSecondsPerByte().computeErrorProbability(nowSeconds, ERROR_RATIO);
+  }
+
+  private int continueSearch(double bytesPerSecond) {
     int byteCount = searchByteCount;
     boolean isLast =
         byteCount
-            >= Math.min(MAX_SEARCH_BYTE_COUNT / 2.0, SEARCH_SECONDS * bandwidth.getMeasuredRate());
+            >= Math.min(MAX_SEARCH_BYTE_COUNT / 2.0, SEARCH_SECONDS * bytesPerSecond);
     searchByteCount = isLast ? 0 : 2 * byteCount;
     return byteCount;
   }
 
-  private int chooseByteCount(LinkEstimator link, double affordableByteCount) {
-    BandwidthFilter bandwidth = link.getBandwidth();
-    double rate = bandwidth.getMeasuredRate();
+  private int chooseByteCount(double nowSeconds, LinkEstimator link, double affordableByteCount) {
+    double rate = link.getRate(nowSeconds);
     int minByteCount =
         rate < DeliverySampler.MAX_SMALL_MESSAGE_BYTES_PER_SECOND
             ? MIN_BYTE_COUNT
             : Math.min(maxByteCount, DeliverySampler.MIN_BULK_BYTE_COUNT);
-    double byteCount;
-    if (bandwidth.isDropSuspected()) {
-      byteCount = 2 * lastByteCount <= maxByteCount ? 2.0 * lastByteCount : lastByteCount / 2.0;
-    } else {
-      double testedRate = bandwidth.isDegraded() ? rate : rate / VISIBLE_DROP_RATIO / 2;
-      byteCount = NOISE_MULTIPLE * link.getRoundTrip().getNoiseSeconds() * testedRate;
-    }
+    StateFilter filter = link.getSecondsPerByte();
+    boolean isDropLikelier =
+        filter.computeProbabilityAbove(nowSeconds, ERROR_RATIO)
+            > filter.computeProbabilityBelow(nowSeconds, 1 / ERROR_RATIO);
+    double testedRate = isDropLikelier ? rate / ERROR_RATIO / ERROR_RATIO : rate;
+    double byteCount = NOISE_MULTIPLE * link.getRoundTrip().getNoiseSeconds() * testedRate;
     return (int) Math.clamp(Math.min(byteCount, affordableByteCount), minByteCount, maxByteCount);
   }
 }

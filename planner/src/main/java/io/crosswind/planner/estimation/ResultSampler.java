@@ -37,18 +37,18 @@ public final class ResultSampler {
     }
     double roundTripSeconds = link.getRoundTrip().getSeconds();
     double seconds = Math.max(0, elapsedSeconds - roundTripSeconds);
-    double bytesPerSecond = link.getBandwidth().getMeasuredRate();
+    double bytesPerSecond = link.getRate(nowSeconds);
     // The initial rate is the lowest one, from that of a cold connection on, that fits the time.
     double initialRate = link.computeColdBytesPerSecond();
     while (initialRate < bytesPerSecond
-        && byteCount / bytesPerSecond + link.predictRampUpSeconds(initialRate, byteCount)
+        && byteCount / bytesPerSecond + link.predictRampUpSeconds(nowSeconds, initialRate, byteCount)
             > seconds + roundTripSeconds / 2) {
       initialRate *= 2;
     }
     initialRates.addSample(initialRate);
     link.setInitialRate(initialRates.computeQuantile(0.5, initialRate));
     // One more round trip may be a retransmission, a large statement or the server's pacing.
-    double senderSeconds = link.predictRampUpSeconds(initialRate, byteCount) + roundTripSeconds;
+    double senderSeconds = link.predictRampUpSeconds(nowSeconds, initialRate, byteCount) + roundTripSeconds;
     link.addSample(nowSeconds, byteCount, seconds - senderSeconds, seconds);
   }
 

@@ -15,13 +15,17 @@ final class RoundTripFilter {
   /** A change point is a shift by this time plus half of the shorter round trip. */
   private static final double MIN_STEP_SECONDS = 0.02;
 
+  private static final double MIN_SHIFT_FRACTION = 0.02;
+
   private final SampleWindow samples = new SampleWindow(5);
-  private final SampleWindow successiveDifferences = new SampleWindow(12);
+  private final SampleWindow successiveDifferences = new SampleWindow(8);
   private double lastSample = Double.NaN;
   private double settledSeconds = Double.NaN;
+  private double episodeSeconds = Double.NaN;
   private long changeCount;
 
-  void addSample(double seconds) {
+  /** Returns whether the round trip has shifted beyond its noise, as congestion makes it do. */
+  boolean addSample(double seconds) {
     if (hasSample()) {
       successiveDifferences.addSample(Math.abs(seconds - lastSample));
     }
@@ -34,6 +38,12 @@ final class RoundTripFilter {
       settledSeconds = median;
       changeCount++;
     }
+    boolean hasShifted =
+        Math.abs(median - episodeSeconds)
+            > MIN_SHIFT_FRACTION * median + getJitterSeconds();
+    episodeSeconds =
+        hasShifted || !isSettled() ? median : episodeSeconds + (median - episodeSeconds) / 20;
+    return hasShifted;
   }
 
   double getSeconds() {
@@ -43,8 +53,11 @@ final class RoundTripFilter {
   /** Includes a shift that the median has not followed yet. */
   double getNoiseSeconds() {
     double shiftSeconds = hasSample() ? Math.abs(lastSample - getSeconds()) : 0;
-    return Math.max(
-        MIN_NOISE_SECONDS, Math.max(shiftSeconds, successiveDifferences.computeQuantile(0.75, 0)));
+    return Math.max(shiftSeconds, getJitterSeconds());
+  }
+
+  private double getJitterSeconds() {
+    return Math.max(MIN_NOISE_SECONDS, successiveDifferences.computeQuantile(0.75, 0));
   }
 
   boolean hasSample() {

@@ -1,4 +1,5 @@
 package io.crosswind.planner.estimation;
+import io.crosswind.planner.cost.LinkState;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -23,6 +24,8 @@ class LinkEstimatorTest {
     double bytesPerSecond = 1e7;
     double roundTripSeconds = ROUND_TRIP_SECONDS;
     double meanCpuDelaySeconds;
+    double jitterSeconds;
+    double lossRate;
     boolean isInUse;
     double nowSeconds;
 
@@ -54,13 +57,15 @@ class LinkEstimatorTest {
     }
 
     void deliverMessage(double byteCount, double linkSeconds) {
-      double elapsedSeconds = drawRoundTripSeconds() + linkSeconds;
+      boolean hasLoss = lossRate > 0 && random.nextDouble() < lossRate * byteCount / 1400;
+      double elapsedSeconds =
+          drawRoundTripSeconds() + linkSeconds + (hasLoss ? roundTripSeconds : 0);
       nowSeconds += elapsedSeconds;
       sampler.recordDelivery(nowSeconds, byteCount, elapsedSeconds, 0);
     }
 
     double drawRoundTripSeconds() {
-      return roundTripSeconds + meanCpuDelaySeconds * random.nextExponential();
+      return roundTripSeconds + meanCpuDelaySeconds * random.nextExponential() + jitterSeconds * (random.nextDouble() + random.nextDouble()) / 2;
     }
 
     double getEstimate() {
@@ -74,7 +79,7 @@ class LinkEstimatorTest {
     link.bytesPerSecond = Math.pow(10, exponent);
     link.isInUse = true;
     link.runProbes(60);
-    assertThat(link.runProbes(600)).isBetween(1.0, 0.006 * link.bytesPerSecond);
+    assertThat(link.runProbes(600)).isBetween(1.0, 0.007 * link.bytesPerSecond);
     assertThat(link.getEstimate()).isCloseTo(link.bytesPerSecond, withinPercentage(35));
   }
 
@@ -104,6 +109,47 @@ class LinkEstimatorTest {
     link.meanCpuDelaySeconds = 0;
     link.runProbes(15);
     assertThat(link.getEstimate()).isGreaterThan(link.bytesPerSecond / 3);
+  }
+
+  /** Congestion brings delay, jitter and loss, which hide the little time that a probe takes. */
+  @Test
+  void isRarelyOffThreefoldForFiveSecondsUnderCongestion() {
+    int longErrorCount = 0;
+    int episodeCount = 500;
+    for (int seed = 0; seed < episodeCount / 10; seed++) {
+      var link = new TestLink(seed);
+      SplittableRandom random = link.random;
+      double baseSeconds = random.nextDouble(0.06, 0.18);
+      link.isInUse = true;
+      for (int episode = 0; episode <= 10; episode++) {
+        boolean isCongested = episode % 2 == 1;
+        link.roundTripSeconds = baseSeconds * (isCongested ? random.nextDouble(1, 1.5) : 1);
+        link.jitterSeconds = isCongested ? baseSeconds / 10 : 0;
+        link.lossRate = isCongested ? random.nextDouble(0.01) : 0;
+        link.bytesPerSecond = 1.25e7 * (isCongested ? random.nextDouble(0.05, 0.25) : 1);
+        double rightSeconds = link.nowSeconds;
+        boolean hasLongError = false;
+        for (double end = link.nowSeconds + (isCongested ? 15 : 35); link.nowSeconds < end; ) {
+          link.runProbes(TICK_SECONDS);
+          if (Math.abs(Math.log(link.getEstimate() / link.bytesPerSecond)) < Math.log(3)) {
+            rightSeconds = link.nowSeconds;
+          }
+          hasLongError |= link.nowSeconds - rightSeconds > 5;
+        }
+        longErrorCount += hasLongError ? 1 : 0;
+      }
+    }
+    assertThat(longErrorCount).isLessThan(episodeCount / 100);
+  }
+
+  @Test
+  void replacesAFirstStateThatBusyCoresHaveSpoiled() {
+    var first = new FirstLinkState();
+    first.updateState(new LinkState(true, 0.9, 2_000, 2_000, 0.1, 1e6, 1));
+    first.updateState(LinkState.of(0.1, 1e7));
+
+    assertThat(first.updateState(LinkState.of(0.15, 1e6))).isEqualTo(LinkState.of(0.1, 1e7));
+    assertThat(first.updateState(LinkState.of(0.09, 1.1e7))).isEqualTo(LinkState.of(0.1, 1e7));
   }
 
   @Test

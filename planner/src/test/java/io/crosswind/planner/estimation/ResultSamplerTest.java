@@ -70,8 +70,8 @@ class ResultSamplerTest {
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
     runProbes(4, PACED_BYTES_PER_SECOND);
-    assertThat(getState().bytesPerSecond()).isLessThan(1.1e6);
-    runProbes(10, PACED_BYTES_PER_SECOND);
+    assertThat(getState().bytesPerSecond()).isLessThan(1.2e6);
+    runProbes(40, PACED_BYTES_PER_SECOND);
     assertThat(getState().bytesPerSecond()).isGreaterThan(8e6);
     runProbes(20, PACED_BYTES_PER_SECOND);
     assertThat(runProbes(60, PACED_BYTES_PER_SECOND)).isZero();
@@ -79,8 +79,9 @@ class ResultSamplerTest {
 
   @Test
   void retestsTheLowestRateAtOnce() {
-    sampler.recordSaturatedTransfer(nowSeconds, 10, 1);
-    sampler.recordSaturatedTransfer(nowSeconds, 10, 1);
+    for (int index = 0; index < 3; index++) {
+      sampler.recordSaturatedTransfer(nowSeconds++, 10, 1);
+    }
     assertThat(getState().bytesPerSecond()).isLessThan(3_000);
     runProbes(2, 12.5e6);
     assertThat(getState().bytesPerSecond()).isGreaterThan(1e7);

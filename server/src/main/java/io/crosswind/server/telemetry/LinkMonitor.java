@@ -2,6 +2,7 @@ package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.estimation.DeliverySampler;
+import io.crosswind.planner.estimation.FirstLinkState;
 import io.crosswind.planner.estimation.LinkEstimator;
 import io.crosswind.planner.estimation.ProbeScheduler;
 import io.crosswind.planner.estimation.Report;
@@ -34,7 +35,7 @@ final class LinkMonitor implements LinkObserver {
     final LinkEstimator estimator = sampler.getLink();
     final ProbeScheduler prober = ProbeScheduler.createForLink();
     @Nullable LinkCounters counters;
-    @Nullable LinkState firstState;
+    final FirstLinkState firstState = new FirstLinkState();
   }
 
   private record Probe(int byteCount, boolean restartsPacing) {}
@@ -60,7 +61,9 @@ final class LinkMonitor implements LinkObserver {
 
   @Override
   public synchronized void recordDataSend(String node) {
-    getPeer(node).prober.recordUse(MonotonicClock.readSeconds());
+    double nowSeconds = MonotonicClock.readSeconds();
+    // A plan may use any link of a node that has query data, at least through a relay.
+    peers.values().forEach(peer -> peer.prober.recordUse(nowSeconds));
   }
 
   @Override
@@ -75,8 +78,7 @@ final class LinkMonitor implements LinkObserver {
         (double) wireByteCount,
         MonotonicClock.toSeconds(elapsedNanos),
         (double) unackedByteCount);
-    if (peer.prober.isSearching()
-        || estimator.isDropSuspected()
+    if (peer.prober.isUrgent(nowSeconds, estimator)
         || estimator.getChangeCount() != changeCount) {
       onActivity.run();
     }
@@ -108,7 +110,7 @@ final class LinkMonitor implements LinkObserver {
         reports.add(
             new Report.LinkReport(
                 node,
-                isLive || peer.firstState == null ? state : peer.firstState,
+                isLive || peer.prober.isSearching() ? state : peer.firstState.updateState(state),
                 (float) peer.estimator.getAgeSeconds(nowSeconds),
                 (float) Math.min(nowSeconds, peer.estimator.getBandwidthAgeSeconds(nowSeconds))));
       }
@@ -143,9 +145,6 @@ final class LinkMonitor implements LinkObserver {
       recordCounters(nowSeconds, peer.sampler, previous == null ? counters : previous, counters);
     }
 
-    if (peer.firstState == null && !peer.prober.isSearching()) {
-      peer.firstState = peer.estimator.getState(nowSeconds);
-    }
     boolean isSearching = peer.prober.isSearching();
     int byteCount = peer.prober.chooseProbe(nowSeconds, peer.estimator);
     return byteCount == 0

@@ -5,6 +5,7 @@ import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.estimation.FirstLinkState;
 import io.crosswind.planner.estimation.LoadProber;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.SiteMonitor;
@@ -14,7 +15,6 @@ import io.crosswind.server.source.ProbeSample;
 import io.crosswind.server.source.SaturatedTransfer;
 import io.crosswind.server.source.ServerActivity;
 import io.crosswind.server.source.SourceGateway;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +34,7 @@ final class ServerMonitor {
   private int clockReadCount = 30_000;
   private boolean isProbing;
   private SaturatedTransfer takenTransfer = SaturatedTransfer.NONE;
-  private @Nullable LinkState firstPath;
+  private final FirstLinkState firstPath = new FirstLinkState();
 
   ServerMonitor(String server, SourceGateway gateway, SiteMonitor site, RegionPath path) {
     this.path = path;
@@ -138,7 +138,7 @@ final class ServerMonitor {
     return new Report.ServerReport(
         server,
         site.getState(nowSeconds, Math.max(1, activity.slotCount())),
-        isLive || firstPath == null || !pathState.isUp() ? pathState : firstPath,
+        isLive || !pathState.isUp() || !path.hasSettledRoundTrip(server) ? pathState : firstPath.updateState(pathState),
         activity.replicaLagSeconds() > maxLagSeconds,
         (float) site.getSlowdown(nowSeconds),
         activity.runningCount(),
@@ -185,10 +185,6 @@ final class ServerMonitor {
     double nowSeconds = MonotonicClock.readSeconds();
     LinkState pathState = path.getState(server);
     site.setRoundTripSeconds(pathState.roundTripSeconds());
-    if (firstPath == null && path.hasSettledRoundTrip(server)) {
-      firstPath = pathState;
-    }
-
     if (kind == LoadProber.ProbeKind.GAP && sample.cpuSeconds() > 0) {
       site.recordProbe(
           nowSeconds,

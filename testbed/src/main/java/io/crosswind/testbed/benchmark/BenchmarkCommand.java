@@ -135,7 +135,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
           System.out.printf("Warmed up with %d queries%n", warmupCount);
           for (Scenario scenario : scenarios) {
             var metrics = AdaptationMetrics.readMetrics(deployment.fleet());
-            runScenario(benchmark, scenario, new TailPrinter(System.out, deployment.fleet()));
+            Path tailFile = outputDirectory.resolve(spec.getLabel() + "-" + scenario + "-tail.jsonl");
+            runScenario(benchmark, scenario, new TailPrinter(System.out, deployment.fleet(), tailFile));
             AdaptationMetrics.readMetrics(deployment.fleet()).printIncrease(metrics);
           }
           if (savesPlans) {

@@ -2,8 +2,11 @@ package io.crosswind.testbed.benchmark;
 
 import io.crosswind.testbed.client.HttpQueryClient;
 import io.crosswind.testbed.fleet.Fleet;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,8 +18,8 @@ import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 
 /** Prints where the queries with the highest slowdown of a Crosswind run spent their time. */
-record TailPrinter(PrintStream output, Fleet fleet) {
-  private static final int TAIL_PERCENT = 3;
+record TailPrinter(PrintStream output, Fleet fleet, Path reportFile) {
+  private static final int TAIL_PERCENT = 5;
   private static final int MAX_LISTED_QUERY_COUNT = 30;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
@@ -41,17 +44,21 @@ record TailPrinter(PrintStream output, Fleet fleet) {
         "node");
     var analyzer = new CriticalPathAnalyzer(fleet.getSpec().topology(), mapSitesToRegions());
     var paths = new ArrayList<CriticalPath>();
+    var reportLines = new ArrayList<String>();
     try (var client =
         new HttpQueryClient(fleet.getNodes().getFirst().getHttpUri(), REQUEST_TIMEOUT)) {
       for (QueryRecord query : tail) {
         String queryId = Objects.requireNonNull(query.timing()).queryId();
-        Optional<CriticalPath> path = analyzer.analyzeReport(client.readReport(queryId));
+        JsonNode report = client.readReport(queryId);
+        reportLines.add(report.toString());
+        Optional<CriticalPath> path = analyzer.analyzeReport(report);
         path.ifPresent(paths::add);
         if (path.isPresent() && paths.size() <= MAX_LISTED_QUERY_COUNT) {
           printRow(query.template(), query.computeSlowdown(), List.of(path.get()));
         }
       }
     }
+    Files.write(reportFile, reportLines);
     printRow("(mean)", computeMean(tail, QueryRecord::computeSlowdown), paths);
   }
 

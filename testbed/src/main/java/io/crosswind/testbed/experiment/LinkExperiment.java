@@ -29,7 +29,11 @@ record LinkExperiment(Session session, double durationSeconds, double queriesPer
       if (isOff) {
         openSecondsByLink.merge(link, POLL_SECONDS, Double::sum);
       } else if (openSecondsByLink.containsKey(link)) {
-        closedSeconds.add(openSecondsByLink.remove(link));
+        double seconds = openSecondsByLink.remove(link);
+        closedSeconds.add(seconds);
+        if (seconds > MAX_ERROR_SECONDS) {
+          System.out.printf("%s was off for %.1f s%n", link, seconds);
+        }
       }
     }
 
