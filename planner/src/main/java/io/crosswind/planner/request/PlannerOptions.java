@@ -1,4 +1,5 @@
 package io.crosswind.planner.request;
+import io.crosswind.planner.cost.AssumedConditions;
 
 import java.util.Set;
 
@@ -9,10 +10,16 @@ import java.util.Set;
  * @param disabledRewrites names of rewrites to skip; {@code all} leaves the fallback plan
  * @param randomPlanSeed if not 0, every choice between valid plans is random with this seed
  * @param forceSwitches whether the coordinator switches to a random plan at each safe point
+ * @param assumedConditions replace the measured ones; off by default, because only a test knows
+ *     better ones. See journal/cost-oracle.md.
  */
 public record PlannerOptions(
-    Set<String> disabledRewrites, long randomPlanSeed, boolean forceSwitches) {
+    Set<String> disabledRewrites, long randomPlanSeed, boolean forceSwitches, AssumedConditions assumedConditions) {
   public static final PlannerOptions DEFAULT = new PlannerOptions(Set.of(), 0, false);
+
+  public PlannerOptions(Set<String> disabledRewrites, long randomPlanSeed, boolean forceSwitches) {
+    this(disabledRewrites, randomPlanSeed, forceSwitches, AssumedConditions.NONE);
+  }
 
   /**
    * Returns whether the plan is not the planner's own choice, so that no model may learn from it.

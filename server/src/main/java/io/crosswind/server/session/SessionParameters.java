@@ -28,6 +28,7 @@ public record SessionParameters(Map<String, String> values) {
   static final String DISABLED_REWRITES = "crosswind.disabled_rewrites";
   static final String RANDOM_PLAN_SEED = "crosswind.random_plan_seed";
   static final String FORCE_SWITCHES = "crosswind.force_switches";
+  static final String ASSUMED_CONDITIONS = "crosswind.assumed_conditions";
 
   private static final List<String> REPORTED_NAMES =
       List.of(
@@ -77,7 +78,7 @@ public record SessionParameters(Map<String, String> values) {
             .put(SKIP_UNREACHABLE, "off")
             .put(DISABLED_REWRITES, "")
             .put(RANDOM_PLAN_SEED, "0")
-            .put(FORCE_SWITCHES, "off")
+            .put(FORCE_SWITCHES, "off").put(ASSUMED_CONDITIONS, "")
             .buildOrThrow());
   }
 
@@ -134,7 +135,7 @@ public record SessionParameters(Map<String, String> values) {
         ImmutableSet.copyOf(
             Splitter.on(',').trimResults().omitEmptyStrings().split(getValue(DISABLED_REWRITES))),
         Long.parseLong(getValue(RANDOM_PLAN_SEED)),
-        getValue(FORCE_SWITCHES).equals("on"));
+        getValue(FORCE_SWITCHES).equals("on"), AssumedConditionsParser.parseConditions(getValue(ASSUMED_CONDITIONS)));
   }
 
   long getTimeoutMillis() {

@@ -136,7 +136,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
           for (Scenario scenario : scenarios) {
             var metrics = AdaptationMetrics.readMetrics(deployment.fleet());
             Path tailFile = outputDirectory.resolve(spec.getLabel() + "-" + scenario + "-tail.jsonl");
-            runScenario(benchmark, scenario, new TailPrinter(System.out, deployment.fleet(), tailFile));
+            runScenario(benchmark, scenario, spec.isOracle(), new TailPrinter(System.out, deployment.fleet(), tailFile));
             AdaptationMetrics.readMetrics(deployment.fleet()).printIncrease(metrics);
           }
           if (savesPlans) {
@@ -161,11 +161,11 @@ public final class BenchmarkCommand implements Callable<Integer> {
         : Deployment.startReference(workload, logDirectory);
   }
 
-  private void runScenario(EngineBenchmark benchmark, Scenario scenario, TailPrinter tailPrinter)
+  private void runScenario(EngineBenchmark benchmark, Scenario scenario, boolean isOracle, TailPrinter tailPrinter)
       throws IOException, InterruptedException {
     var results = new ArrayList<RunResult>();
     for (long seed : seeds) {
-      RunResult result = benchmark.runScenario(scenario, seed);
+      RunResult result = benchmark.runScenario(scenario, seed, isOracle);
       new ObjectMapper()
           .writeValue(outputDirectory.resolve(result.formatName() + ".json").toFile(), result);
       if (seeds.size() > 1) {

@@ -28,6 +28,11 @@ public final class CompareCommand implements Callable<Integer> {
       description = "Omit the queries that any engine rejected or answered differently.")
   private boolean omitsUnsupported;
 
+  @Option(
+      names = "--gain",
+      description = "Print the gain of adapting. The files are of a static, an adaptive and an oracle engine, in that order.")
+  private boolean printsGain;
+
   @Override
   public Integer call() throws IOException {
     var queriesByEngine = new LinkedHashMap<String, List<QueryRecord>>();
@@ -50,6 +55,12 @@ public final class CompareCommand implements Callable<Integer> {
     queriesByEngine
         .values()
         .forEach(queries -> queries.removeIf(query -> omittedSql.contains(query.sql())));
+    if (printsGain) {
+      List<List<QueryRecord>> runs = List.copyOf(queriesByEngine.values());
+      checkArgument(runs.size() == 3, "--gain needs 3 engines, got %s", queriesByEngine.keySet());
+      System.out.print(new AdaptationGain(runs.get(0), runs.get(1), runs.get(2)).formatSummary());
+      return 0;
+    }
     printMedians(queriesByEngine);
     queriesByEngine.forEach((engine, queries) -> {
       System.out.printf("%n== %s%n", engine);

@@ -1,4 +1,8 @@
 package io.crosswind.testbed.benchmark;
+import io.crosswind.testbed.fleet.PostgresServer;
+import io.crosswind.testbed.fleet.Fleet;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 
 import com.google.common.collect.Iterators;
 import io.crosswind.testbed.client.QueryClient;
@@ -24,6 +28,9 @@ final class EngineBenchmark implements AutoCloseable {
 
   /** Keeps a few slow queries from occupying all clients of the warm-up. */
   private static final Duration WARMUP_TIMEOUT = Duration.ofSeconds(4);
+
+  private static final int ORACLE_ROUND_COUNT = 2;
+  private static final int ORACLE_CLIENT_COUNT = 12;
 
   private final Deployment deployment;
   private final String engineLabel;
@@ -52,7 +59,7 @@ final class EngineBenchmark implements AutoCloseable {
             engine.listConnectors(),
             engine.getMaxConnectionCount(),
             Duration.ofSeconds(Slowdown.TIMEOUT_SECONDS));
-    runner = new TraceRunner(deployment.fleet(), engine, client, new ShapeHistory());
+    runner = new TraceRunner(deployment.fleet(), engine, _ -> client, new ShapeHistory());
     warmupTemplates = Iterators.cycle(deployment.workload().listWeightedTemplates());
   }
 
@@ -62,7 +69,7 @@ final class EngineBenchmark implements AutoCloseable {
         new TraceRunner(
                 deployment.fleet(),
                 engine,
-                client.withTimeout(WARMUP_TIMEOUT),
+                _ -> client.withTimeout(WARMUP_TIMEOUT),
                 runner.shapeHistory())
             .runWarmup(this::createWarmupQuery, duration);
     return warmupExecutions.size();
@@ -72,19 +79,47 @@ final class EngineBenchmark implements AutoCloseable {
     return warmupTemplates.next().createQuery(warmupRandom);
   }
 
-  RunResult runScenario(Scenario scenario, long seed) {
+  RunResult runScenario(Scenario scenario, long seed, boolean isOracle) {
     Workload workload = deployment.workload();
     Trace trace =
         TraceGenerator.generateTrace(
             scenario, workload, deployment.fleet().getSpec().topology(), parameters, seed);
+    TraceRunner traceRunner = isOracle ? prepareOracle(trace) : runner;
     TraceRunner.Run run =
-        scenario == Scenario.SERIAL ? runner.runSerially(trace) : runner.runOpenLoop(trace);
+        scenario == Scenario.SERIAL ? traceRunner.runSerially(trace) : traceRunner.runOpenLoop(trace);
     return createResult(
         scenario,
         List.of(seed),
         run.usage(),
         run.usageByTemplate(),
         checker.checkExecutions(run.executions(), engine.getComparator()));
+  }
+
+  /**
+   * Runs each query under the plan for its conditions, which shows the coordinator its true rows,
+   * and again under the plan that follows from those. Returns the runner for the measured run.
+   */
+  private TraceRunner prepareOracle(Trace trace) {
+    Fleet fleet = deployment.fleet();
+    var conditions =
+        new TrueConditions(
+            fleet.getSpec().topology(),
+            fleet.getServers().stream().map(PostgresServer::getName).toList(),
+            trace.disturbances());
+    Function<Trace.Arrival, QueryClient> clients =
+        arrival ->
+            client.withParameter(
+                "crosswind.assumed_conditions",
+                conditions.formatConditions(arrival.seconds()),
+                Duration.ofSeconds(Slowdown.TIMEOUT_SECONDS));
+    for (int round = 0; round < ORACLE_ROUND_COUNT; round++) {
+      try (var executor = Executors.newFixedThreadPool(ORACLE_CLIENT_COUNT)) {
+        for (Trace.Arrival arrival : trace.arrivals()) {
+          executor.execute(() -> clients.apply(arrival).executeQuery(arrival.query().sql()));
+        }
+      }
+    }
+    return new TraceRunner(fleet, engine, clients, runner.shapeHistory());
   }
 
   /** Returns one result with the queries of several runs of one scenario. */

@@ -1,4 +1,5 @@
 package io.crosswind.testbed.benchmark;
+import java.util.function.Function;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -23,7 +24,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /** Submits the queries of a trace to an engine. */
-record TraceRunner(Fleet fleet, Engine engine, QueryClient client, ShapeHistory shapeHistory) {
+record TraceRunner(Fleet fleet, Engine engine, Function<Arrival, QueryClient> clients, ShapeHistory shapeHistory) {
   /** The key of the idle usage per second in {@link Run#usageByTemplate}. */
   static final String IDLE_NAME = "(idle, per second)";
 
@@ -102,7 +103,7 @@ record TraceRunner(Fleet fleet, Engine engine, QueryClient client, ShapeHistory 
 
   private Execution executeQuery(Arrival arrival, long scheduledNanos) {
     boolean isFirstRun = shapeHistory.addQuery(arrival.query().sql());
-    var outcome = client.executeQuery(arrival.query().sql());
+    var outcome = clients.apply(arrival).executeQuery(arrival.query().sql());
     return new Execution(arrival, outcome, (System.nanoTime() - scheduledNanos) / 1e9, isFirstRun);
   }
 

@@ -51,6 +51,11 @@ public final class JdbcClient implements QueryClient, AutoCloseable {
 
   /** Cancels the query after {@code queryTimeout}, which may be shorter than the client's. */
   public QueryOutcome executeQuery(String sql, Duration queryTimeout) {
+    return executeQuery(List.of(), sql, queryTimeout);
+  }
+
+  /** Runs {@code setupStatements} and then {@code sql} on one connection. */
+  QueryOutcome executeQuery(List<String> setupStatements, String sql, Duration queryTimeout) {
     long deadlineNanos = System.nanoTime() + queryTimeout.toNanos();
     if (!Uninterruptibles.tryAcquireUninterruptibly(connectionPermits, timeout)) {
       return new Failed(Failed.QUERY_CANCELED, "no connection became free within " + timeout);
@@ -59,6 +64,9 @@ public final class JdbcClient implements QueryClient, AutoCloseable {
       Connection connection = acquireConnection();
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
+        for (String setup : setupStatements) {
+ statement.execute(setup);
+ }
         statement.setQueryTimeout(
             (int) Math.max(1, Math.ceilDiv(deadlineNanos - System.nanoTime(), 1_000_000_000L)));
         Answer answer = readAnswer(statement.executeQuery(sql));

@@ -36,6 +36,12 @@ public final class RotatingClient implements QueryClient, AutoCloseable {
     return sql -> selectPool().executeQuery(sql, queryTimeout);
   }
 
+  /** Returns a view that sets a session parameter before each query. */
+  public QueryClient withParameter(String name, String value, Duration queryTimeout) {
+    List<String> setup = List.of("SET %s = '%s'".formatted(name, value.replace("'", "''")));
+    return sql -> selectPool().executeQuery(setup, sql, queryTimeout);
+  }
+
   private JdbcClient selectPool() {
     return pools.get(Math.floorMod(queryCount.getAndIncrement(), pools.size()));
   }

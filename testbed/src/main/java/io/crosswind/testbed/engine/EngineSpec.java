@@ -20,11 +20,11 @@ import java.util.TreeMap;
 /** An engine to start, written as {@code KIND[:KEY=VALUE]...}; {@link #SYNTAX} lists the forms. */
 public record EngineSpec(String kind, Map<String, String> options) {
   public static final String SYNTAX =
-      "regional, central or single_node, each with optional :home=CHECKOUT, :secure=true, :live_costs=false and"
+      "regional, central or single_node, each with optional :home=CHECKOUT, :secure=true, :oracle=true, :live_costs=false and"
           + " :reoptimization=false; trino:home=DIRECTORY with optional catalog properties as :KEY=VALUE; postgres_fdw. Each accepts :name=LABEL";
 
   private static final Set<String> CROSSWIND_KEYS =
-      Set.of("name", "home", "live_costs", "reoptimization", "secure");
+      Set.of("name", "home", "live_costs", "reoptimization", "secure", "oracle");
   private static final Map<String, Set<String>> KEYS_BY_KIND =
       Map.of(
           "regional", CROSSWIND_KEYS,
@@ -52,7 +52,7 @@ public record EngineSpec(String kind, Map<String, String> options) {
 
   /** Returns the {@code name} option, or else the kind followed by each planner switch. */
   public String getLabel() {
-    var label = new StringBuilder(kind).append(isSecure() ? "-secure" : "");
+    var label = new StringBuilder(kind).append(isSecure() ? "-secure" : "").append(isOracle() ? "-oracle" : "");
     getPlannerSwitches().forEach((key, value) -> label.append('-').append(key + "=" + value));
     return options.getOrDefault("name", label.toString());
   }
@@ -80,6 +80,11 @@ public record EngineSpec(String kind, Map<String, String> options) {
         yield new CrosswindEngine(deployment.fleet(), cluster);
       }
     };
+  }
+
+  /** Returns whether each query is told the true conditions, and has been run before. */
+  public boolean isOracle() {
+    return findSwitch("oracle").orElse(false);
   }
 
   private boolean isSecure() {

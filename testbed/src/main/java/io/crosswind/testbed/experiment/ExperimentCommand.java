@@ -38,7 +38,6 @@ public final class ExperimentCommand implements Callable<Integer> {
     SHIFTING_LINKS,
     OVERHEAD,
     REGRET,
-    ORACLE,
     HERDING,
     OVERLOAD,
     BURST,
@@ -142,7 +141,6 @@ public final class ExperimentCommand implements Callable<Integer> {
             new LinkExperiment(session, durationSeconds, queriesPerHour)
                 .measureErrors(Scenario.SHIFTING);
         case OVERHEAD -> new OverheadExperiment(session).measureOverhead();
-        case ORACLE -> new OracleExperiment(session, durationSeconds, queriesPerHour).measureGap();
         case REGRET -> new RegretExperiment(session).measureRegret();
         case HERDING ->
             new HerdingExperiment(session, durationSeconds)

@@ -55,6 +55,6 @@ final class DataErrorRetry {
     Set<String> disabledRewrites = new HashSet<>(options.disabledRewrites());
     disabledRewrites.addAll(rewrites);
     return request.withOptions(
-        new PlannerOptions(disabledRewrites, options.randomPlanSeed(), options.forceSwitches()));
+        new PlannerOptions(disabledRewrites, options.randomPlanSeed(), options.forceSwitches(), options.assumedConditions()));
   }
 }

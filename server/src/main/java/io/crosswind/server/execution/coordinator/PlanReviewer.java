@@ -93,7 +93,7 @@ final class PlanReviewer {
         || !query.allowsSwitches(services.config().get().planner())
         || !replanner
             .getSchedule()
-            .isReviewDue(services.telemetry().getChangeCount(), getElapsedSeconds())) {
+            .isReviewDue(query.getChangeCount(services), getElapsedSeconds())) {
       return Optional.empty();
     }
     if (query.request().options().forceSwitches()) {
@@ -123,7 +123,7 @@ final class PlanReviewer {
     nextQueuedReviewSeconds =
         isOnlyQueued() ? getElapsedSeconds() + QUEUED_REVIEW_INTERVAL_SECONDS : 0;
     ExecutionProgress progress = graph.getProgress(nowNanos);
-    CostModel costModel = services.admission().getPlanningModel(services.config().get().planner());
+    CostModel costModel = PlannedQuery.getCostModel(query.request(), services);
     if (runningPlan.hasFixedShape()) {
       replanner.pinStages(runningPlan.getPinnedStageIds());
     }

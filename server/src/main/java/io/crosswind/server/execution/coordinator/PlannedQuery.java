@@ -1,4 +1,6 @@
 package io.crosswind.server.execution.coordinator;
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.AssumedConditions;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Types;
@@ -85,7 +87,7 @@ record PlannedQuery(
     PlannerConfig config = services.config().get().planner();
     RandomGenerator random = createRandom(options, config);
 
-    CostModel costModel = services.admission().getPlanningModel(config);
+    CostModel costModel = getCostModel(request, services);
     Plan plan;
     try {
       plan = planSpace.choosePlan(costModel, ExecutionProgress.NOT_STARTED, random);
@@ -153,6 +155,28 @@ record PlannedQuery(
     return config.loadBalancingPolicies().contains(LoadBalancingPolicy.RANDOM_TIES)
         ? new SplittableRandom()
         : () -> 0;
+  }
+
+  /** Returns the model that plans {@code request} now. */
+  static CostModel getCostModel(QueryRequest request, CoordinatorServices services) {
+    AssumedConditions assumed = request.options().assumedConditions();
+    if (assumed.isEmpty()) {
+      return services.admission().getPlanningModel(services.config().get().planner());
+    }
+    ClusterCostModel measured = services.telemetry().getCostModel();
+    return measured.withState(assumed.applyTo(measured.getState(), getAgeSeconds(request)));
+  }
+
+  /** Returns a number that increases at each change point of {@link #getCostModel}. */
+  long getChangeCount(CoordinatorServices services) {
+    AssumedConditions assumed = request.options().assumedConditions();
+    return assumed.isEmpty()
+        ? services.telemetry().getChangeCount()
+        : assumed.countChanges(getAgeSeconds(request));
+  }
+
+  private static double getAgeSeconds(QueryRequest request) {
+    return (System.nanoTime() - request.receivedNanos()) / 1e9;
   }
 
   /** Returns whether the coordinator may leave the first plan when nothing has failed. */

@@ -79,7 +79,8 @@ final class QueryAttempt {
             request.timeoutMillis() > 0
                 ? Math.min(request.timeoutMillis(), limitMillis)
                 : limitMillis,
-            isStored ? savedReport.attempt() : 0);
+            isStored ? savedReport.attempt() : 0,
+ request.options().assumedConditions());
     execution = new Execution(context, query, reservation, retryBudget, services, reportRouter);
   }
 

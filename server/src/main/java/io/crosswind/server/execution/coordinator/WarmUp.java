@@ -1,4 +1,5 @@
 package io.crosswind.server.execution.coordinator;
+import io.crosswind.planner.cost.AssumedConditions;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.adaptive.Replanner;
@@ -145,7 +146,7 @@ final class WarmUp {
             costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
     try (Reservation reservation = services.admission().reserveQuery(USER, plan)) {
       var context =
-          new Assignment.QueryContext("warm-up", USER, settings, MAX_DURATION.toMillis(), 0);
+          new Assignment.QueryContext("warm-up", USER, settings, MAX_DURATION.toMillis(), 0, AssumedConditions.NONE);
       Execution execution =
           new Execution(
               context,

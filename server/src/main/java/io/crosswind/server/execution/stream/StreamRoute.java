@@ -16,11 +16,14 @@ final class StreamRoute implements SendWindow.Link {
   private final Exchange exchange;
   private final String node;
   private final boolean hasLiveCosts;
+  private Exchange.@Nullable Router assumedRouter;
   private boolean isFixed;
   private boolean isChosen;
   private @Nullable String fixedRelay;
 
-  StreamRoute(Exchange exchange, String node, PlannerConfig config) {
+  /** {@code assumedRouter} replaces the node's own router until its route fails. */
+  StreamRoute(Exchange exchange, String node, PlannerConfig config, Exchange.@Nullable Router assumedRouter) {
+    this.assumedRouter = assumedRouter;
     this.exchange = exchange;
     this.node = node;
     hasLiveCosts = config.liveCosts();
@@ -45,6 +48,9 @@ final class StreamRoute implements SendWindow.Link {
 
   @Override
   public @Nullable String findRelay(long byteCount) {
+    if (assumedRouter != null) {
+      return assumedRouter.chooseRelay(node, byteCount);
+    }
     if (!isFixed) {
       return exchange.findRelay(node, byteCount);
     }
@@ -66,5 +72,6 @@ final class StreamRoute implements SendWindow.Link {
   @Override
   public void handleFailure() {
     isFixed = false;
+    assumedRouter = null;
   }
 }

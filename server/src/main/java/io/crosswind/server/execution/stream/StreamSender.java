@@ -1,4 +1,8 @@
 package io.crosswind.server.execution.stream;
+import io.crosswind.planner.cost.Route;
+import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.AssumedConditions;
 
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.SerialExecutors;
@@ -36,16 +40,27 @@ public final class StreamSender {
     windows.values().forEach(SendWindow::resendOverdueChunks);
   }
 
+  /** The times of {@code assumed} count from {@code startNanos}. */
   public OutboundStream createStream(
-      long executionId, int streamId, String targetNode, CancellationToken cancellation) {
+      long executionId, int streamId, String targetNode, AssumedConditions assumed, long startNanos, CancellationToken cancellation) {
     return new OutboundStream(
         executionId,
         streamId,
         targetNode,
         getWindow(targetNode),
-        new StreamRoute(exchange, targetNode, config.get().planner()),
+        new StreamRoute(exchange, targetNode, config.get().planner(), assumed.isEmpty() ? null : createRouter(assumed, startNanos)),
         telemetry,
         cancellation);
+  }
+
+  private Exchange.Router createRouter(AssumedConditions assumed, long startNanos) {
+    return (node, byteCount) -> {
+      ClusterCostModel model = telemetry.getCostModel();
+      ClusterState state =
+          assumed.applyTo(model.getState(), (System.nanoTime() - startNanos) / 1e9);
+      return Route.chooseRoute(state, model.getCoordinatorNode(), node, (double) byteCount)
+          .relayNode();
+    };
   }
 
   private SendWindow getWindow(String node) {

@@ -1,4 +1,5 @@
 package io.crosswind.server.execution.worker;
+import io.crosswind.planner.cost.AssumedConditions;
 
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Stage;
@@ -36,7 +37,8 @@ public record Assignment(
       String user,
       SessionSettings settings,
       long timeoutMillis,
-      int storedAttempt) {}
+      int storedAttempt,
+ AssumedConditions assumedConditions) {}
 
   /** Identifies one run of a stage in the cluster. */
   public record RunId(long executionId, int number) {}

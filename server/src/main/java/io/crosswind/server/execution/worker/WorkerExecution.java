@@ -319,6 +319,8 @@ final class WorkerExecution {
               transfer.targetExecutionId(),
               transfer.streamId(),
               transfer.targetNode(),
+              Objects.requireNonNull(lastAssignment).context().assumedConditions(),
+              createdNanos,
               cancellation);
       outboundStreams.put(transfer.streamId(), stream);
       var target = new SnapshotLedger.Target(transfer.targetNode(), transfer.targetExecutionId());
