@@ -15,9 +15,6 @@ public final class DeliverySampler {
 
   static final double MAX_SMALL_MESSAGE_BYTES_PER_SECOND = 1e6;
 
-  /** With two round trips, bounds how long TCP needs to repair one loss. */
-  private static final double RETRANSMISSION_TIMEOUT_SECONDS = 0.25;
-
   /** BBR paces at this multiple of its window's rate after a restart. */
   private static final double STARTUP_PACING_GAIN = 2.89;
 
@@ -69,6 +66,10 @@ public final class DeliverySampler {
       lastAckSeconds = nowSeconds;
       return;
     }
+    if (unackedByteCount > 0 && byteCount > seconds * link.getRate(nowSeconds)) {
+      // A delay of a later message in the window must not hide that this one was fast.
+      link.addSample(nowSeconds, byteCount, 0, seconds);
+    }
     if (earliestAckSeconds > lastAckSeconds + getRoundTripSeconds()) {
       // BBR paces a message on the bulk connection from its first byte.
       burstByteCount = LinkState.FIRST_FLIGHT_BYTE_COUNT;
@@ -81,7 +82,7 @@ public final class DeliverySampler {
     windowByteCount += byteCount;
     windowSeconds += Math.max(0, Math.min(seconds, nowSeconds - lastAckSeconds));
     lastAckSeconds = nowSeconds;
-    if (unackedByteCount == 0 || windowSeconds >= getLossRepairSeconds()) {
+    if (unackedByteCount == 0 || windowSeconds >= link.getLossRepairSeconds()) {
       closeWindow(nowSeconds, unackedByteCount == 0);
     }
   }
@@ -95,7 +96,7 @@ public final class DeliverySampler {
   public void recordSenderState(
       double nowSeconds, double unackedByteCount, double stalledSeconds, double tcpBytesPerSecond) {
     // The state is a poll behind the probes and acknowledgements.
-    if (nowSeconds - Math.max(lastAckSeconds, probeSeconds) > getLossRepairSeconds()) {
+    if (nowSeconds - Math.max(lastAckSeconds, probeSeconds) > link.getLossRepairSeconds()) {
       link.setUnackedByteCount(unackedByteCount);
     }
     if (unackedByteCount == 0) {
@@ -103,7 +104,7 @@ public final class DeliverySampler {
     }
     double excessSeconds =
         Math.min(stalledSeconds, nowSeconds - lastAckSeconds)
-            - getLossRepairSeconds()
+            - link.getLossRepairSeconds()
             - link.predictRampUpSeconds(nowSeconds, senderBytesPerSecond, unackedByteCount);
     // A small message that is overdue has more likely been lost twice.
     boolean isOverdue =
@@ -138,7 +139,7 @@ public final class DeliverySampler {
    */
   private void closeWindow(double nowSeconds, boolean isLastWindow) {
     double maxSeconds =
-        windowSeconds >= getLossRepairSeconds()
+        windowSeconds >= link.getLossRepairSeconds()
             ? windowSeconds
             : Math.max(windowSeconds, windowByteCount / previousWindowBytesPerSecond);
     // The ramp-up is a prediction, so twice as much of the time may be the sender's.
@@ -149,10 +150,6 @@ public final class DeliverySampler {
     windowByteCount = 0;
     windowSeconds = 0;
     windowRampUpSeconds = 0;
-  }
-
-  private double getLossRepairSeconds() {
-    return 2 * getRoundTripSeconds() + RETRANSMISSION_TIMEOUT_SECONDS;
   }
 
   private double getRoundTripSeconds() {

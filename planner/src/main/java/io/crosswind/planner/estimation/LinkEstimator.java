@@ -10,6 +10,14 @@ public final class LinkEstimator {
   private static final double LOSS_HALF_LIFE_SECONDS = 4;
   private static final double LOSS_PRIOR_SEGMENT_COUNT = 100;
 
+  private static final double SEGMENT_BYTE_COUNT = 1400;
+
+  /** A loss is counted only after the transfer that it has delayed. */
+  private static final double MIN_LOSS_RATE = 0.005;
+
+  /** With two round trips, bounds how long TCP needs to repair one loss. */
+  private static final double RETRANSMISSION_TIMEOUT_SECONDS = 0.25;
+
   private static final double MIN_BYTES_PER_SECOND = 2_000;
   private static final double MAX_BYTES_PER_SECOND = 5e9;
   private static final double MEAN_EPISODE_SECONDS = 15;
@@ -86,7 +94,7 @@ public final class LinkEstimator {
         Math.min(
             bytesPerSecond,
             Double.isNaN(initialBytesPerSecond) ? defaultInitialRate : initialBytesPerSecond),
-        lostSegmentCount / (segmentCount + LOSS_PRIOR_SEGMENT_COUNT),
+        getLossRate(),
         Math.max(0, unackedByteCount - bytesPerSecond * roundTrip.getSeconds()),
         Math.min(MAX_LOG_DEVIATION, secondsPerByte.getLogDeviation(nowSeconds)),
         isPaced);
@@ -122,6 +130,10 @@ public final class LinkEstimator {
   void addSample(double nowSeconds, double byteCount, double minSeconds, double maxSeconds) {
     double noiseSeconds = roundTrip.getNoiseSeconds();
     double boundedMinSeconds = Math.min(minSeconds, byteCount / MIN_BYTES_PER_SECOND);
+    // The repair of a lost segment takes a round trip or more.
+    double repairSeconds = roundTrip.getSeconds() - 2 * noiseSeconds;
+    double lossProbability =
+        -Math.expm1(-Math.max(MIN_LOSS_RATE, getLossRate()) * byteCount / SEGMENT_BYTE_COUNT);
     boolean isLowerBound = isCpuSaturated || minSeconds <= 0;
     secondsPerByte.addEvidence(
         nowSeconds,
@@ -134,10 +146,13 @@ public final class LinkEstimator {
             return StateFilter.computeLikelihood(
                 excessSeconds / deviationSeconds, FAST_OUTLIER_LIKELIHOOD);
           }
+          double delaySeconds = Math.max(0, boundedMinSeconds - seconds);
+          boolean fitsLoss = delaySeconds > repairSeconds && delaySeconds < getLossRepairSeconds();
           return isLowerBound
               ? 1
               : StateFilter.computeLikelihood(
-                  Math.max(0, boundedMinSeconds - seconds) / deviationSeconds, SLOW_OUTLIER_LIKELIHOOD);
+                  delaySeconds / deviationSeconds,
+                  SLOW_OUTLIER_LIKELIHOOD + (fitsLoss ? lossProbability / 2 : 0));
         });
     sampleSeconds = nowSeconds;
   }
@@ -195,6 +210,14 @@ public final class LinkEstimator {
             0,
             isPaced)
         .predictRampUpSeconds(byteCount);
+  }
+
+  double getLossRepairSeconds() {
+    return 2 * roundTrip.getSeconds() + RETRANSMISSION_TIMEOUT_SECONDS;
+  }
+
+  private double getLossRate() {
+    return lostSegmentCount / (segmentCount + LOSS_PRIOR_SEGMENT_COUNT);
   }
 
   double computeColdBytesPerSecond() {

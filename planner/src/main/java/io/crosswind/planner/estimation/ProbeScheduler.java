@@ -45,6 +45,7 @@ public final class ProbeScheduler {
 
   private double lastUseSeconds = Double.NEGATIVE_INFINITY;
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
+  private double lastBudgetedRate;
   private int searchByteCount;
 
   private ProbeScheduler(int maxByteCount, int searchByteCount) {
@@ -91,7 +92,7 @@ public final class ProbeScheduler {
   /** Returns the size of the probe to send now, or 0. */
   public int chooseProbe(double nowSeconds, LinkEstimator link) {
     LinkState state = link.getState(nowSeconds);
-    double balance = budget.refillTokens(nowSeconds, BUDGET_FRACTION);
+    double balance = refillBudget(nowSeconds, getBudgetedRate(state));
     if (!state.isUp()
         || !link.hasSettledRoundTrip()
         || link.getUnackedByteCount() > 0
@@ -115,6 +116,15 @@ public final class ProbeScheduler {
     }
     lastProbeSeconds = nowSeconds;
     return byteCount;
+  }
+
+  /** A debt shrinks when the estimate rises, because its probes took less time than was charged. */
+  private double refillBudget(double nowSeconds, double budgetedRate) {
+    double balance = budget.refillTokens(nowSeconds, BUDGET_FRACTION);
+    double refund = Math.max(0, -balance) * Math.max(0, 1 - lastBudgetedRate / budgetedRate);
+    budget.spendTokens(-refund);
+    lastBudgetedRate = budgetedRate;
+    return balance + refund;
   }
 
   private static double computeErrorProbability(double nowSeconds, LinkEstimator link) {

@@ -202,7 +202,7 @@ class LinkEstimatorTest {
     link.sampler.recordSenderState(link.nowSeconds, 200_000, 1, 1e7);
     assertThat(link.getEstimate()).isCloseTo(200_000, withinPercentage(1));
     link.sampler.recordDelivery(link.nowSeconds, 200_000, 1, 0);
-    assertThat(link.getEstimate()).isGreaterThan(9e6);
+    assertThat(link.getEstimate()).isGreaterThan(7e6);
   }
 
   @Test

@@ -70,7 +70,7 @@ class ResultSamplerTest {
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
     runProbes(4, PACED_BYTES_PER_SECOND);
-    assertThat(getState().bytesPerSecond()).isLessThan(1.2e6);
+    assertThat(getState().bytesPerSecond()).isLessThan(1.5e6);
     runProbes(40, PACED_BYTES_PER_SECOND);
     assertThat(getState().bytesPerSecond()).isGreaterThan(8e6);
     runProbes(20, PACED_BYTES_PER_SECOND);

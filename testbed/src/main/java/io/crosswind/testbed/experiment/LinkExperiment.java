@@ -1,4 +1,5 @@
 package io.crosswind.testbed.experiment;
+import java.time.Instant;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crosswind.testbed.benchmark.Scenario;
@@ -32,7 +33,7 @@ record LinkExperiment(Session session, double durationSeconds, double queriesPer
         double seconds = openSecondsByLink.remove(link);
         closedSeconds.add(seconds);
         if (seconds > MAX_ERROR_SECONDS) {
-          System.out.printf("%s was off for %.1f s%n", link, seconds);
+          System.out.printf("%s was off for %.1f s until %s%n", link, seconds, Instant.now());
         }
       }
     }
