@@ -87,7 +87,7 @@ public final class ClusterCostModel implements CostModel {
     LinkState path = getServer(server).path();
     return executionSeconds
         + path.predictSeconds(MESSAGE_BYTE_COUNT + inputByteCount)
-        + path.predictSeconds(computeProtocolByteCount(work.rowCount(), work.byteCount()));
+        + path.predictSeconds(ResultFormat.computeByteCount(work.rowCount(), work.byteCount(), path.roundTripSeconds()));
   }
 
   @Override
@@ -127,11 +127,6 @@ public final class ClusterCostModel implements CostModel {
   /** Returns the size of text after it is encoded and compressed for another node. */
   double computeWireByteCount(double textByteCount) {
     return MESSAGE_BYTE_COUNT + textByteCount * state.compressionRatio();
-  }
-
-  /** Returns the size of text in DataRow messages, which add a length to each row and value. */
-  public static double computeProtocolByteCount(double rowCount, double textByteCount) {
-    return MESSAGE_BYTE_COUNT + rowCount * 8 + textByteCount * 1.4;
   }
 
   /** A search asks for the same routes thousands of times, and each tries every node as a relay. */

@@ -244,11 +244,11 @@ final class PlanSimulator {
       SimulatedFlow rows =
           resources.createServerFlow(
               server,
-              ClusterCostModel.computeProtocolByteCount(
+              ResultFormat.computeByteCount(
                   Math.max(0, simulated.work.rowCount() - (double) simulated.progress.rowCount())
                       / partCount,
                   Math.max(0, simulated.work.byteCount() - (double) simulated.progress.byteCount())
-                      / partCount),
+                      / partCount, path.roundTripSeconds()),
               () -> finishStage(simulated));
       double statementByteCount =
           ClusterCostModel.MESSAGE_BYTE_COUNT + simulated.inputByteCount / partCount;

@@ -43,8 +43,8 @@ class PredictionSimulationTest {
     assertThat(computePercentile(live, 95, Outcome::computeErrorRatio))
         .isLessThan(3)
         .isLessThan(computePercentile(fixed, 95, Outcome::computeErrorRatio));
-    assertThat(computePercentile(live, 95, Outcome::actualSeconds))
-        .isLessThan(computePercentile(fixed, 95, Outcome::actualSeconds));
+    assertThat(computePercentile(live, 99, Outcome::actualSeconds))
+        .isLessThan(computePercentile(fixed, 99, Outcome::actualSeconds));
     assertThat(live).anyMatch(outcome -> outcome.switchCount() > 0);
   }
 

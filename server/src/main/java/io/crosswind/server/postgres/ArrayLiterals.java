@@ -1,4 +1,5 @@
 package io.crosswind.server.postgres;
+import io.crosswind.server.batch.TextColumnBuilder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -40,6 +41,37 @@ public final class ArrayLiterals {
     }
     builder.flush();
     return new String(encodeColumn(batches, 0), UTF_8);
+  }
+
+  /** Returns the elements of the one-dimensional array that PostgreSQL has printed in a row. */
+  static TextColumn decodeElements(TextColumn arrays, int row, int elementCount) {
+    byte[] bytes = arrays.getBytes();
+    var elements = new TextColumnBuilder(elementCount);
+    int position = arrays.getOffset(row);
+    for (int index = 0; index < elementCount; index++) {
+      int start = ++position;
+      if (bytes[position] == '"') {
+        for (start = ++position; bytes[position] != '"'; position++) {
+          if (bytes[position] == '\\') {
+            elements.appendBytes(bytes, start, position - start);
+            start = ++position;
+          }
+        }
+        elements.appendBytes(bytes, start, position++ - start);
+        elements.finishValue();
+        continue;
+      }
+      while (bytes[position] != ',' && bytes[position] != '}') {
+        position++;
+      }
+      if (Arrays.equals(bytes, start, position, NULL, 0, NULL.length)) {
+        elements.addString(null);
+      } else {
+        elements.appendBytes(bytes, start, position - start);
+        elements.finishValue();
+      }
+    }
+    return elements.build();
   }
 
   private static byte[] encodeColumn(List<Batch> batches, int columnIndex) {

@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 
 /** Collects the rows of a result into batches. A column in binary format becomes a typed vector. */
 public final class RowReader {
+  private static final int BYTEA_OID = 17;
   private static final int MAX_WORD_COUNT = 32_768;
   private static final int MAX_ROW_COUNT = 16_384;
   private static final int INITIAL_ROW_CAPACITY = 16;
@@ -120,6 +121,9 @@ public final class RowReader {
   }
 
   private static BinaryType findType(CommandResult.Field field) {
+    if (field.typeOid() == BYTEA_OID) {
+ return BinaryType.TEXT; // The raw bytes, for PackedRows.
+ }
     return BinaryType.findByOid(field.typeOid())
         .orElseThrow(() ->
             new QueryException(

@@ -1,6 +1,6 @@
 package io.crosswind.server.telemetry;
 
-import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.StatementParts;
@@ -83,8 +83,8 @@ final class ServerMonitor {
             readLoad());
       }
       path.recordResult(
-          ClusterCostModel.computeProtocolByteCount(
-              (double) progress.rowCount(), (double) progress.byteCount()),
+          ResultFormat.computeByteCount(
+              (double) progress.rowCount(), (double) progress.byteCount(), path.getState(server).roundTripSeconds()),
           partCount,
           progress.networkSeconds());
     }

@@ -1,4 +1,7 @@
 package io.crosswind.server.source.postgresql;
+import io.crosswind.server.postgres.PackedRows;
+import io.crosswind.planner.cost.ResultFormat;
+import java.util.Optional;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -171,12 +174,7 @@ final class StatementPipeline {
                 ArrayLiterals.encodeStrings(settings.keySet()),
                 ArrayLiterals.encodeStrings(settings.values()))
             .withCaching());
-    Command select =
-        Command.of(statement.formatComment() + statement.sql())
-            .withPortal(PORTAL_NAME)
-            .withBinaryColumns(
-                RowReader.selectBinaryColumns(statement.columnTypes(), statement.settings()))
-            .withOutput(this::acceptBatch);
+    Command select = createSelect().withPortal(PORTAL_NAME);
     parameters.forEach(select::withParameter);
     statement
         .range()
@@ -188,6 +186,25 @@ final class StatementPipeline {
             .withResultListener(result -> serverSeconds = result.getFirstRow().getDouble(0)));
     commands.addAll(tableCheck.createCommandsAfter());
     return commands;
+  }
+
+  /** A statement that reads a view runs under the role's {@code search_path}, so it stays as it is. */
+  private Command createSelect() {
+    String comment = statement.formatComment();
+    boolean isPacked =
+        ResultFormat.isPacked(
+                statement.expectedByteCount(), statement.isChunk(), session.getRoundTripSeconds())
+            && statement.tables().stream().noneMatch(table -> table.traits().isView());
+    Optional<PackedRows> format =
+        isPacked
+            ? PackedRows.findFormat(statement.columnTypes(), statement.settings())
+            : Optional.empty();
+    return format.isPresent()
+        ? format.get().createCommand(comment, statement.sql(), this::acceptBatch)
+        : Command.of(comment + statement.sql())
+            .withBinaryColumns(
+                RowReader.selectBinaryColumns(statement.columnTypes(), statement.settings()))
+            .withOutput(this::acceptBatch);
   }
 
   private String formatTimeout() {
