@@ -59,12 +59,17 @@ public record Route(@Nullable String relayNode, LinkState link) {
     return best;
   }
 
+  /** A link with a queue has a transfer of its own, from which a detour takes half of the rate. */
+  private static double computeSharedRate(LinkState link) {
+    return link.bytesPerSecond()
+        / (link.queuedByteCount() > LinkState.FIRST_FLIGHT_BYTE_COUNT ? 2 : 1);
+  }
+
   private static LinkState concatenateLinks(LinkState first, LinkState second) {
-    double bytesPerSecond = Math.min(first.bytesPerSecond(), second.bytesPerSecond());
+    double bytesPerSecond = Math.min(computeSharedRate(first), computeSharedRate(second));
     double queuedSeconds =
-        Math.max(
-            first.queuedByteCount() / first.bytesPerSecond(),
-            second.queuedByteCount() / second.bytesPerSecond());
+        first.queuedByteCount() / first.bytesPerSecond()
+            + second.queuedByteCount() / second.bytesPerSecond();
     return new LinkState(
         true,
         first.roundTripSeconds() + second.roundTripSeconds(),
