@@ -57,27 +57,32 @@ public record AssumedConditions(List<ServerCondition> servers, List<LinkConditio
         .forEach(each -> linksByRegions.put(List.of(each.fromRegion(), each.toRegion()), each));
 
     Map<String, ClusterState.ServerState> newServers = new LinkedHashMap<>();
-    measured.servers().forEach((name, server) -> {
-      Double slowdown = slowdowns.get(name);
-      LinkCondition path =
-          linksByRegions.get(List.of(server.region(), getRegion(measured, server.site().node())));
-      newServers.put(
-          name,
-          new ClusterState.ServerState(
-              server.site(),
-              server.region(),
-              slowdown == null ? server.load() : applySlowdown(server.load(), slowdown),
-              path == null ? server.path() : applyCondition(server.path(), path)));
-    });
+    measured
+        .servers()
+        .forEach((name, server) -> {
+          Double slowdown = slowdowns.get(name);
+          LinkCondition path =
+              linksByRegions.get(
+                  List.of(server.region(), getRegion(measured, server.site().node())));
+          newServers.put(
+              name,
+              new ClusterState.ServerState(
+                  server.site(),
+                  server.region(),
+                  slowdown == null ? server.load() : applySlowdown(server.load(), slowdown),
+                  path == null ? server.path() : applyCondition(server.path(), path)));
+        });
     Map<String, Map<String, LinkState>> newLinks = new HashMap<>();
-    measured.links().forEach((from, outgoingLinks) ->
-        outgoingLinks.forEach((to, link) -> {
-          LinkCondition condition =
-              linksByRegions.get(List.of(getRegion(measured, from), getRegion(measured, to)));
-          newLinks
-              .computeIfAbsent(from, _ -> new HashMap<>())
-              .put(to, condition == null ? link : applyCondition(link, condition));
-        }));
+    measured
+        .links()
+        .forEach((from, outgoingLinks) ->
+            outgoingLinks.forEach((to, link) -> {
+              LinkCondition condition =
+                  linksByRegions.get(List.of(getRegion(measured, from), getRegion(measured, to)));
+              newLinks
+                  .computeIfAbsent(from, _ -> new HashMap<>())
+                  .put(to, condition == null ? link : applyCondition(link, condition));
+            }));
     return new ClusterState(measured.nodes(), newServers, newLinks, measured.compressionRatio());
   }
 

@@ -87,7 +87,9 @@ public final class ClusterCostModel implements CostModel {
     LinkState path = getServer(server).path();
     return executionSeconds
         + path.predictSeconds(MESSAGE_BYTE_COUNT + inputByteCount)
-        + path.predictSeconds(ResultFormat.computeByteCount(work.rowCount(), work.byteCount(), path.roundTripSeconds()));
+        + path.predictSeconds(
+            ResultFormat.computeByteCount(
+                work.rowCount(), work.byteCount(), path.roundTripSeconds()));
   }
 
   @Override

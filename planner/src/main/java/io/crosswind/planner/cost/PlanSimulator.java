@@ -248,7 +248,8 @@ final class PlanSimulator {
                   Math.max(0, simulated.work.rowCount() - (double) simulated.progress.rowCount())
                       / partCount,
                   Math.max(0, simulated.work.byteCount() - (double) simulated.progress.byteCount())
-                      / partCount, path.roundTripSeconds()),
+                      / partCount,
+                  path.roundTripSeconds()),
               () -> finishStage(simulated));
       double statementByteCount =
           ClusterCostModel.MESSAGE_BYTE_COUNT + simulated.inputByteCount / partCount;

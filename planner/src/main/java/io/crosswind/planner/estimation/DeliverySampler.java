@@ -121,7 +121,8 @@ public final class DeliverySampler {
     link.setUnackedByteCount(byteCount);
     probeSeconds = nowSeconds;
     if (!allowsRestart
-        || (!link.isDegraded(nowSeconds) && senderBytesPerSecond >= 0.8 * link.getRate(nowSeconds))) {
+        || (!link.isDegraded(nowSeconds)
+            && senderBytesPerSecond >= 0.8 * link.getRate(nowSeconds))) {
       return false;
     }
     setSenderRate(senderBytesPerSecond * STARTUP_PACING_GAIN);

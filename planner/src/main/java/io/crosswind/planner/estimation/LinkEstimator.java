@@ -118,7 +118,7 @@ public final class LinkEstimator {
     return secondsPerByte.getAgeSeconds(nowSeconds);
   }
 
-    public long getChangeCount() {
+  public long getChangeCount() {
     return changeCount + roundTrip.getChangeCount() + secondsPerByte.getChangeCount();
   }
 

@@ -134,8 +134,7 @@ public final class ProbeScheduler {
   private int continueSearch(double bytesPerSecond) {
     int byteCount = searchByteCount;
     boolean isLast =
-        byteCount
-            >= Math.min(MAX_SEARCH_BYTE_COUNT / 2.0, SEARCH_SECONDS * bytesPerSecond);
+        byteCount >= Math.min(MAX_SEARCH_BYTE_COUNT / 2.0, SEARCH_SECONDS * bytesPerSecond);
     searchByteCount = isLast ? 0 : 2 * byteCount;
     return byteCount;
   }

@@ -41,14 +41,16 @@ public final class ResultSampler {
     // The initial rate is the lowest one, from that of a cold connection on, that fits the time.
     double initialRate = link.computeColdBytesPerSecond();
     while (initialRate < bytesPerSecond
-        && byteCount / bytesPerSecond + link.predictRampUpSeconds(nowSeconds, initialRate, byteCount)
+        && byteCount / bytesPerSecond
+                + link.predictRampUpSeconds(nowSeconds, initialRate, byteCount)
             > seconds + roundTripSeconds / 2) {
       initialRate *= 2;
     }
     initialRates.addSample(initialRate);
     link.setInitialRate(initialRates.computeQuantile(0.5, initialRate));
     // One more round trip may be a retransmission, a large statement or the server's pacing.
-    double senderSeconds = link.predictRampUpSeconds(nowSeconds, initialRate, byteCount) + roundTripSeconds;
+    double senderSeconds =
+        link.predictRampUpSeconds(nowSeconds, initialRate, byteCount) + roundTripSeconds;
     link.addSample(nowSeconds, byteCount, seconds - senderSeconds, seconds);
   }
 

@@ -39,8 +39,7 @@ final class RoundTripFilter {
       changeCount++;
     }
     boolean hasShifted =
-        Math.abs(median - episodeSeconds)
-            > MIN_SHIFT_FRACTION * median + getJitterSeconds();
+        Math.abs(median - episodeSeconds) > MIN_SHIFT_FRACTION * median + getJitterSeconds();
     episodeSeconds =
         hasShifted || !isSettled() ? median : episodeSeconds + (median - episodeSeconds) / 20;
     return hasShifted;

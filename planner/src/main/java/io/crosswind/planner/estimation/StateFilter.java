@@ -8,8 +8,8 @@ import java.util.function.DoubleUnaryOperator;
  *
  * <p>The value drifts slowly, and steps at the end of each episode. Most steps return to the
  * baseline, which is the value of the undisturbed resource; most others go above it. So without
- * samples the uncertainty grows and a pessimistic estimate returns to the baseline. A sample may
- * be an outlier, so a step takes as many samples as its prior probability requires.
+ * samples the uncertainty grows and a pessimistic estimate returns to the baseline. A sample may be
+ * an outlier, so a step takes as many samples as its prior probability requires.
  */
 final class StateFilter {
   /** A move of the median by this ratio is a change point. */
@@ -54,7 +54,9 @@ final class StateFilter {
   private double sampleSeconds = Double.NEGATIVE_INFINITY;
   private long changeCount;
 
-  /** The estimate starts at {@code baseline}, and stays from {@code minValue} to {@code maxValue}. */
+  /**
+   * The estimate starts at {@code baseline}, and stays from {@code minValue} to {@code maxValue}.
+   */
   StateFilter(double minValue, double baseline, double maxValue, double meanEpisodeSeconds) {
     this.meanEpisodeSeconds = meanEpisodeSeconds;
     logBaseline = Math.log(baseline);
@@ -105,7 +107,8 @@ final class StateFilter {
       probabilities[bin] = sum > 0 ? probabilities[bin] / sum : stepProbabilities[bin];
     }
     summarizeDistribution();
-    double gain = -Math.expm1(-Math.min(meanEpisodeSeconds, nowSeconds - sampleSeconds) / BASELINE_SECONDS);
+    double gain =
+        -Math.expm1(-Math.min(meanEpisodeSeconds, nowSeconds - sampleSeconds) / BASELINE_SECONDS);
     double logUpperBound = computeLogQuantile(ONE_DEVIATION_QUANTILE);
     if (logUpperBound < logBaseline) {
       logBaseline = logUpperBound;

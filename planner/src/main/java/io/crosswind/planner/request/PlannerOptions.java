@@ -1,6 +1,6 @@
 package io.crosswind.planner.request;
-import io.crosswind.planner.cost.AssumedConditions;
 
+import io.crosswind.planner.cost.AssumedConditions;
 import java.util.Set;
 
 /**
@@ -14,7 +14,10 @@ import java.util.Set;
  *     better ones. See journal/cost-oracle.md.
  */
 public record PlannerOptions(
-    Set<String> disabledRewrites, long randomPlanSeed, boolean forceSwitches, AssumedConditions assumedConditions) {
+    Set<String> disabledRewrites,
+    long randomPlanSeed,
+    boolean forceSwitches,
+    AssumedConditions assumedConditions) {
   public static final PlannerOptions DEFAULT = new PlannerOptions(Set.of(), 0, false);
 
   public PlannerOptions(Set<String> disabledRewrites, long randomPlanSeed, boolean forceSwitches) {

@@ -1,10 +1,10 @@
 package io.crosswind.planner.estimation;
-import io.crosswind.planner.cost.LinkState;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.crosswind.planner.cost.LinkState;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -65,7 +65,9 @@ class LinkEstimatorTest {
     }
 
     double drawRoundTripSeconds() {
-      return roundTripSeconds + meanCpuDelaySeconds * random.nextExponential() + jitterSeconds * (random.nextDouble() + random.nextDouble()) / 2;
+      return roundTripSeconds
+          + meanCpuDelaySeconds * random.nextExponential()
+          + jitterSeconds * (random.nextDouble() + random.nextDouble()) / 2;
     }
 
     double getEstimate() {

@@ -1,5 +1,4 @@
 package io.crosswind.server.postgres;
-import io.crosswind.server.batch.TextColumnBuilder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TextColumn;
+import io.crosswind.server.batch.TextColumnBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,7 +1,6 @@
 package io.crosswind.server.postgres;
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Splitter;
 
+import com.google.common.base.Splitter;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.schema.VectorType;
@@ -19,11 +18,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a server send a SELECT's rows as batches of columns, in the same order. PostgreSQL's protocol
  * has no compression, and adds 7 bytes to each row and 4 to each value: a {@code bigint} key takes
- * 19 bytes there, and about 3 here if it is close to the one before. See journal/source-packed-rows.md.
+ * 19 bytes there, and about 3 here if it is close to the one before. See
+ * journal/source-packed-rows.md.
  */
 public final class PackedRows {
   private static final int BATCH_BYTE_COUNT = 1 << 16;
@@ -34,9 +35,14 @@ public final class PackedRows {
   private static final int UUID_BYTE_COUNT = 16;
 
   private enum Encoding {
-    /** An array of each integer's XOR with the one before, which unlike a difference cannot overflow. */
+    /**
+     * An array of each integer's XOR with the one before, which unlike a difference cannot
+     * overflow.
+     */
     XOR_ARRAY,
-    /** The binary values that are not NULL, and in a second column the numbers of the other rows. */
+    /**
+     * The binary values that are not NULL, and in a second column the numbers of the other rows.
+     */
     BINARY,
     /** An array of the values. */
     ARRAY
@@ -145,8 +151,10 @@ public final class PackedRows {
     for (Column column : columns) {
       TextColumn values = packed.get(packedIndex++).toText();
       if (column.encoding() == Encoding.BINARY) {
-        BitSet nulls = parseNulls(packed.get(packedIndex++).toText().getString(row), firstRowNumber);
-        var bytes = ByteBuffer.wrap(values.getBytes(), values.getOffset(row), values.getLength(row));
+        BitSet nulls =
+            parseNulls(packed.get(packedIndex++).toText().getString(row), firstRowNumber);
+        var bytes =
+            ByteBuffer.wrap(values.getBytes(), values.getOffset(row), values.getLength(row));
         vectors.add(readBinary(column.type(), bytes, nulls, rowCount));
         continue;
       }
@@ -170,7 +178,8 @@ public final class PackedRows {
   private static BitSet parseNulls(@Nullable String rowNumbers, long firstRowNumber) {
     var nulls = new BitSet();
     if (rowNumbers != null) {
-      for (String number : Splitter.on(',').split(rowNumbers.substring(1, rowNumbers.length() - 1))) {
+      for (String number :
+          Splitter.on(',').split(rowNumbers.substring(1, rowNumbers.length() - 1))) {
         nulls.set(Math.toIntExact(Long.parseLong(number) - firstRowNumber));
       }
     }

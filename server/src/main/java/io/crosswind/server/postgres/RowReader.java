@@ -122,8 +122,8 @@ public final class RowReader {
 
   private static BinaryType findType(CommandResult.Field field) {
     if (field.typeOid() == BYTEA_OID) {
- return BinaryType.TEXT; // The raw bytes, for PackedRows.
- }
+      return BinaryType.TEXT; // The raw bytes, for PackedRows.
+    }
     return BinaryType.findByOid(field.typeOid())
         .orElseThrow(() ->
             new QueryException(

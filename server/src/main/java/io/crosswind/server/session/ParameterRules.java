@@ -40,9 +40,9 @@ final class ParameterRules {
           parseBoolean(name, value) ? "on" : "off";
       case SessionParameters.DISABLED_REWRITES -> value;
       case SessionParameters.ASSUMED_CONDITIONS -> {
- var _ = AssumedConditionsParser.parseConditions(value);
- yield value;
- }
+        var _ = AssumedConditionsParser.parseConditions(value);
+        yield value;
+      }
       case SessionParameters.RANDOM_PLAN_SEED -> {
         if (Longs.tryParse(value) == null) {
           throw createValueError(name, "an integer", value);

@@ -78,7 +78,8 @@ public record SessionParameters(Map<String, String> values) {
             .put(SKIP_UNREACHABLE, "off")
             .put(DISABLED_REWRITES, "")
             .put(RANDOM_PLAN_SEED, "0")
-            .put(FORCE_SWITCHES, "off").put(ASSUMED_CONDITIONS, "")
+            .put(FORCE_SWITCHES, "off")
+            .put(ASSUMED_CONDITIONS, "")
             .buildOrThrow());
   }
 
@@ -135,7 +136,8 @@ public record SessionParameters(Map<String, String> values) {
         ImmutableSet.copyOf(
             Splitter.on(',').trimResults().omitEmptyStrings().split(getValue(DISABLED_REWRITES))),
         Long.parseLong(getValue(RANDOM_PLAN_SEED)),
-        getValue(FORCE_SWITCHES).equals("on"), AssumedConditionsParser.parseConditions(getValue(ASSUMED_CONDITIONS)));
+        getValue(FORCE_SWITCHES).equals("on"),
+        AssumedConditionsParser.parseConditions(getValue(ASSUMED_CONDITIONS)));
   }
 
   long getTimeoutMillis() {

@@ -78,8 +78,7 @@ final class LinkMonitor implements LinkObserver {
         (double) wireByteCount,
         MonotonicClock.toSeconds(elapsedNanos),
         (double) unackedByteCount);
-    if (peer.prober.isUrgent(nowSeconds, estimator)
-        || estimator.getChangeCount() != changeCount) {
+    if (peer.prober.isUrgent(nowSeconds, estimator) || estimator.getChangeCount() != changeCount) {
       onActivity.run();
     }
     if (LOG.isTraceEnabled()) {

@@ -1,8 +1,8 @@
 package io.crosswind.server.telemetry;
 
-import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.estimation.FirstLinkState;
@@ -138,7 +138,9 @@ final class ServerMonitor {
     return new Report.ServerReport(
         server,
         site.getState(nowSeconds, Math.max(1, activity.slotCount())),
-        isLive || !pathState.isUp() || !path.hasSettledRoundTrip(server) ? pathState : firstPath.updateState(pathState),
+        isLive || !pathState.isUp() || !path.hasSettledRoundTrip(server)
+            ? pathState
+            : firstPath.updateState(pathState),
         activity.replicaLagSeconds() > maxLagSeconds,
         (float) site.getSlowdown(nowSeconds),
         activity.runningCount(),

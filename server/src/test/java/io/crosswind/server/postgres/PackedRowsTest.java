@@ -1,5 +1,4 @@
 package io.crosswind.server.postgres;
-import io.crosswind.server.concurrent.CancellationToken;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +6,7 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.TestBatches;
+import io.crosswind.server.concurrent.CancellationToken;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,10 +34,14 @@ class PackedRowsTest {
           Map.entry("timestamp without time zone", "{-infinity,\"2026-01-01 01:02:03.000004\"}"),
           Map.entry("timestamp with time zone", "{infinity,\"1800-01-01 00:00+05\"}"),
           Map.entry("interval", "{\"-1 year 2 days 00:00:00.5\",\"178000000 years\"}"),
-          Map.entry("uuid", "{00000000-0000-0000-0000-000000000000,a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}"),
+          Map.entry(
+              "uuid",
+              "{00000000-0000-0000-0000-000000000000,a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}"),
           Map.entry("character(3)", "{a,\"\"}"),
           Map.entry("character varying", "{\"null\",\" x\"}"),
-          Map.entry("text", "{\"NULL\",\"\",\"a,b\",\"{}\",\"\\\\\",\"\\\"\",\"\\\\\\\"é\\\\\",ü,\"a\nb\"}"));
+          Map.entry(
+              "text",
+              "{\"NULL\",\"\",\"a,b\",\"{}\",\"\\\\\",\"\\\"\",\"\\\\\\\"é\\\\\",ü,\"a\nb\"}"));
 
   private static TestPostgres server;
 

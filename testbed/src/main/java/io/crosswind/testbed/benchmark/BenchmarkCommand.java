@@ -135,8 +135,13 @@ public final class BenchmarkCommand implements Callable<Integer> {
           System.out.printf("Warmed up with %d queries%n", warmupCount);
           for (Scenario scenario : scenarios) {
             var metrics = AdaptationMetrics.readMetrics(deployment.fleet());
-            Path tailFile = outputDirectory.resolve(spec.getLabel() + "-" + scenario + "-tail.jsonl");
-            runScenario(benchmark, scenario, spec.isOracle(), new TailPrinter(System.out, deployment.fleet(), tailFile));
+            Path tailFile =
+                outputDirectory.resolve(spec.getLabel() + "-" + scenario + "-tail.jsonl");
+            runScenario(
+                benchmark,
+                scenario,
+                spec.isOracle(),
+                new TailPrinter(System.out, deployment.fleet(), tailFile));
             AdaptationMetrics.readMetrics(deployment.fleet()).printIncrease(metrics);
           }
           if (savesPlans) {
@@ -161,7 +166,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
         : Deployment.startReference(workload, logDirectory);
   }
 
-  private void runScenario(EngineBenchmark benchmark, Scenario scenario, boolean isOracle, TailPrinter tailPrinter)
+  private void runScenario(
+      EngineBenchmark benchmark, Scenario scenario, boolean isOracle, TailPrinter tailPrinter)
       throws IOException, InterruptedException {
     var results = new ArrayList<RunResult>();
     for (long seed : seeds) {

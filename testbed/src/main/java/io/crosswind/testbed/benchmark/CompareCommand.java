@@ -30,7 +30,8 @@ public final class CompareCommand implements Callable<Integer> {
 
   @Option(
       names = "--gain",
-      description = "Print the gain of adapting. The files are of a static, an adaptive and an oracle engine, in that order.")
+      description =
+          "Print the gain of adapting. The files are of a static, an adaptive and an oracle engine, in that order.")
   private boolean printsGain;
 
   @Override

@@ -1,8 +1,4 @@
 package io.crosswind.testbed.benchmark;
-import io.crosswind.testbed.fleet.PostgresServer;
-import io.crosswind.testbed.fleet.Fleet;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
 
 import com.google.common.collect.Iterators;
 import io.crosswind.testbed.client.QueryClient;
@@ -10,6 +6,8 @@ import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.client.RotatingClient;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.engine.Engine;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.workload.Query;
 import io.crosswind.testbed.workload.QueryTemplate;
 import io.crosswind.testbed.workload.Workload;
@@ -19,6 +17,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Measures one running engine. */
@@ -86,7 +86,9 @@ final class EngineBenchmark implements AutoCloseable {
             scenario, workload, deployment.fleet().getSpec().topology(), parameters, seed);
     TraceRunner traceRunner = isOracle ? prepareOracle(trace) : runner;
     TraceRunner.Run run =
-        scenario == Scenario.SERIAL ? traceRunner.runSerially(trace) : traceRunner.runOpenLoop(trace);
+        scenario == Scenario.SERIAL
+            ? traceRunner.runSerially(trace)
+            : traceRunner.runOpenLoop(trace);
     return createResult(
         scenario,
         List.of(seed),

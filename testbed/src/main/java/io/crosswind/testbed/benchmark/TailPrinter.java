@@ -1,8 +1,8 @@
 package io.crosswind.testbed.benchmark;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.crosswind.testbed.client.HttpQueryClient;
 import io.crosswind.testbed.fleet.Fleet;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;

@@ -1,5 +1,4 @@
 package io.crosswind.testbed.benchmark;
-import java.util.function.Function;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -21,10 +20,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Submits the queries of a trace to an engine. */
-record TraceRunner(Fleet fleet, Engine engine, Function<Arrival, QueryClient> clients, ShapeHistory shapeHistory) {
+record TraceRunner(
+    Fleet fleet, Engine engine, Function<Arrival, QueryClient> clients, ShapeHistory shapeHistory) {
   /** The key of the idle usage per second in {@link Run#usageByTemplate}. */
   static final String IDLE_NAME = "(idle, per second)";
 

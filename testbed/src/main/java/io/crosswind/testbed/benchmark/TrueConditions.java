@@ -22,13 +22,17 @@ record TrueConditions(Topology topology, List<String> serverNames, List<Disturba
     ArrayNode servers = json.putArray("servers");
     ArrayNode links = json.putArray("links");
     serverNames.forEach(name -> addServer(servers, 0, name, 1));
-    topology.links().forEach((link, conditions) -> {
-      if (link.fromRegion().compareTo(link.toRegion()) < 0) {
-        addLink(links, 0, link, conditions);
-      }
-    });
+    topology
+        .links()
+        .forEach((link, conditions) -> {
+          if (link.fromRegion().compareTo(link.toRegion()) < 0) {
+            addLink(links, 0, link, conditions);
+          }
+        });
     for (Disturbance disturbance :
-        disturbances.stream().sorted(Comparator.comparingDouble(Disturbance::startSeconds)).toList()) {
+        disturbances.stream()
+            .sorted(Comparator.comparingDouble(Disturbance::startSeconds))
+            .toList()) {
       double startSeconds = Math.max(0, disturbance.startSeconds() - arrivalSeconds);
       double endSeconds = disturbance.endSeconds() - arrivalSeconds;
       if (endSeconds <= 0 || startSeconds > HORIZON_SECONDS) {

@@ -65,8 +65,8 @@ public final class JdbcClient implements QueryClient, AutoCloseable {
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
         for (String setup : setupStatements) {
- statement.execute(setup);
- }
+          statement.execute(setup);
+        }
         statement.setQueryTimeout(
             (int) Math.max(1, Math.ceilDiv(deadlineNanos - System.nanoTime(), 1_000_000_000L)));
         Answer answer = readAnswer(statement.executeQuery(sql));

@@ -52,7 +52,10 @@ public record EngineSpec(String kind, Map<String, String> options) {
 
   /** Returns the {@code name} option, or else the kind followed by each planner switch. */
   public String getLabel() {
-    var label = new StringBuilder(kind).append(isSecure() ? "-secure" : "").append(isOracle() ? "-oracle" : "");
+    var label =
+        new StringBuilder(kind)
+            .append(isSecure() ? "-secure" : "")
+            .append(isOracle() ? "-oracle" : "");
     getPlannerSwitches().forEach((key, value) -> label.append('-').append(key + "=" + value));
     return options.getOrDefault("name", label.toString());
   }

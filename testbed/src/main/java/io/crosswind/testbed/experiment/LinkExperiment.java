@@ -1,5 +1,4 @@
 package io.crosswind.testbed.experiment;
-import java.time.Instant;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crosswind.testbed.benchmark.Scenario;
@@ -8,6 +7,7 @@ import io.crosswind.testbed.fleet.CoreList;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.process.ManagedProcess;
 import io.crosswind.testbed.wan.Link;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -55,6 +55,10 @@ final class DataErrorRetry {
     Set<String> disabledRewrites = new HashSet<>(options.disabledRewrites());
     disabledRewrites.addAll(rewrites);
     return request.withOptions(
-        new PlannerOptions(disabledRewrites, options.randomPlanSeed(), options.forceSwitches(), options.assumedConditions()));
+        new PlannerOptions(
+            disabledRewrites,
+            options.randomPlanSeed(),
+            options.forceSwitches(),
+            options.assumedConditions()));
   }
 }

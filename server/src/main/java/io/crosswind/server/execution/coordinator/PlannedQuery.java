@@ -1,9 +1,9 @@
 package io.crosswind.server.execution.coordinator;
-import io.crosswind.planner.cost.ClusterCostModel;
-import io.crosswind.planner.cost.AssumedConditions;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cost.AssumedConditions;
+import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryError;

@@ -80,7 +80,7 @@ final class QueryAttempt {
                 ? Math.min(request.timeoutMillis(), limitMillis)
                 : limitMillis,
             isStored ? savedReport.attempt() : 0,
- request.options().assumedConditions());
+            request.options().assumedConditions());
     execution = new Execution(context, query, reservation, retryBudget, services, reportRouter);
   }
 

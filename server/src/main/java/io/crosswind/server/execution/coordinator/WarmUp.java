@@ -1,8 +1,8 @@
 package io.crosswind.server.execution.coordinator;
-import io.crosswind.planner.cost.AssumedConditions;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.adaptive.Replanner;
+import io.crosswind.planner.cost.AssumedConditions;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.ExecutionProgress;
@@ -146,7 +146,8 @@ final class WarmUp {
             costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
     try (Reservation reservation = services.admission().reserveQuery(USER, plan)) {
       var context =
-          new Assignment.QueryContext("warm-up", USER, settings, MAX_DURATION.toMillis(), 0, AssumedConditions.NONE);
+          new Assignment.QueryContext(
+              "warm-up", USER, settings, MAX_DURATION.toMillis(), 0, AssumedConditions.NONE);
       Execution execution =
           new Execution(
               context,

@@ -22,7 +22,11 @@ final class StreamRoute implements SendWindow.Link {
   private @Nullable String fixedRelay;
 
   /** {@code assumedRouter} replaces the node's own router until its route fails. */
-  StreamRoute(Exchange exchange, String node, PlannerConfig config, Exchange.@Nullable Router assumedRouter) {
+  StreamRoute(
+      Exchange exchange,
+      String node,
+      PlannerConfig config,
+      Exchange.@Nullable Router assumedRouter) {
     this.assumedRouter = assumedRouter;
     this.exchange = exchange;
     this.node = node;

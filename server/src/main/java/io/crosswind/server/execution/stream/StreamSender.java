@@ -1,9 +1,9 @@
 package io.crosswind.server.execution.stream;
-import io.crosswind.planner.cost.Route;
-import io.crosswind.planner.cost.ClusterState;
-import io.crosswind.planner.cost.ClusterCostModel;
-import io.crosswind.planner.cost.AssumedConditions;
 
+import io.crosswind.planner.cost.AssumedConditions;
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.Route;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.SerialExecutors;
 import io.crosswind.server.config.ClusterConfig;
@@ -42,13 +42,22 @@ public final class StreamSender {
 
   /** The times of {@code assumed} count from {@code startNanos}. */
   public OutboundStream createStream(
-      long executionId, int streamId, String targetNode, AssumedConditions assumed, long startNanos, CancellationToken cancellation) {
+      long executionId,
+      int streamId,
+      String targetNode,
+      AssumedConditions assumed,
+      long startNanos,
+      CancellationToken cancellation) {
     return new OutboundStream(
         executionId,
         streamId,
         targetNode,
         getWindow(targetNode),
-        new StreamRoute(exchange, targetNode, config.get().planner(), assumed.isEmpty() ? null : createRouter(assumed, startNanos)),
+        new StreamRoute(
+            exchange,
+            targetNode,
+            config.get().planner(),
+            assumed.isEmpty() ? null : createRouter(assumed, startNanos)),
         telemetry,
         cancellation);
   }

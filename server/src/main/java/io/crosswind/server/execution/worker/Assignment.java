@@ -1,6 +1,6 @@
 package io.crosswind.server.execution.worker;
-import io.crosswind.planner.cost.AssumedConditions;
 
+import io.crosswind.planner.cost.AssumedConditions;
 import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.schema.SessionSettings;
@@ -38,7 +38,7 @@ public record Assignment(
       SessionSettings settings,
       long timeoutMillis,
       int storedAttempt,
- AssumedConditions assumedConditions) {}
+      AssumedConditions assumedConditions) {}
 
   /** Identifies one run of a stage in the cluster. */
   public record RunId(long executionId, int number) {}

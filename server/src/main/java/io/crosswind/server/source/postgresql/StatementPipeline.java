@@ -1,8 +1,6 @@
 package io.crosswind.server.source.postgresql;
-import io.crosswind.server.postgres.PackedRows;
-import io.crosswind.planner.cost.ResultFormat;
-import java.util.Optional;
 
+import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SqlText;
@@ -12,6 +10,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.PackedRows;
 import io.crosswind.server.postgres.RowReader;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.SourceErrors;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -188,7 +188,9 @@ final class StatementPipeline {
     return commands;
   }
 
-  /** A statement that reads a view runs under the role's {@code search_path}, so it stays as it is. */
+  /**
+   * A statement that reads a view runs under the role's {@code search_path}, so it stays as it is.
+   */
   private Command createSelect() {
     String comment = statement.formatComment();
     boolean isPacked =
