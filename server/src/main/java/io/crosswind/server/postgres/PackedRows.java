@@ -201,7 +201,7 @@ public final class PackedRows {
       if (nulls.get(row)) {
         uuids.addString(null);
       } else {
-        Uuids.print(bytes.array(), bytes.position(), text, 0);
+        Uuids.print(bytes.array(), bytes.arrayOffset() + bytes.position(), text, 0);
         bytes.position(bytes.position() + UUID_BYTE_COUNT);
         uuids.appendBytes(text, 0, text.length);
         uuids.finishValue();

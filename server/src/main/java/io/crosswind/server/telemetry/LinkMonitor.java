@@ -105,11 +105,12 @@ final class LinkMonitor implements LinkObserver {
     List<Report> reports = new ArrayList<>();
     peers.forEach((node, peer) -> {
       LinkState state = peer.estimator.getState(nowSeconds);
+      LinkState firstState = peer.prober.isSearching() ? state : peer.firstState.updateState(state);
       if (peer.estimator.hasRoundTrip()) {
         reports.add(
             new Report.LinkReport(
                 node,
-                isLive || peer.prober.isSearching() ? state : peer.firstState.updateState(state),
+                isLive ? state : firstState,
                 (float) peer.estimator.getAgeSeconds(nowSeconds),
                 (float) Math.min(nowSeconds, peer.estimator.getBandwidthAgeSeconds(nowSeconds))));
       }

@@ -135,12 +135,12 @@ final class ServerMonitor {
   synchronized Report createReport(ServerActivity activity, double maxLagSeconds, boolean isLive) {
     double nowSeconds = MonotonicClock.readSeconds();
     LinkState pathState = path.getState(server);
+    LinkState firstState =
+        path.hasSettledRoundTrip(server) ? firstPath.updateState(pathState) : pathState;
     return new Report.ServerReport(
         server,
         site.getState(nowSeconds, Math.max(1, activity.slotCount())),
-        isLive || !pathState.isUp() || !path.hasSettledRoundTrip(server)
-            ? pathState
-            : firstPath.updateState(pathState),
+        isLive || !pathState.isUp() ? pathState : firstState,
         activity.replicaLagSeconds() > maxLagSeconds,
         (float) site.getSlowdown(nowSeconds),
         activity.runningCount(),
