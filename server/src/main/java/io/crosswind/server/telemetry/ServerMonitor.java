@@ -84,7 +84,9 @@ final class ServerMonitor {
       }
       path.recordResult(
           ResultFormat.computeByteCount(
-              (double) progress.rowCount(), (double) progress.byteCount(), path.getState(server).roundTripSeconds()),
+              (double) progress.rowCount(),
+              (double) progress.byteCount(),
+              path.getState(server).roundTripSeconds()),
           partCount,
           progress.networkSeconds());
     }
