@@ -10,13 +10,13 @@ import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.Fragment;
 import io.crosswind.planner.dataflow.PartitionKey;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Partitioning;
-import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.transfer.ValueCounts;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,7 +79,7 @@ final class RangePartitioner {
             List.of(dataflow.createFeed(sorted, Routing.ALL)),
             dataflow.placeAtCoordinator(),
             sorted.getEstimate(),
-            WorkEstimate.UNLEARNED_SHAPE,
+            Fragment.UNLEARNED_SHAPE,
             Fingerprints.mix(sorted.getLogicalKey(), query.getKey(operator, "concatenation"))),
         new Dataset.Properties(true, List.of(), List.of()));
   }
@@ -120,7 +120,7 @@ final class RangePartitioner {
                 dataflow.createFeed(sampleKeys(input, rangeCount), Routing.ALL)),
             input.listNodePlacements(),
             estimate,
-            WorkEstimate.UNLEARNED_SHAPE,
+            Fragment.UNLEARNED_SHAPE,
             Fingerprints.mix(input.getLogicalKey(), query.getKey(operator, "ranges"))),
         Dataset.Properties.NONE);
   }
@@ -141,7 +141,7 @@ final class RangePartitioner {
                 .withRows(
                     Stream.concat(keyColumns.stream(), Stream.of(weight)).toList(),
                     Math.min(input.rowCount(), (double) rowCount * placements.size())),
-            WorkEstimate.UNLEARNED_SHAPE,
+            Fragment.UNLEARNED_SHAPE,
             Fingerprints.mix(input.getLogicalKey(), query.getKey(operator, "sample"))),
         Dataset.Properties.NONE);
   }
