@@ -1,5 +1,11 @@
 package io.crosswind.planner.adaptive;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+
 import static java.util.Comparator.comparingDouble;
 
 import com.google.common.collect.Lists;
@@ -79,7 +85,7 @@ public final class Replanner {
     Prediction remainder = costModel.predictPlan(reestimatedPlan, progress);
     schedule.recordSearch(remainder, elapsedSeconds);
     Optional<PlanSwitch> planSwitch =
-        findSwitch(reestimatedPlan, remainder, progress, costModel, reason.get(), hedgeStarter);
+        findSwitch(reestimatedPlan, remainder, closeEndingSites(plan, remainder, progress, costModel), costModel, reason.get(), hedgeStarter);
     if (planSwitch.isPresent()) {
       switchCount++;
       schedule.expectRemainder(planSwitch.get().prediction(), elapsedSeconds);
@@ -126,5 +132,25 @@ public final class Replanner {
       }
     }
     return best.map(each -> each.toSwitch(plan, reason));
+  }
+
+  /** A server releases its snapshot with its last stage, which may end before a switch arrives. */
+  private static ExecutionProgress closeEndingSites(
+      Plan plan, Prediction remainder, ExecutionProgress progress, CostModel costModel) {
+    Map<Site, Double> finishSeconds = new HashMap<>();
+    for (Stage stage : plan.stages()) {
+      Prediction.StagePrediction times = remainder.stages().get(stage.id());
+      if (times != null && stage.site() instanceof Site.Server) {
+        finishSeconds.merge(stage.site(), times.computeFinishSeconds(), Math::max);
+      }
+    }
+    Set<Site> closedSites = new HashSet<>(progress.closedSites());
+    finishSeconds.forEach((site, seconds) -> {
+      double oneWaySeconds = costModel.predictTransferSeconds(costModel.getCoordinatorNode(), site.node(), 0);
+      if (seconds < 2 * (oneWaySeconds + Comparison.REPORT_AGE_SECONDS)) {
+        closedSites.add(site);
+      }
+    });
+    return new ExecutionProgress(progress.stages(), progress.generations(), closedSites, progress.excludedServers());
   }
 }

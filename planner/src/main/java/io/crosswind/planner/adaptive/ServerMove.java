@@ -76,9 +76,7 @@ public record ServerMove(Site.Server origin, Site.Server target, Plan plan, Pred
     Prediction.StagePrediction times = prediction.stages().get(stage.id());
     return times == null
         ? 0
-        : times.startSeconds()
-            + times.queueSeconds()
-            + times.executionSeconds()
+        : times.computeFinishSeconds()
             + times.transferSeconds();
   }
 }

@@ -18,5 +18,6 @@ public record Prediction(
     Map<Long, StagePrediction> stages) {
   /** {@code transferSeconds} is the longest transfer of the stage's output after it finishes. */
   public record StagePrediction(
-      double startSeconds, double queueSeconds, double executionSeconds, double transferSeconds) {}
+      double startSeconds, double queueSeconds, double executionSeconds, double transferSeconds) {
+ public double computeFinishSeconds() { return startSeconds + queueSeconds + executionSeconds; } }
 }
