@@ -1,11 +1,5 @@
 package io.crosswind.planner.adaptive;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import io.crosswind.planner.plan.Site;
-import io.crosswind.planner.plan.Stage;
-
 import static java.util.Comparator.comparingDouble;
 
 import com.google.common.collect.Lists;
@@ -14,9 +8,14 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.search.PlanSpace;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -85,7 +84,13 @@ public final class Replanner {
     Prediction remainder = costModel.predictPlan(reestimatedPlan, progress);
     schedule.recordSearch(remainder, elapsedSeconds);
     Optional<PlanSwitch> planSwitch =
-        findSwitch(reestimatedPlan, remainder, closeEndingSites(plan, remainder, progress, costModel), costModel, reason.get(), hedgeStarter);
+        findSwitch(
+            reestimatedPlan,
+            remainder,
+            closeEndingSites(plan, remainder, progress, costModel),
+            costModel,
+            reason.get(),
+            hedgeStarter);
     if (planSwitch.isPresent()) {
       switchCount++;
       schedule.expectRemainder(planSwitch.get().prediction(), elapsedSeconds);
@@ -146,11 +151,13 @@ public final class Replanner {
     }
     Set<Site> closedSites = new HashSet<>(progress.closedSites());
     finishSeconds.forEach((site, seconds) -> {
-      double oneWaySeconds = costModel.predictTransferSeconds(costModel.getCoordinatorNode(), site.node(), 0);
+      double oneWaySeconds =
+          costModel.predictTransferSeconds(costModel.getCoordinatorNode(), site.node(), 0);
       if (seconds < 2 * (oneWaySeconds + Comparison.REPORT_AGE_SECONDS)) {
         closedSites.add(site);
       }
     });
-    return new ExecutionProgress(progress.stages(), progress.generations(), closedSites, progress.excludedServers());
+    return new ExecutionProgress(
+        progress.stages(), progress.generations(), closedSites, progress.excludedServers());
   }
 }

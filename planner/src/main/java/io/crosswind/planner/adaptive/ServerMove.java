@@ -74,9 +74,6 @@ public record ServerMove(Site.Server origin, Site.Server target, Plan plan, Pred
 
   private static double getDeliverySeconds(Prediction prediction, Stage stage) {
     Prediction.StagePrediction times = prediction.stages().get(stage.id());
-    return times == null
-        ? 0
-        : times.computeFinishSeconds()
-            + times.transferSeconds();
+    return times == null ? 0 : times.computeFinishSeconds() + times.transferSeconds();
   }
 }

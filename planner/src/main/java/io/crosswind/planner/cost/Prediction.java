@@ -19,5 +19,8 @@ public record Prediction(
   /** {@code transferSeconds} is the longest transfer of the stage's output after it finishes. */
   public record StagePrediction(
       double startSeconds, double queueSeconds, double executionSeconds, double transferSeconds) {
- public double computeFinishSeconds() { return startSeconds + queueSeconds + executionSeconds; } }
+    public double computeFinishSeconds() {
+      return startSeconds + queueSeconds + executionSeconds;
+    }
+  }
 }

@@ -78,7 +78,9 @@ public final class PlanSearch implements PlanSpace {
     var search = new Search(costModel, progress);
     Map<String, Site.Server> servers = selector.chooseInitialServers();
     // The running plan comes first, because its stages correct the estimates of the others.
-    if (reviewed != null && reviewedProgress != null && progress.stages().equals(reviewedProgress.stages())) {
+    if (reviewed != null
+        && reviewedProgress != null
+        && progress.stages().equals(reviewedProgress.stages())) {
       search.offer(reviewed);
     } else if (!runningOptions.isEmpty()) {
       search.offer(search.build(runningOptions, servers));
