@@ -64,9 +64,10 @@ final class SwitchSuite implements AutoCloseable {
 
   /** The first run of each shape guesses wrong; later ones have learned the row counts. */
   void measureWrongEstimate(WrongEstimate estimate) throws IOException, InterruptedException {
-    runQuery(estimate + "-warm-up", new Query(estimate.formatSql(0)), Disturbance.NONE);
+    runQuery(estimate + "-warm-up", new Query(estimate.formatSql(0, 1)), Disturbance.NONE);
     for (int index = 1; index <= parameters.runCount(); index++) {
-      var query = new Query(estimate.formatSql(index), estimate.formatSql(1));
+      var query =
+          new Query(estimate.formatSql(index, parameters.length()), estimate.formatSql(1, 1));
       table.addRun(
           estimate.name(), mode.name(), runQuery(estimate + "-" + index, query, Disturbance.NONE));
       if (isKnownMeasured()) {
@@ -134,7 +135,10 @@ final class SwitchSuite implements AutoCloseable {
     conditions.resetFleet();
   }
 
-  /** Without a replica no plan avoids a stall, and no plan can use a source before it recovers. */
+  /**
+   * Without a replica no plan avoids a stall, and no plan can use a source before it recovers. A
+   * plan that knows a slowdown to be brief stays.
+   */
   private void addKnownRun(Event event, Run known, Run undisturbed) {
     for (int percent : parameters.eventPercents()) {
       Run restarted = known.addSeconds(percent * undisturbed.seconds() / 100);
@@ -142,7 +146,10 @@ final class SwitchSuite implements AutoCloseable {
         String caseName = formatCaseName(event, percent);
         table.addRun(
             caseName, ResultTable.KNOWN, event == Event.SOURCE_RECOVERS ? restarted : known);
-        table.addRun(caseName, ResultTable.RESTARTED, restarted);
+        table.addRun(
+            caseName,
+            ResultTable.RESTARTED,
+            event == Event.SOURCE_SLOWS_BRIEFLY ? known : restarted);
       }
     }
   }
