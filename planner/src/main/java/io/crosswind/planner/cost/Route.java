@@ -1,5 +1,6 @@
 package io.crosswind.planner.cost;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,13 @@ public record Route(@Nullable String relayNode, LinkState link) {
         delaySeconds * (1 - MIN_RELAY_DELAY_GAIN_RATIO)
             + (best.link.predictSeconds(byteCount) - delaySeconds) * (1 - MIN_RELAY_GAIN_RATIO)
             - MIN_RELAY_GAIN_SECONDS;
-    for (String relayNode : state.nodes().keySet()) {
-      if (relayNode.equals(fromNode) || relayNode.equals(toNode)) {
+    ClusterState.NodeState from = state.nodes().get(fromNode);
+    ClusterState.NodeState to = state.nodes().get(toNode);
+    for (Map.Entry<String, ClusterState.NodeState> relay : state.nodes().entrySet()) {
+      String relayNode = relay.getKey();
+      // A relay in either end's region would use the same WAN link, whatever its own samples say.
+      boolean sharesLink = isInRegionOf(relay.getValue(), from) || isInRegionOf(relay.getValue(), to);
+      if (relayNode.equals(fromNode) || relayNode.equals(toNode) || (sharesLink && direct.isUp())) {
         continue;
       }
       LinkState first = state.getLink(fromNode, relayNode);
@@ -63,6 +69,10 @@ public record Route(@Nullable String relayNode, LinkState link) {
   private static double computeSharedRate(LinkState link) {
     return link.bytesPerSecond()
         / (link.queuedByteCount() > LinkState.FIRST_FLIGHT_BYTE_COUNT ? 2 : 1);
+  }
+
+  private static boolean isInRegionOf(ClusterState.NodeState node, ClusterState.@Nullable NodeState other) {
+    return other != null && node.region().equals(other.region());
   }
 
   private static LinkState concatenateLinks(LinkState first, LinkState second) {

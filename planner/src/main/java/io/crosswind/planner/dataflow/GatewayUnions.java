@@ -1,5 +1,8 @@
 package io.crosswind.planner.dataflow;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Scalar.Variable;
@@ -13,86 +16,171 @@ import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Combines the small results of a gateway's statements in one stage, so that the number of streams
- * between nodes depends on the nodes and not on the partitions. See journal/scale-fan-out.md.
+ * Passes the small results of one dataset's statements through unions, so that the streams between
+ * regions do not multiply with the partitions and the nodes. See journal/scale-fan-out.md.
  */
 final class GatewayUnions {
   /** A union costs about as much as two streams. */
-  private static final int MIN_STATEMENT_COUNT = 3;
+  private static final int MIN_STREAM_COUNT = 3;
 
   /** A larger result is several messages anyway, and its copy would cost more than they do. */
   private static final double MAX_STATEMENT_BYTE_COUNT = 32e3;
 
-  private static final long UNION_KEY = 3;
+  /** What a union combines. */
+  private enum Level {
+    /** The statements of one gateway. */
+    GATEWAY,
+    /** The results of one region, before they go to many nodes. */
+    SENDING_REGION,
+    /** The results of all regions, for the nodes of one. */
+    RECEIVING_REGION
+  }
 
-  private GatewayUnions() {}
+  private final long datasetKey;
+  private final List<ValueType> types;
+  private final UnaryOperator<String> regionFinder;
+  private final Consumer<Stage> unionListener;
+  private final boolean isUnited;
+  private final List<Stage> gatewayResults;
+  private final Map<List<Object>, Stage> unions = new HashMap<>();
 
   /**
-   * Returns stages whose UNION ALL equals that of {@code stages}, which yield the dataset {@code
-   * datasetKey} in columns of {@code types}.
+   * @param statements the stages of the dataset {@code datasetKey}, with columns of {@code types}
+   * @param regionFinder returns a node's region
+   * @param unionListener receives each new stage, after those that it reads
    */
-  static List<Stage> uniteStages(
-      long datasetKey, List<Stage> stages, List<ValueType> types, Observations observations) {
-    long logicalKey = Fingerprints.mix(datasetKey, UNION_KEY);
-    if (stages.size() < MIN_STATEMENT_COUNT || !isUnited(stages, logicalKey, observations)) {
-      return stages;
+  GatewayUnions(
+      long datasetKey,
+      List<Stage> statements,
+      List<ValueType> types,
+      Observations observations,
+      UnaryOperator<String> regionFinder,
+      Consumer<Stage> unionListener) {
+    this.datasetKey = datasetKey;
+    this.types = types;
+    this.regionFinder = regionFinder;
+    this.unionListener = unionListener;
+    isUnited = isWorthUniting(statements, observations);
+    gatewayResults =
+        isUnited
+            ? uniteGroups(Level.GATEWAY, statements, MIN_STREAM_COUNT, each -> each.site().node())
+            : statements;
+  }
+
+  /**
+   * Returns for {@code node}, which is one of {@code consumerNodes}, an input with the rows of {@code direct}, which reads
+   * the statements themselves.
+   */
+  Input routeInput(Input direct, List<String> consumerNodes, String node) {
+    if (!isUnited) {
+      return direct;
     }
-    Map<String, List<Stage>> stagesByNode = new LinkedHashMap<>();
-    stages.forEach(
-        each -> stagesByNode.computeIfAbsent(each.site().node(), _ -> new ArrayList<>()).add(each));
-    List<Stage> producers = new ArrayList<>();
-    stagesByNode.forEach((node, own) -> {
-      if (own.size() < MIN_STATEMENT_COUNT) {
-        producers.addAll(own);
-      } else {
-        producers.add(createUnion(node, own, types, logicalKey));
-      }
-    });
-    return producers;
+    boolean isBroadcast = consumerNodes.size() >= MIN_STREAM_COUNT;
+    List<Stage> producers =
+        isBroadcast
+            ? uniteGroups(
+                Level.SENDING_REGION,
+                gatewayResults,
+                2,
+                each -> regionFinder.apply(each.site().node()))
+            : gatewayResults;
+    String region = regionFinder.apply(node);
+    List<String> regionNodes =
+        consumerNodes.stream().filter(each -> regionFinder.apply(each).equals(region)).toList();
+    if (!isBroadcast || regionNodes.size() == 1 || producers.size() < MIN_STREAM_COUNT) {
+      return replaceProducers(direct, producers, direct.projection());
+    }
+    Stage union =
+        getUnion(Level.RECEIVING_REGION, regionNodes, producers, direct.projection(), direct.types());
+    List<Integer> columns = Projection.ofAllColumns(direct.types().size()).columns();
+    return replaceProducers(
+        direct, List.of(union), new Projection(columns, direct.projection().isKeySet()));
   }
 
   /** Dispatched statements keep their form, because the IDs of their consumers depend on it. */
-  private static boolean isUnited(List<Stage> stages, long logicalKey, Observations observations) {
-    if (!stages.stream().allMatch(each -> each.site() instanceof Site.Server)) {
+  private boolean isWorthUniting(List<Stage> statements, Observations observations) {
+    if (statements.size() < MIN_STREAM_COUNT
+        || !statements.stream().allMatch(each -> each.site() instanceof Site.Server)) {
       return false;
     }
-    if (observations.isDispatched(stages.getFirst().work().logicalKey())) {
-      return observations.isDispatched(logicalKey);
+    if (observations.isDispatched(statements.getFirst().work().logicalKey())) {
+      return Stream.of(Level.values()).map(this::getLogicalKey).anyMatch(observations::isDispatched);
     }
-    return sumWork(stages).byteCount() <= MAX_STATEMENT_BYTE_COUNT * stages.size();
+    return sumWork(statements, 1).byteCount() <= MAX_STATEMENT_BYTE_COUNT * statements.size();
   }
 
-  private static Stage createUnion(
-      String node, List<Stage> stages, List<ValueType> types, long logicalKey) {
-    List<Variable> columns =
-        IntStream.range(0, types.size())
-            .mapToObj(index -> new Variable(index, types.get(index)))
-            .toList();
-    Work work = sumWork(stages);
-    return Stage.create(
-        new Site.Node(node, 0),
-        new Operation.Evaluate(new Relation.Input(0, columns)),
-        List.of(
-            new Input(
-                stages.stream().map(Stage::id).toList(),
-                Projection.ofAllColumns(types.size()),
-                types,
-                false,
-                List.of())),
-        Math.max(1, types.size()),
-        new WorkEstimate(logicalKey, work, 0));
+  private List<Stage> uniteGroups(
+      Level level, List<Stage> stages, int minGroupSize, Function<Stage, String> groupFinder) {
+    List<Stage> results = new ArrayList<>();
+    for (List<Stage> group : stages.stream().collect(groupingBy(groupFinder, LinkedHashMap::new, toList())).values()) {
+      if (group.size() < minGroupSize) {
+        results.addAll(group);
+      } else {
+        List<String> nodes = group.stream().map(each -> each.site().node()).distinct().toList();
+        results.add(getUnion(level, nodes, group, Projection.ofAllColumns(types.size()), types));
+      }
+    }
+    return results;
   }
 
-  private static Work sumWork(List<Stage> stages) {
+  /** The producers' IDs select one of {@code nodes}, which spreads the queries over them. */
+  private Stage getUnion(
+      Level level,
+      List<String> nodes,
+      List<Stage> producers,
+      Projection projection,
+      List<ValueType> outputTypes) {
+    String node = nodes.get(Math.floorMod(producers.getFirst().id(), nodes.size()));
+    var input = new Input(listIds(producers), projection, outputTypes, false, List.of());
+    return unions.computeIfAbsent(
+        List.of(node, input),
+        _ -> {
+          List<Variable> columns =
+              IntStream.range(0, outputTypes.size())
+                  .mapToObj(index -> new Variable(index, outputTypes.get(index)))
+                  .toList();
+          Work work = sumWork(producers, (double) columns.size() / Math.max(1, types.size()));
+          Stage union =
+              Stage.create(
+                  new Site.Node(node, 0),
+                  new Operation.Evaluate(new Relation.Input(0, columns)),
+                  List.of(input),
+                  Math.max(1, columns.size()),
+                  new WorkEstimate(getLogicalKey(level), work, 0));
+          unionListener.accept(union);
+          return union;
+        });
+  }
+
+  private long getLogicalKey(Level level) {
+    return Fingerprints.mix(datasetKey, level.name().hashCode());
+  }
+
+  private static Input replaceProducers(Input input, List<Stage> producers, Projection projection) {
+    return new Input(
+        listIds(producers), projection, input.types(), input.isRequired(), input.lookupColumns());
+  }
+
+  private static List<Long> listIds(List<Stage> stages) {
+    return stages.stream().map(Stage::id).toList();
+  }
+
+  private static Work sumWork(List<Stage> stages, double columnFraction) {
     return new Work(
         stages.stream().mapToDouble(each -> each.work().expected().rowCount()).sum(),
-        stages.stream().mapToDouble(each -> each.work().expected().byteCount()).sum(),
+        stages.stream().mapToDouble(each -> each.work().expected().byteCount()).sum()
+            * columnFraction,
         WorkFormulas.OPERATOR_SECONDS);
   }
 }

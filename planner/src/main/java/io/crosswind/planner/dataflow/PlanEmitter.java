@@ -56,7 +56,7 @@ public final class PlanEmitter {
 
   private final IdentityHashMap<Fragment, BoundFragment> boundFragments = new IdentityHashMap<>();
   private final Map<Dataset, List<Stage>> stagesByDataset = new HashMap<>();
-  private final Map<Dataset, List<Stage>> unitedStagesByDataset = new HashMap<>();
+  private final Map<Dataset, GatewayUnions> unionsByDataset = new HashMap<>();
   private final Map<Dataset, PartitionSelection> selections = new HashMap<>();
   private final List<EmittedPlan.Part> parts = new ArrayList<>();
   private final Map<Long, Stage> stages = new LinkedHashMap<>();
@@ -93,8 +93,6 @@ public final class PlanEmitter {
       stagesByDataset.put(dataset, own);
       PartitionSelection.find(dataset, catalog).ifPresent(each -> selections.put(dataset, each));
     }
-    // The coordinator pins and moves the producers of the result one by one.
-    unitedStagesByDataset.put(result, stagesByDataset.get(result));
     var feed = new Feed(0, result, columns, Routing.ALL, PartitionKey.NONE, false);
     Input input =
         createInput(
@@ -201,25 +199,26 @@ public final class PlanEmitter {
         stageWork.corrections.computeDeviation(stageWork.listTimeTerms(fragment, columnCount));
     int firstIndex = emitted.size();
     List<Placement> placements = fragment.placements();
-    List<Input> inputs = List.of();
-    boolean areInputsEqual =
-        bound.feeds().stream()
-            .allMatch(
-                each -> each.routing() == Routing.ALL && !selections.containsKey(each.producer()));
+    List<String> nodes = placements.stream().map(Placement::node).distinct().toList();
+    boolean dependsOnlyOnNode =
+        bound.feeds().stream().allMatch(each -> each.routing() == Routing.ALL);
+    Map<String, List<Input>> inputsByNode = new HashMap<>();
     for (int index = 0; index < placements.size(); index++) {
-      if (index == 0 || !areInputsEqual) {
+      Placement placement = placements.get(index);
+      List<Input> inputs = dependsOnlyOnNode ? inputsByNode.get(placement.node()) : null;
+      if (inputs == null) {
         inputs = new ArrayList<>();
         for (Feed feed : bound.feeds()) {
           List<List<Integer>> lookupColumns =
               relation != null && fragment.engine() == Engine.POSTGRES
                   ? FeedAnalysis.listLookupColumns(relation, feed.columns())
                   : List.of();
-          inputs.add(
-              createInput(
-                  feed, placements, index, required.contains(inputs.size()), lookupColumns));
+          Input direct =
+              createInput(feed, placements, index, required.contains(inputs.size()), lookupColumns);
+          inputs.add(routeThroughUnions(feed, direct, nodes, placement.node()));
         }
+        inputsByNode.put(placement.node(), inputs);
       }
-      Placement placement = placements.get(index);
       Operation operation = operations.apply(placement.site());
       Stage stage =
           Stage.create(
@@ -330,8 +329,6 @@ public final class PlanEmitter {
                   unitePartitions(
                       feed, projection, selection, consumers.get(consumerIndex).node()));
           projection = Projection.ofAllColumns(feed.columns().size());
-        } else {
-          producers = unitedStagesByDataset.computeIfAbsent(feed.producer(), this::uniteAtGateways);
         }
       }
       case SAME_INDEX -> producers = List.of(producers.get(consumerIndex));
@@ -357,15 +354,23 @@ public final class PlanEmitter {
         lookupColumns);
   }
 
-  private List<Stage> uniteAtGateways(Dataset dataset) {
-    List<Stage> producers =
-        GatewayUnions.uniteStages(
-            dataset.getLogicalKey(),
-            requireNonNull(stagesByDataset.get(dataset)),
-            getLayout(dataset).stream().map(Variable::type).toList(),
-            observations);
-    producers.forEach(stage -> stages.putIfAbsent(stage.id(), stage));
-    return producers;
+  private Input routeThroughUnions(
+      Feed feed, Input direct, List<String> consumerNodes, String node) {
+    if (feed.routing() != Routing.ALL || selections.containsKey(feed.producer())) {
+      return direct;
+    }
+    GatewayUnions unions =
+        unionsByDataset.computeIfAbsent(
+            feed.producer(),
+            dataset ->
+                new GatewayUnions(
+                    dataset.getLogicalKey(),
+                    requireNonNull(stagesByDataset.get(dataset)),
+                    getLayout(dataset).stream().map(Variable::type).toList(),
+                    observations,
+                    costModel::getRegion,
+                    union -> stages.putIfAbsent(union.id(), union)));
+    return unions.routeInput(direct, consumerNodes, node);
   }
 
   private Stage unitePartitions(

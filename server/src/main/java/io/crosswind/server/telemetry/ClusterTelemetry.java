@@ -1,5 +1,6 @@
 package io.crosswind.server.telemetry;
 
+import io.crosswind.server.concurrent.RecentValue;
 import com.google.common.base.Suppliers;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
@@ -43,7 +44,8 @@ import org.slf4j.LoggerFactory;
 /** Runs this node's monitors and keeps its view of the cluster. */
 public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
-  private static final Duration MAX_COST_MODEL_AGE = Duration.ofMillis(10);
+  private static final Duration COST_MODEL_REFRESH_AGE = Duration.ofMillis(10);
+  private static final Duration MAX_COST_MODEL_AGE = Duration.ofMillis(250);
   private static final int MAX_QUEUED_UPDATE_COUNT = 4_096;
   private static final double ENCODER_BYTES_PER_SECOND = 250e6;
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(30);
@@ -83,7 +85,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   /** In a burst, building a model and its routes for each call took a seventh of the CPU. */
   private final Supplier<ClusterCostModel> recentCostModel =
-      Suppliers.memoizeWithExpiration(this::buildCostModel, MAX_COST_MODEL_AGE);
+      new RecentValue<>(this::buildCostModel, COST_MODEL_REFRESH_AGE, MAX_COST_MODEL_AGE);
 
   /** Registers with {@code exchange}, which must not have been started. */
   public ClusterTelemetry(

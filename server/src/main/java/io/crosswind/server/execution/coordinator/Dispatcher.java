@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
   private static final long RESEND_INTERVAL_NANOS = Duration.ofMillis(600).toNanos();
 
+  /** The interval between repetitions doubles, because an overloaded worker answers late. */
+  private static final int MAX_BACKOFF_EXPONENT = 3;
+
   /** A worker reports every 2 s; after this much silence it is asked again. */
   private static final long POLL_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -54,6 +57,7 @@ final class Dispatcher {
     int version;
     int reportedVersion;
     long sentNanos;
+    int resendCount;
     @Nullable String relay;
     @Nullable Transmission transmission;
     long heardNanos = firstSentNanos;
@@ -154,6 +158,9 @@ final class Dispatcher {
     }
     worker.reportedVersion = Math.max(worker.reportedVersion, report.version());
     worker.heardNanos = receivedNanos;
+    if (worker.reportedVersion == worker.version) {
+      worker.resendCount = 0;
+    }
     return worker.clockOffsetNanos;
   }
 
@@ -182,9 +189,8 @@ final class Dispatcher {
           || silenceNanos > LOST_SILENCE_NANOS) {
         failedNodes.add(node);
       } else if ((worker.reportedVersion < worker.version || silenceNanos > POLL_SILENCE_NANOS)
-          && ((nowNanos - worker.sentNanos > RESEND_INTERVAL_NANOS + silenceNanos / 4
-                  && (worker.transmission == null || !worker.transmission.isInTransit()))
-              || hasLeftSilentRoute(node, worker))) {
+          && isResendDue(node, worker, nowNanos - worker.sentNanos)) {
+        worker.resendCount++;
         sendAssignment(node, worker);
       }
     });
@@ -223,6 +229,14 @@ final class Dispatcher {
             .send(node, new Release(worker.executionId), Exchange.Priority.BACKGROUND);
       }
     });
+  }
+
+  /** A change of route repeats an assignment at once, but only twice, because routes can flap. */
+  private boolean isResendDue(String node, WorkerState worker, long ageNanos) {
+    boolean hasTimedOut =
+        ageNanos > RESEND_INTERVAL_NANOS << Math.min(worker.resendCount, MAX_BACKOFF_EXPONENT);
+    return (hasTimedOut && (worker.transmission == null || !worker.transmission.isInTransit()))
+        || ((hasTimedOut || worker.resendCount < 2) && hasLeftSilentRoute(node, worker));
   }
 
   /** Returns whether the last assignment was probably lost, and another route is now in use. */

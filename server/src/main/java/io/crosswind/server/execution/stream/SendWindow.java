@@ -40,6 +40,12 @@ final class SendWindow {
   /** Extends the timeout of a chunk by the time that a relay's link of 64 kB/s needs for it. */
   private static final long ACK_TIMEOUT_NANOS_PER_BYTE = 16_000;
 
+  /**
+   * Small chunks have no window, and an overloaded target acknowledges all of them late. Copies of
+   * all would overload it further. See journal/scale-fan-out.md.
+   */
+  static final int MAX_REPEATED_SMALL_CHUNK_COUNT = 16;
+
   private static final int MAX_BACKOFF_EXPONENT = 2;
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
@@ -126,6 +132,10 @@ final class SendWindow {
       return isShortStream && byteCount <= MAX_SMALL_CHUNK_BYTES;
     }
 
+    boolean isRepeatedSmall() {
+      return isSmall() && sendCount > 1;
+    }
+
     void removeCopies(Predicate<Copy> isRemoved) {
       for (Iterator<Copy> iterator = copies.iterator(); iterator.hasNext(); ) {
         Copy copy = iterator.next();
@@ -144,6 +154,7 @@ final class SendWindow {
   private final Deque<PendingChunk> waitingShortChunks = new ArrayDeque<>();
   private final Deque<PendingChunk> waitingLongChunks = new ArrayDeque<>();
   private long lastProgressNanos;
+  private int repeatedSmallChunkCount;
 
   SendWindow(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -194,6 +205,8 @@ final class SendWindow {
       return;
     }
     long nowNanos = nanoClock.getAsLong();
+    repeatedSmallChunkCount =
+        (int) unacknowledged.values().stream().filter(PendingChunk::isRepeatedSmall).count();
     Set<RouteWindow> seenRoutes = new HashSet<>();
     Set<RouteWindow> lateRoutes = new HashSet<>();
     for (Iterator<PendingChunk> iterator = unacknowledged.values().iterator();
@@ -209,7 +222,8 @@ final class SendWindow {
           > ROUTE_TIMEOUT_NANOS) {
         pending.flow.link.handleFailure();
       }
-      if (isLost(pending, copy, pending.isSmall() || seenRoutes.add(copy.route), nowNanos)) {
+      if (isLost(pending, copy, pending.isSmall() || seenRoutes.add(copy.route), nowNanos)
+          && (mayRepeat(pending) || copy.transmission.getState() == Transmission.State.LOST)) {
         pending.removeCopies(copy::equals);
         RouteWindow route = chooseRoute(pending);
         if (!hasCopyInTransit(pending, route)) {
@@ -221,9 +235,17 @@ final class SendWindow {
     }
     // The newest chunks would wait longest.
     for (PendingChunk pending : unacknowledged.reversed().values()) {
-      rerouteChunk(pending, lateRoutes, nowNanos);
+      if (mayRepeat(pending)) {
+        rerouteChunk(pending, lateRoutes, nowNanos);
+      }
     }
     admitChunks();
+  }
+
+  private boolean mayRepeat(PendingChunk pending) {
+    return !pending.isSmall()
+        || pending.isRepeatedSmall()
+        || repeatedSmallChunkCount < MAX_REPEATED_SMALL_CHUNK_COUNT;
   }
 
   /**
@@ -337,6 +359,7 @@ final class SendWindow {
     long nowNanos = nanoClock.getAsLong();
     Flow flow = pending.flow;
     int number = pending.sendCount++;
+    repeatedSmallChunkCount += pending.isSmall() && number == 1 ? 1 : 0;
     pending.removeCopies(copy -> copy.route.equals(route));
     recordRoute(pending, route.relay, nowNanos);
     long deliveredByteCount =

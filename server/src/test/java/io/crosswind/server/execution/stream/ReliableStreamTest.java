@@ -211,6 +211,25 @@ class ReliableStreamTest {
   }
 
   @Test
+  void repeatsOnlyAFewOfManyLateSmallChunksUntilTheyAreAcknowledged() {
+    int chunkCount = 500;
+    for (int sequence = 0; sequence < chunkCount; sequence++) {
+      var _ = window.sendChunk(createChunk(sequence, 100), true, flow);
+    }
+    link.transmissions.forEach(Transmission::tryStart);
+    link.transmissions.forEach(Transmission::markDelivered);
+    link.relay = "relay";
+    advanceClock(50);
+    int maxCopyCount = SendWindow.MAX_REPEATED_SMALL_CHUNK_COUNT;
+    assertThat(link.sentChunks).hasSize(chunkCount + maxCopyCount);
+
+    List.copyOf(link.sentChunks.subList(chunkCount, chunkCount + maxCopyCount))
+        .forEach(chunk -> window.acknowledgeChunk(chunk.createAck()));
+    advanceClock(1);
+    assertThat(link.sentChunks).hasSize(chunkCount + 2 * maxCopyCount);
+  }
+
+  @Test
   void movesOnlyARelayWindowOfQueuedChunksAndWithdrawsThem() {
     for (int sequence = 0; sequence < 10; sequence++) {
       var _ = window.sendChunk(createChunk(sequence, CHUNK_BYTES), false, flow);
