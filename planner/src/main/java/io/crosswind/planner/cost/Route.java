@@ -41,7 +41,8 @@ public record Route(@Nullable String relayNode, LinkState link) {
     for (Map.Entry<String, ClusterState.NodeState> relay : state.nodes().entrySet()) {
       String relayNode = relay.getKey();
       // A relay in either end's region would use the same WAN link, whatever its own samples say.
-      boolean sharesLink = isInRegionOf(relay.getValue(), from) || isInRegionOf(relay.getValue(), to);
+      boolean sharesLink =
+          isInRegionOf(relay.getValue(), from) || isInRegionOf(relay.getValue(), to);
       if (relayNode.equals(fromNode) || relayNode.equals(toNode) || (sharesLink && direct.isUp())) {
         continue;
       }
@@ -71,7 +72,8 @@ public record Route(@Nullable String relayNode, LinkState link) {
         / (link.queuedByteCount() > LinkState.FIRST_FLIGHT_BYTE_COUNT ? 2 : 1);
   }
 
-  private static boolean isInRegionOf(ClusterState.NodeState node, ClusterState.@Nullable NodeState other) {
+  private static boolean isInRegionOf(
+      ClusterState.NodeState node, ClusterState.@Nullable NodeState other) {
     return other != null && node.region().equals(other.region());
   }
 

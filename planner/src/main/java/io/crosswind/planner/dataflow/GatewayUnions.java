@@ -79,8 +79,8 @@ final class GatewayUnions {
   }
 
   /**
-   * Returns for {@code node}, which is one of {@code consumerNodes}, an input with the rows of {@code direct}, which reads
-   * the statements themselves.
+   * Returns for {@code node}, which is one of {@code consumerNodes}, an input with the rows of
+   * {@code direct}, which reads the statements themselves.
    */
   Input routeInput(Input direct, List<String> consumerNodes, String node) {
     if (!isUnited) {
@@ -102,7 +102,8 @@ final class GatewayUnions {
       return replaceProducers(direct, producers, direct.projection());
     }
     Stage union =
-        getUnion(Level.RECEIVING_REGION, regionNodes, producers, direct.projection(), direct.types());
+        getUnion(
+            Level.RECEIVING_REGION, regionNodes, producers, direct.projection(), direct.types());
     List<Integer> columns = Projection.ofAllColumns(direct.types().size()).columns();
     return replaceProducers(
         direct, List.of(union), new Projection(columns, direct.projection().isKeySet()));
@@ -115,7 +116,9 @@ final class GatewayUnions {
       return false;
     }
     if (observations.isDispatched(statements.getFirst().work().logicalKey())) {
-      return Stream.of(Level.values()).map(this::getLogicalKey).anyMatch(observations::isDispatched);
+      return Stream.of(Level.values())
+          .map(this::getLogicalKey)
+          .anyMatch(observations::isDispatched);
     }
     return sumWork(statements, 1).byteCount() <= MAX_STATEMENT_BYTE_COUNT * statements.size();
   }
@@ -123,7 +126,8 @@ final class GatewayUnions {
   private List<Stage> uniteGroups(
       Level level, List<Stage> stages, int minGroupSize, Function<Stage, String> groupFinder) {
     List<Stage> results = new ArrayList<>();
-    for (List<Stage> group : stages.stream().collect(groupingBy(groupFinder, LinkedHashMap::new, toList())).values()) {
+    for (List<Stage> group :
+        stages.stream().collect(groupingBy(groupFinder, LinkedHashMap::new, toList())).values()) {
       if (group.size() < minGroupSize) {
         results.addAll(group);
       } else {

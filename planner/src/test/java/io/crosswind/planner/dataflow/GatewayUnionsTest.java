@@ -1,33 +1,34 @@
 package io.crosswind.planner.dataflow;
 
-import net.jqwik.api.constraints.IntRange;
-import net.jqwik.api.Property;
-import net.jqwik.api.ForAll;
-import java.util.LinkedHashMap;
-import io.crosswind.planner.plan.Projection;
-import io.crosswind.planner.plan.Input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.ValueType;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 /** Nodes are named by their region and a digit. */
 class GatewayUnionsTest {
-  private static final List<ValueType> TYPES = List.of(ValueType.of("bigint"), ValueType.of("text"));
+  private static final List<ValueType> TYPES =
+      List.of(ValueType.of("bigint"), ValueType.of("text"));
   private static final List<String> NODES =
       Stream.of("a", "b", "c", "d", "e")
           .flatMap(region -> Stream.of(region + 1, region + 2, region + 3))
@@ -74,7 +75,8 @@ class GatewayUnionsTest {
     assertThat(routeKeys(SMALL, NODES, LARGE)).containsOnly(createKeyInput(SMALL));
   }
 
-  private List<Input> routeKeys(List<Stage> statements, List<String> nodes, List<Stage> dispatched) {
+  private List<Input> routeKeys(
+      List<Stage> statements, List<String> nodes, List<Stage> dispatched) {
     Map<Long, DispatchedStage> stagesById =
         dispatched.stream()
             .collect(
@@ -105,7 +107,11 @@ class GatewayUnionsTest {
 
   private static Input createKeyInput(List<Stage> statements) {
     return new Input(
-        listIds(statements), new Projection(List.of(1), true), TYPES.subList(1, 2), true, List.of());
+        listIds(statements),
+        new Projection(List.of(1), true),
+        TYPES.subList(1, 2),
+        true,
+        List.of());
   }
 
   private static List<Stage> createStatements(int count, double byteCount) {

@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value that its first reader after {@code refreshAge} computes again. Meanwhile other readers get
- * the old value, and wait only if it is older than {@code maxAge}. Thread-safe.
+ * A value that its first reader after {@code refreshAge} computes again. Meanwhile other readers
+ * get the old value, and wait only if it is older than {@code maxAge}. Thread-safe.
  */
 public final class RecentValue<T> implements Supplier<T> {
   private record Entry<T>(T value, long createdNanos) {

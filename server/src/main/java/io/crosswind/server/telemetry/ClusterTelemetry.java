@@ -1,7 +1,5 @@
 package io.crosswind.server.telemetry;
 
-import io.crosswind.server.concurrent.RecentValue;
-import com.google.common.base.Suppliers;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.Prediction;
@@ -17,6 +15,7 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.RecentValue;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
