@@ -36,8 +36,11 @@ record ScanCost(
         Math.clamp(idleSeconds / Operation.Chunking.MIN_CHUNK_SECONDS, 1, scans.maxChunkCount());
     double cpuSlowdown =
         load.withoutScans().computeSlowdown(Math.min(chunkCount, load.slotCount()), 0) / chunkCount;
+    // The other statements get half of the cores until their backlog has drained.
+    double allScanSeconds = idleSeconds + scans.running().stream().mapToDouble(DiskState.RunningScan::cpuSeconds).sum();
+    cpuSlowdown *= 1 + Math.min(1, load.backlog().sumIdleSeconds() * (1 - load.storage().typicalFraction()) / Math.max(allScanSeconds, 1e-6));
     List<Double> competingCpuSeconds = new ArrayList<>();
-    scans.running().forEach(other -> competingCpuSeconds.add(other.cpuSeconds() * cpuSlowdown));
+    for (DiskState.RunningScan other : scans.running()) { competingCpuSeconds.add(other.cpuSeconds() * cpuSlowdown); }
     double cpuSeconds = idleSeconds * cpuSlowdown;
     if (isRunning && !competingCpuSeconds.isEmpty()) {
       competingCpuSeconds.remove(

@@ -1,10 +1,21 @@
 package io.crosswind.server.scheduling;
 
+import java.util.Map;
+
 /**
- * What a server has reported about one read of adjacent pages. Another session counts as waiting if
- * it waits for I/O, or runs a statement whose waits Crosswind's role may not see.
+ * What a server has reported about one read of adjacent pages.
  *
  * @param seconds the duration on the server's clock
  */
-public record ReadSample(
-    double seconds, boolean isOtherWaitingBefore, boolean isOtherWaitingAfter) {}
+public record ReadSample(double seconds, Sessions before, Sessions after) {
+  /**
+   * The sessions of other clients at one instant.
+   *
+   * @param isWaiting whether one is seen to wait for I/O
+   * @param hiddenTransactionCounts by process ID, the transactions that each busy session has
+   *     started, if Crosswind's role may not see what it waits for; -1 if its transaction has just ended
+   */
+  public record Sessions(boolean isWaiting, Map<Long, Long> hiddenTransactionCounts) {
+    public static final Sessions IDLE = new Sessions(false, Map.of());
+  }
+}

@@ -39,12 +39,16 @@ public final class ScanSchedule {
 
   private static final long MIN_READ_PAGE_COUNT = 64;
 
+  /** Reads that are this much slower than on the idle device share it with another session. */
+  private static final double MIN_SHARED_SLOWDOWN = 1.5;
+
   /** A chunk lasts at least this many round trips. */
   private static final int CHUNK_ROUND_TRIP_COUNT = 4;
 
   private final DoubleSupplier clockSeconds;
   private final DiskEstimator disk = new DiskEstimator();
   private final ReadPacer pacer = new ReadPacer();
+ private final HiddenSessions hiddenSessions = new HiddenSessions();
   private final MovingAverage meanChunkCount = new MovingAverage(1);
   private final List<Scan> scans = new ArrayList<>();
 
@@ -56,6 +60,7 @@ public final class ScanSchedule {
   private double roundTripSeconds;
   private int chunkCount;
   private int statementCount;
+ private boolean hasQueuedStatements;
   private int readCount;
   private double expectedReadEndSeconds;
   private double pollSeconds;
@@ -167,20 +172,22 @@ public final class ScanSchedule {
         double nowSeconds = clockSeconds.getAsDouble();
         readCount--;
         group.finishRead(position);
-        pacer.finishRead(nowSeconds, sample != null && sample.isOtherWaitingAfter());
-        if (sample != null) {
-          if (followsPause) {
-            pacer.recordUnloadedSample(sample.isOtherWaitingBefore());
-          }
-          disk.recordSequentialRead(
-              nowSeconds,
-              table,
-              range.pageCount(),
-              sample.seconds(),
-              isUndisturbed && !sample.isOtherWaitingAfter());
+        if (sample == null) {
+          pacer.finishRead(nowSeconds, false);
+        } else {
+          recordSample(nowSeconds, sample);
         }
-        grantChunks();
+        grantChunks(); } }
+
+    private void recordSample(double nowSeconds, ReadSample sample) {
+      hiddenSessions.recordRead(nowSeconds, sample, followsPause);
+      boolean isDeviceShared = disk.getSlowdown(nowSeconds) > MIN_SHARED_SLOWDOWN;
+      boolean isOtherWaiting = hiddenSessions.isAnyWaiting(sample.after(), isDeviceShared);
+      pacer.finishRead(nowSeconds, isOtherWaiting);
+      if (followsPause) {
+        pacer.recordUnloadedSample(hiddenSessions.isAnyWaiting(sample.before(), isDeviceShared));
       }
+      disk.recordSequentialRead(nowSeconds, table, range.pageCount(), sample.seconds(), isUndisturbed && !isOtherWaiting);
     }
   }
 
@@ -295,8 +302,12 @@ public final class ScanSchedule {
         getMaxSharedPageCount());
   }
 
-  /** {@code slotLimit} is the server's limit for all statements, of which chunks get half. */
-  public synchronized void updateServer(int slotLimit, double newRoundTripSeconds) {
+  /**
+   * {@code slotLimit} is the server's limit for all statements, of which chunks get half. They keep
+   * that half while other statements are queued, so that neither kind can starve the other.
+   */
+  public synchronized void updateServer(int slotLimit, int queuedStatementCount, double newRoundTripSeconds) {
+    hasQueuedStatements = queuedStatementCount > 0;
     chunkLimit = Math.max(1, slotLimit / 2);
     roundTripSeconds = newRoundTripSeconds;
     grantChunks();
@@ -401,7 +412,7 @@ public final class ScanSchedule {
    * scan would take in arrival order. The other scans share the rest.
    */
   private void grantChunks() {
-    while (!scans.isEmpty() && chunkCount < Math.max(1, chunkLimit - statementCount)) {
+    while (!scans.isEmpty() && chunkCount < Math.max(1, chunkLimit - (hasQueuedStatements ? 0 : statementCount))) {
       List<Scan> ready = scans.stream().filter(this::isReady).toList();
       if (ready.isEmpty()) {
         return;

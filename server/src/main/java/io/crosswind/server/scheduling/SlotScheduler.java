@@ -1,5 +1,7 @@
 package io.crosswind.server.scheduling;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.error.QueryException;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * goes first, and within that the earliest deadline, so short statements overtake long ones for a
  * bounded time. Much shorter statements overtake a queue of any age, with up to half of the work.
  * When every long statement has run for a second, another may start beyond the limit.
+ *
+ * <p>The chunks of scans count against the limit, but wait only for a connection: the {@link ScanSchedule} keeps them to half of the slots.
  */
 public final class SlotScheduler {
   private static final int MAX_QUEUED_COUNT = 20_000;
@@ -36,6 +40,9 @@ public final class SlotScheduler {
   private static final double MIN_OVERTAKING_RATIO = 4;
   private static final int DEFAULT_SLOT_LIMIT = 8;
 
+/** A scan asks for its next chunk only after one has ended, and must not lose the slot meanwhile. */
+private static final long CHUNK_GAP_NANOS = Duration.ofMillis(50).toNanos();
+
   private final LongSupplier clock;
   private final Map<String, UserQueue> users = new HashMap<>();
   private final Set<Slot> runningSlots = new HashSet<>();
@@ -46,13 +53,19 @@ public final class SlotScheduler {
           Comparator.<Slot>comparingDouble(slot -> slot.idleSeconds)
               .thenComparing(UserQueue.ORDER));
 
-  private final DrainRateMeter drainRate = new DrainRateMeter();
+  private final Deque<Slot> queuedChunks = new ArrayDeque<>();
+
+/** When the chunks ended whose slots are kept for the next ones. */
+private final Deque<Long> chunkEndNanos = new ArrayDeque<>();
+
+private final DrainRateMeter drainRate = new DrainRateMeter();
   private final TransferBudget shortTransfers = new TransferBudget();
   private final TransferBudget longTransfers = new TransferBudget();
   private int slotLimit = DEFAULT_SLOT_LIMIT;
   private int connectionLimit = 1;
   private double roundTripSeconds;
   private double usedConnectionCount;
+ private int runningChunkCount;
   private long nextSequence;
 
   /** The work that has overtaken the queue since a statement last started in its turn. */
@@ -69,6 +82,7 @@ public final class SlotScheduler {
     private long startNanos;
     private DrainRateMeter.@Nullable Reading startReading;
     private int finishedCount;
+ private boolean isChunk;
 
     private Slot(String user, double idleSeconds, double connectionShare, long queryStartNanos) {
       this.connectionShare = connectionShare;
@@ -134,6 +148,16 @@ public final class SlotScheduler {
     return slot;
   }
 
+  /** Like {@link #requestSlot}, for a chunk that the {@link ScanSchedule} has issued. */
+  public synchronized Slot requestChunkSlot(String user, double idleSeconds) {
+    advanceClock();
+    Slot slot = new Slot(user, idleSeconds, 1, clock.getAsLong());
+    slot.isChunk = true;
+    queuedChunks.add(slot);
+    grantSlots();
+    return slot;
+  }
+
   /**
    * Returns whether {@code work}, which waits at another copy of the source, should move here: it
    * would be the next of its class to start, and slots of that class are free or turning over.
@@ -193,14 +217,12 @@ public final class SlotScheduler {
     return queuedSlots.size();
   }
 
-  private synchronized void releaseSlot(Slot slot) {
-    UserQueue user = users.get(slot.user);
-    if (user == null) {
+  private synchronized void releaseSlot(Slot slot) { UserQueue user = users.get(slot.user); if (queuedChunks.remove(slot) || user == null) {
       return;
     }
     advanceClock();
     if (runningSlots.remove(slot)) {
-      if (slot.finishedCount > 0) {
+      if (slot.isChunk) { runningChunkCount--; chunkEndNanos.add(clock.getAsLong()); } else if (slot.finishedCount > 0) {
         drainRate.recordCompletion(
             requireNonNull(slot.startReading),
             slot.idleSeconds * slot.finishedCount,
@@ -218,8 +240,8 @@ public final class SlotScheduler {
     grantSlots();
   }
 
-  private void advanceClock() {
-    drainRate.advanceClock(clock.getAsLong(), runningSlots.size(), queuedSlots.size());
+  /** The time that chunks take makes the queue drain more slowly. */
+private void advanceClock() { drainRate.advanceClock(clock.getAsLong(), runningSlots.size() - runningChunkCount, queuedSlots.size());
   }
 
   private TransferBudget getTransferBudget(boolean isLong) {
@@ -235,7 +257,11 @@ public final class SlotScheduler {
   }
 
   private void grantSlots() {
-    while (!queuedSlots.isEmpty() && usedConnectionCount < connectionLimit) {
+    while (!queuedChunks.isEmpty() && usedConnectionCount + 1 <= connectionLimit) {
+      runningChunkCount++; chunkEndNanos.poll();
+      startSlot(queuedChunks.remove());
+    }
+    while (queuedChunks.isEmpty() && !queuedSlots.isEmpty() && usedConnectionCount < connectionLimit) {
       Slot nextInTurn = chooseNextSlot();
       if (nextInTurn == null) {
         return;
@@ -247,15 +273,18 @@ public final class SlotScheduler {
       }
       overtakingSeconds = isOvertaken ? overtakingSeconds + slot.idleSeconds : 0;
       queuedSlots.remove(slot);
-      UserQueue user = requireNonNull(users.get(slot.user));
-      user.getQueue(slot.isExpectedLong()).remove(slot);
-      user.runningCount++;
-      usedConnectionCount += slot.connectionShare;
-      slot.startNanos = clock.getAsLong();
-      slot.startReading = drainRate.getReading();
-      runningSlots.add(slot);
-      slot.granted.complete(true);
+      requireNonNull(users.get(slot.user)).getQueue(slot.isExpectedLong()).remove(slot);
+      startSlot(slot);
     }
+  }
+
+  private void startSlot(Slot slot) {
+    users.computeIfAbsent(slot.user, _ -> new UserQueue()).runningCount++;
+    usedConnectionCount += slot.connectionShare;
+    slot.startNanos = clock.getAsLong();
+    slot.startReading = drainRate.getReading();
+    runningSlots.add(slot);
+    slot.granted.complete(true);
   }
 
   private boolean canOvertake(Slot slot, Slot nextInTurn) {
@@ -267,11 +296,12 @@ public final class SlotScheduler {
 
   private @Nullable Slot chooseNextSlot() {
     long nowNanos = clock.getAsLong();
-    int longCount = 0;
+    chunkEndNanos.removeIf(endNanos -> nowNanos - endNanos > CHUNK_GAP_NANOS);
+int longCount = chunkEndNanos.size();
     double shortWeight = 0;
     long youngestLongNanos = Long.MAX_VALUE;
     for (Slot slot : runningSlots) {
-      if (slot.isExpectedLong() || nowNanos - slot.startNanos > MAX_SHORT_RUNNING_NANOS) {
+      if (slot.isChunk) { longCount++; } else if (slot.isExpectedLong() || nowNanos - slot.startNanos > MAX_SHORT_RUNNING_NANOS) {
         longCount++;
         youngestLongNanos = Math.min(youngestLongNanos, nowNanos - slot.startNanos);
       } else {

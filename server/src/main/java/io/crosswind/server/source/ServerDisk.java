@@ -226,7 +226,7 @@ final class ServerDisk {
       if (readPageCount > maxPageCount / 2 || seconds > MAX_CALIBRATION_SECONDS / 2) {
         schedule.updateDisk(disk ->
             disk.recordSequentialRead(
-                readSeconds(), table, pageCount, sample.seconds(), !sample.isOtherWaitingAfter()));
+                readSeconds(), table, pageCount, sample.seconds(), sample.after().equals(ReadSample.Sessions.IDLE)));
       }
       LOGGER.debug("read {} pages at server {}: {}", pageCount, server, sample);
       readPageCount += pageCount;

@@ -88,8 +88,7 @@ public final class SnapshotLease implements AutoCloseable {
     }
     cancellation.throwIfCancelled();
     List<SourceStatement> parts =
-        StatementSplitter.splitStatement(
-            statement,
+        StatementSplitter.splitStatement(statement, server.getDisk().getSchedule().getDisk(),
             server.getRoundTripSeconds(),
             server.getScheduler().getFreeConnectionCount());
     return parts.size() == 1
@@ -248,14 +247,11 @@ public final class SnapshotLease implements AutoCloseable {
       OwnedServer server, SourceStatement statement, CancellationToken cancellation) {
 
     while (true) {
-      SlotScheduler.Slot slot =
-          server
-              .getScheduler()
-              .requestSlot(
-                  statement.user(),
-                  server.getDisk().predictIdleSeconds(statement),
-                  server.awaitSessionForQuery(cancellation).getConnectionShare(statement),
-                  queryStartNanos);
+      double idleSeconds = server.getDisk().predictIdleSeconds(statement);
+      double connectionShare = server.awaitSessionForQuery(cancellation).getConnectionShare(statement);
+      SlotScheduler.Slot slot = statement.isChunk()
+          ? server.getScheduler().requestChunkSlot(statement.user(), idleSeconds)
+          : server.getScheduler().requestSlot(statement.user(), idleSeconds, connectionShare, queryStartNanos);
       try {
         cancellation.await(slot.granted);
       } catch (RuntimeException failure) {

@@ -1,5 +1,7 @@
 package io.crosswind.server.source;
 
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.cost.DiskState;
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.server.batch.Batch;
@@ -10,7 +12,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Splits a statement by its keys, so that the parts cross a long link on separate connections.
+ * Splits a statement by its keys, so that the parts cross a long link, or wait for scattered pages,
+ * on separate connections. An index scan reads one page at a time, and a device serves several.
  *
  * <p>An idle TCP connection restarts from a window of ten segments and doubles it each round trip,
  * and after a loss it halves it. Crosswind cannot choose a source's congestion control, but it can
@@ -18,11 +21,16 @@ import java.util.stream.Stream;
  */
 final class StatementSplitter {
 
+  /** The wait for the device that is worth another connection. */
+  private static final double PART_READ_SECONDS = 0.05;
+
+  private static final int MAX_READING_PART_COUNT = 8;
+
   private StatementSplitter() {}
 
   /** Returns statements whose rows together are those of {@code statement}. */
   static List<SourceStatement> splitStatement(
-      SourceStatement statement, double roundTripSeconds, int freeConnectionCount) {
+      SourceStatement statement, DiskState disk, double roundTripSeconds, int freeConnectionCount) {
     if (statement.splittableInput() < 0) {
       return List.of(statement);
     }
@@ -32,7 +40,7 @@ final class StatementSplitter {
             (double) keys.stream().mapToLong(Batch::getByteCount).sum(),
             statement.expectedByteCount());
     int partCount =
-        Math.min(StatementParts.countParts(byteCount, roundTripSeconds), freeConnectionCount / 2);
+        Math.min(Math.max(StatementParts.countParts(byteCount, roundTripSeconds), countReadingParts(statement, disk, keys.stream().mapToLong(Batch::rowCount).sum())), freeConnectionCount / 2);
     if (partCount < 2) {
       return List.of(statement);
     }
@@ -44,6 +52,17 @@ final class StatementSplitter {
       parts.add(statement.createPart(inputs, partCount));
     }
     return parts.isEmpty() ? List.of(statement) : parts;
+  }
+
+  /** The keys may be far more than the plan has expected, and each reads at least one page. */
+  private static int countReadingParts(SourceStatement statement, DiskState disk, long keyCount) {
+    double readSeconds = 0;
+    for (PageReads reads : statement.pageReads()) {
+      if (reads.access() == PageReads.Access.INDEX && reads.randomPageCount() > reads.sequentialPageCount()) {
+        readSeconds += disk.predictReadSeconds(reads) * Math.max(1, (double) keyCount / reads.randomPageCount());
+      }
+    }
+    return (int) Math.min(readSeconds / PART_READ_SECONDS, MAX_READING_PART_COUNT);
   }
 
   /** Partitions by hash, so that a repeated key cannot match its rows in two parts. */

@@ -1,5 +1,9 @@
 package io.crosswind.server.scheduling;
 
+import static org.assertj.core.api.Assertions.within;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.plan.Operation;
@@ -31,6 +35,12 @@ class ScanScheduleTest {
   private long readPageCount;
   private boolean hasOtherSession;
   private boolean isReading;
+
+  // The transactions a second of an always busy session whose waits are hidden; negative for none.
+  private double hiddenIdleRate = -1;
+  private double hiddenReadRate;
+  private double transactionCount;
+  private double lastReadEndSeconds;
 
   private final class Client {
     final List<PageRange> ranges = new ArrayList<>();
@@ -71,7 +81,7 @@ class ScanScheduleTest {
 
   @BeforeEach
   void sampleUncachedTable() {
-    schedule.updateServer(8, 0);
+    schedule.updateServer(8, 0, 0);
     schedule.updateDisk(disk -> disk.recordCacheSample(TABLE, PAGE_COUNT, List.of(1e-3), true));
   }
 
@@ -83,7 +93,7 @@ class ScanScheduleTest {
     runUntilIdle();
     assertThat(clients).allMatch(client -> client.seconds < 1.05 * PASS_SECONDS);
     assertThat(readPageCount * PAGE_SECONDS).isLessThan(9 + 1.05 * PASS_SECONDS);
-    assertThat(clients.getLast().ranges.getFirst().firstPage()).isPositive();
+    assertThat(clients.getLast().ranges.getFirst().isLast()).isFalse();
   }
 
   @Test
@@ -97,7 +107,7 @@ class ScanScheduleTest {
 
   @Test
   void laterArrivalsAtMostDoubleTheTimeInArrivalOrder() {
-    schedule.updateServer(2, 0);
+    schedule.updateServer(2, 0, 0);
     for (int index = 0; index < 100; index++) {
       addScanAt(0.1 * index, new TableName("public", "cached"), 5_000, 1, 1_000);
     }
@@ -114,6 +124,17 @@ class ScanScheduleTest {
     addScanAt(0, TABLE, PAGE_COUNT, 1, 1_000);
     runUntilIdle();
     assertThat(clients.getFirst().seconds).isBetween(2.1 * PASS_SECONDS, 2.6 * PASS_SECONDS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "1000, 950, false", "1000, 30, true"})
+  void yieldsToAHiddenSessionOnlyIfReadsSlowItDown(double idleRate, double readRate, boolean isYieldExpected) {
+    hiddenIdleRate = idleRate;
+    hiddenReadRate = readRate;
+    addScanAt(0, new TableName("public", "large"), 10 * PAGE_COUNT, 1, 1_000);
+    runUntilIdle();
+
+    assertThat(clients.getFirst().seconds / (10 * PASS_SECONDS)).isCloseTo(isYieldExpected ? 2.5 : 1, within(0.15));
   }
 
   @Test
@@ -187,9 +208,15 @@ class ScanScheduleTest {
     }
   }
 
+  private ReadSample.Sessions sampleSessions(boolean isWaiting) {
+    return new ReadSample.Sessions(isWaiting, hiddenIdleRate < 0 ? Map.of() : Map.of(1L, (long) transactionCount));
+  }
+
   private void startRead(ScanSchedule.Read read) {
     assertThat(isReading).isFalse();
     isReading = true;
+    transactionCount += hiddenIdleRate * (nowSeconds - lastReadEndSeconds);
+    ReadSample.Sessions before = sampleSessions(false);
     readPageCount += read.range.pageCount();
     double seconds = (double) read.range.pageCount() * PAGE_SECONDS;
     events.add(
@@ -197,7 +224,9 @@ class ScanScheduleTest {
             nowSeconds + seconds,
             () -> {
               isReading = false;
-              read.finish(new ReadSample(seconds, false, hasOtherSession));
+              transactionCount += hiddenReadRate * seconds;
+              lastReadEndSeconds = nowSeconds;
+              read.finish(new ReadSample(seconds, before, sampleSessions(hasOtherSession)));
             }));
   }
 }

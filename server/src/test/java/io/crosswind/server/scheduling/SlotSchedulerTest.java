@@ -32,6 +32,21 @@ class SlotSchedulerTest {
   }
 
   @Test
+  void aChunkWaitsOnlyForAConnectionAndCountsAgainstTheLimit() {
+    scheduler.updateConnections(7, 0);
+    List<Slot> statements = requestSlots("a", LONG_SECONDS, 20);
+    Slot first = scheduler.requestChunkSlot("a", 0.25);
+    Slot second = scheduler.requestChunkSlot("b", 0.25);
+    assertThat(isGranted(first)).isTrue();
+    assertThat(isGranted(second)).isFalse();
+
+    statements.getFirst().close();
+    assertThat(isGranted(second)).isTrue();
+    statements.get(1).close();
+    assertThat(isGranted(statements.get(6))).isFalse();
+  }
+
+  @Test
   void lookupsOvertakeAnOldQueueWithAtMostHalfOfTheWork() {
     scheduler.updateConnections(1, 0);
     List<Slot> scans = requestSlots("a", 0.0105, 100);

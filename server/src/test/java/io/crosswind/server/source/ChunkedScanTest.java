@@ -1,5 +1,9 @@
 package io.crosswind.server.source;
 
+import io.crosswind.server.source.postgresql.PostgresDriver;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.scheduling.ReadSample;
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,7 +30,7 @@ class ChunkedScanTest {
   private static final int ROW_COUNT = 9_000;
 
   private static TestPostgres server;
-  private static TestGateway gateway;
+  private static TestGateway gateway; private static ClusterConfig config;
 
   @BeforeAll
   static void createTable(@TempDir Path directory, @TempDir Path serverDirectory)
@@ -39,7 +43,7 @@ class ChunkedScanTest {
         INSERT INTO t SELECT generate_series(1, %d)\
         """
             .formatted(ROW_COUNT));
-    gateway = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1);
+    config = TestGateway.createConfig(directory, server.getPort(), 10); gateway = new TestGateway(config, 1);
   }
 
   @AfterAll
@@ -93,6 +97,19 @@ class ChunkedScanTest {
   }
 
   @Test
+  void reportsBusySessionsWhoseWaitsAreHidden() {
+    try (PostgresConnection other = server.openConnection("postgres")) {
+      other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      long processId = other.execute("SELECT pg_backend_pid()").getFirstRow().getLong(0);
+      long firstCount = readSessions().hiddenTransactionCounts().get(processId);
+      other.execute("COMMIT AND CHAIN");
+      other.execute("SELECT 1");
+
+      assertThat(readSessions().hiddenTransactionCounts()).containsEntry(processId, firstCount + 1);
+    }
+  }
+
+  @Test
   void runsAShortScanAsOneStatement() {
     SourceStatement scan = createScan("count(*)", ROW_COUNT, List.of());
     var reads = new PageReads(scan.chunking().table(), 1, PageReads.Access.CHUNKED_SCAN, 1, 0);
@@ -135,6 +152,13 @@ class ChunkedScanTest {
                 .formatted(aggregate, Operation.Chunking.formatCondition("t", 0)),
             List.of(table))
         .withPages(List.of(), new Operation.Chunking(table.name(), pageCount, 100, boundaries));
+  }
+
+  private static ReadSample.Sessions readSessions() {
+    var driver = new PostgresDriver(_ -> null);
+    try (ServerSession session = driver.openSession(config.listServers().getFirst(), config.security(), new SourceDriver.Ownership("other", 1))) {
+      return session.readStorage(reader -> reader.readPages(new TableName("public", "t"), 0, 1), new CancellationToken()).after();
+    }
   }
 
   private static long sumRows(SnapshotLease lease, SourceStatement statement) {

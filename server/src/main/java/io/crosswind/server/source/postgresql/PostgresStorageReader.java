@@ -1,5 +1,7 @@
 package io.crosswind.server.source.postgresql;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -46,13 +48,19 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
       WHERE ctid = ANY (ARRAY(SELECT ('(' || page || ',65535)')::tid FROM generate_series($1::bigint, $2::bigint) AS page))\
       """;
 
-  /** Without {@code pg_read_all_stats}, the state of another role's session is NULL. */
+  /**
+   * Without {@code pg_read_all_stats}, the state of another role's session is NULL. Its virtual
+   * transaction ID, which every role may see, counts its transactions.
+   */
   private static final String WAITING_SQL =
       """
-      SELECT EXISTS (SELECT FROM pg_stat_get_activity(NULL)
-        WHERE datid IS NOT NULL AND usesysid IS NOT NULL AND NOT starts_with(application_name, 'crosswind ')
-          AND CASE WHEN state IS NULL THEN backend_xmin IS NOT NULL
-                   ELSE wait_event_type = 'IO' OR wait_event = 'BufferIO' END)\
+      SELECT pid, CASE WHEN state IS NULL THEN coalesce((
+               SELECT jsonb_object_agg(pid, split_part(virtualtransaction, '/', 2)) FROM pg_locks
+               WHERE locktype = 'virtualxid' AND pid IS NOT NULL) ->> pid::text, '-1') END
+      FROM pg_stat_get_activity(NULL)
+      WHERE datid IS NOT NULL AND usesysid IS NOT NULL AND NOT starts_with(application_name, 'crosswind ')
+        AND CASE WHEN state IS NULL THEN backend_xmin IS NOT NULL
+                 ELSE wait_event_type = 'IO' OR wait_event = 'BufferIO' END\
       """;
 
   /** Whatever the cost settings of the role, the statements must not scan the table. */
@@ -106,8 +114,16 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
             Command.of(WAITING_SQL).withCaching());
     return new ReadSample(
         results.get(2).getFirstRow().getDouble(1),
-        results.getFirst().getFirstRow().getBoolean(0),
-        results.getLast().getFirstRow().getBoolean(0));
+        parseSessions(results.getFirst()), parseSessions(results.getLast())); }
+
+  private static ReadSample.Sessions parseSessions(CommandResult result) {
+    Map<Long, Long> transactionCounts = new HashMap<>();
+    for (CommandResult.Row row : result.getRows()) {
+      if (row.getNullableString(1) != null) {
+        transactionCounts.put(row.getLong(0), row.getLong(1));
+      }
+    }
+    return new ReadSample.Sessions(transactionCounts.size() < result.getRows().size(), transactionCounts);
   }
 
   private List<CommandResult> executeCommands(Command... commands) {
