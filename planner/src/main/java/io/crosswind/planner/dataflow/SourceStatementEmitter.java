@@ -1,5 +1,7 @@
 package io.crosswind.planner.dataflow;
 
+import io.crosswind.planner.schema.TableTraits;
+import java.util.function.Supplier;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
@@ -71,10 +73,10 @@ final class SourceStatementEmitter {
       Set<TableName> tables = new LinkedHashSet<>();
       scans.forEach(
           scan -> stageWork.listTables(scan, source).forEach(table -> tables.add(table.name())));
-      Operation.Chunking chunking = chunked == null ? null : createChunking(chunked, source);
+      Operation.Chunking chunking = chunked == null ? null : createChunking(chunked, scans, source, () -> dialect.printSourceSql(ranged, source, columnCounts));
       var statement =
           new Operation.SourceSql(
-              dialect.printSourceSql(chunking == null ? relation : ranged, source, columnCounts)
+              dialect.printSourceSql(chunking == null || chunking.partitionSql() != null ? relation : ranged, source, columnCounts)
                   + salt,
               List.copyOf(tables),
               splittableInput);
@@ -90,16 +92,36 @@ final class SourceStatementEmitter {
     };
   }
 
-  private Operation.@Nullable Chunking createChunking(
-      StatementDivider.ChunkedScan chunked, String source) {
+  /** {@code scans} are all those of the statement. */
+  private Operation.@Nullable Chunking createChunking(StatementDivider.ChunkedScan chunked, List<Scan> scans, String source, Supplier<String> rangedSql) {
     List<SourceTable> tables = stageWork.listTables(chunked.scan(), source);
-    return tables.size() == 1 && tables.getFirst().isHeap()
-        ? new Operation.Chunking(
-            tables.getFirst().name(),
-            tables.getFirst().pageCount(),
-            chunked.maxChunkCount(),
-            chunkingPolicy == ChunkingPolicy.ALWAYS ? List.of("(0,2)", "(0,9)") : List.of())
-        : null;
+    if (tables.size() != 1) {
+      return null;
+    }
+    SourceTable table = tables.getFirst();
+    if (!table.isHeap() && !canReadPartitions(chunked.scan(), table, scans)) {
+      return null;
+    }
+    return new Operation.Chunking(
+        table.name(),
+        table.pageCount(),
+        chunked.maxChunkCount(),
+        chunkingPolicy == ChunkingPolicy.ALWAYS ? List.of("(0,2)", "(0,9)") : List.of(),
+        table.isHeap() ? null : rangedSql.get());
+  }
+
+  /** Reading a partition by its own name would bypass a policy of its parent. */
+  private boolean canReadPartitions(Scan scan, SourceTable table, List<Scan> scans) {
+    TableTraits traits = table.traits();
+    return (traits.isPartitioned() || traits.isInheritanceParent())
+        && !traits.isView()
+        && !traits.readsForeignTable()
+        && !scan.isOnly()
+        && scans.stream()
+                .flatMap(each -> stageWork.listTables(each, table.source()).stream())
+                .filter(each -> each.name().equals(table.name()))
+                .count()
+            == 1;
   }
 
   private Optional<StatementDivider.ChunkedScan> findChunkedScan(

@@ -83,7 +83,8 @@ final class SourceTarget implements SqlTarget {
     List<SourceTable> tables = findTables(scan, source);
     printedTables.put(scan, tables);
     readsView |= tables.stream().anyMatch(each -> each.traits().isView());
-    return tables;
+    // Only a page range reads the row address.
+    return scan.columnNames().contains("ctid") ? Lists.transform(tables, SourceTable::toChunkedHeap) : tables;
   }
 
   private List<SourceTable> findTables(Scan scan, String source) {

@@ -53,7 +53,7 @@ public final class SiteMonitor {
     private final double idleSeconds;
 
     /** A chunked scan is no backlog: the scan schedule reports its work. */
-    private final boolean isChunked;
+    private boolean isChunked;
 
     private final long dispatchActivityChangeCount;
     private boolean isRunning;
@@ -167,6 +167,11 @@ public final class SiteMonitor {
    */
   public void markMerged(TrackedStage stage, int memberCount) {
     stage.memberCount = memberCount;
+  }
+
+  /** Notes that {@code stage}, which has not started, will run as one statement. */
+  public void markUnchunked(TrackedStage stage) {
+    stage.isChunked = false;
   }
 
   public void recordProgress(double nowSeconds, TrackedStage stage, StageProgress progress) {

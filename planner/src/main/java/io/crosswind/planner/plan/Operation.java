@@ -1,5 +1,6 @@
 package io.crosswind.planner.plan;
 
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
@@ -57,15 +58,17 @@ public sealed interface Operation {
    * <p>The statement takes a range as the two parameters after those of its inputs; see {@link
    * #formatCondition}.
    *
-   * @param table a heap, by its name at the source
+   * @param table a heap, or a parent of partitions, by its name at the source
    * @param maxChunkCount bounds the work that each chunk repeats, such as hashing keys or returning
    *     groups. The gateway issues up to twice as many if that lets the scan share its pages; see
    *     {@link #MAX_CHUNK_PAGE_COUNT}.
    * @param fixedBoundaries row addresses at which a random plan splits even the smallest table;
    *     otherwise empty
+   * @param partitionSql null for a heap. For a parent, the stage's own statement takes no range, and this one reads a range of the partition {@link SourceTable#PARTITION_PLACEHOLDER}.
    */
-  record Chunking(
-      TableName table, long pageCount, int maxChunkCount, List<String> fixedBoundaries) {
+  record Chunking(TableName table, long pageCount, int maxChunkCount, List<String> fixedBoundaries, @Nullable String partitionSql) {
+    
+
     /** The CPU time of a chunk that the gateway aims for. */
     public static final double CHUNK_SECONDS = 0.25;
 
@@ -74,6 +77,10 @@ public sealed interface Operation {
 
     /** 256 MiB, which must stay cached until every scan of the table has used it. */
     public static final long MAX_CHUNK_PAGE_COUNT = 32_768;
+
+    public Chunking(TableName table, long pageCount, int maxChunkCount, List<String> fixedBoundaries) {
+      this(table, pageCount, maxChunkCount, fixedBoundaries, null);
+    }
 
     /** Omits the sizes, so that new estimates do not change the ID of a running stage. */
     @Override

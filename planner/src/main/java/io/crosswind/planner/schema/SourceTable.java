@@ -37,6 +37,9 @@ public record SourceTable(
     TableMapping mapping,
     Map<String, String> comments) {
 
+  /** Contains NUL, which no SQL text can contain. */
+  public static final TableName PARTITION_PLACEHOLDER = new TableName("\0", "\0");
+
   /** Creates a table whose definition has not been read from a source. */
   public SourceTable(
       String source,
@@ -141,6 +144,13 @@ public record SourceTable(
         traits,
         mapping,
         comments);
+  }
+
+  /** Returns this heap, or the placeholder for one partition of this parent. */
+  public SourceTable toChunkedHeap() {
+    return traits.isPartitioned() || traits.isInheritanceParent()
+        ? new SourceTable(source, PARTITION_PLACEHOLDER, columns, primaryKey, indexes, true, rowCount, pageCount, columnStatistics, definitionHash, allVisibleFraction, traits, mapping, comments)
+        : this;
   }
 
   /** See {@link TableTraits#withClockDefinition}. */

@@ -3,8 +3,7 @@ package io.crosswind.server.scheduling;
 import io.crosswind.planner.plan.Operation;
 
 /**
- * One scan's way through its table, and the size of its chunks. A position counts pages from the
- * start of the table and keeps growing when the scan wraps around. Not thread-safe.
+ * One scan's way through its table, and the size of its chunks. See {@link ScanLayout} for positions. Not thread-safe.
  */
 final class ScanCursor {
 
@@ -13,7 +12,7 @@ final class ScanCursor {
 
   private static final int MAX_GROWTH_FACTOR = 4;
 
-  final long tablePageCount;
+  final long tablePageCount; private final ScanLayout layout;
   private final long minChunkPageCount;
   private final long maxChunkPageCount;
   private final long endPosition;
@@ -22,13 +21,12 @@ final class ScanCursor {
   private long pageLimit = FIRST_CHUNK_PAGE_COUNT;
   private double pageSeconds;
 
-  ScanCursor(
-      long tablePageCount,
+  ScanCursor(ScanLayout layout,
       long startPosition,
       long minChunkPageCount,
       long maxChunkPageCount,
       double expectedSeconds) {
-    this.tablePageCount = tablePageCount;
+    this.layout = layout; tablePageCount = layout.getPageCount();
     this.minChunkPageCount = minChunkPageCount;
     this.maxChunkPageCount = Math.max(minChunkPageCount, maxChunkPageCount);
     position = startPosition;
@@ -62,11 +60,11 @@ final class ScanCursor {
             maxChunkPageCount);
     return Math.min(
         position + pageCount,
-        Math.min(endPosition, position - position % tablePageCount + tablePageCount));
+        Math.min(endPosition, layout.findHeapEnd(position)));
   }
 
   PageRange takeChunk(long chunkEndPosition) {
-    PageRange range = PageRange.ofPositions(position, chunkEndPosition, tablePageCount);
+    PageRange range = layout.createRange(position, chunkEndPosition);
     position = chunkEndPosition;
     return range;
   }

@@ -22,15 +22,15 @@ final class ScanGroup {
   private static final double MAX_EXCESS_WAIT_SECONDS = 1;
 
   final TableName table;
-  final long tablePageCount;
+  final ScanLayout layout;
   final List<ScanCursor> cursors = new ArrayList<>();
   private final NavigableSet<Long> runningReadPositions = new TreeSet<>();
   private long readPosition;
   private double excessWaitSeconds;
 
-  ScanGroup(TableName table, long tablePageCount, long startPosition) {
+  ScanGroup(TableName table, ScanLayout layout, long startPosition) {
     this.table = table;
-    this.tablePageCount = tablePageCount;
+    this.layout = layout;
     readPosition = startPosition;
   }
 
@@ -57,7 +57,7 @@ final class ScanGroup {
   long startRead(long maxPageCount) {
     long startPosition = readPosition;
     runningReadPositions.add(startPosition);
-    readPosition += Math.min(maxPageCount, tablePageCount - startPosition % tablePageCount);
+    readPosition += Math.min(maxPageCount, layout.findHeapEnd(startPosition) - startPosition);
     return startPosition;
   }
 
@@ -91,9 +91,7 @@ final class ScanGroup {
     cursors.removeAll(slowCursors);
     var group =
         new ScanGroup(
-            table,
-            tablePageCount,
-            slowCursors.stream().mapToLong(ScanCursor::getPosition).min().orElseThrow());
+            table, layout, slowCursors.stream().mapToLong(ScanCursor::getPosition).min().orElseThrow());
     group.cursors.addAll(slowCursors);
     return Optional.of(group);
   }

@@ -145,8 +145,7 @@ public final class ScanSchedule {
 
   /** Pages to bring into the cache. */
   public final class Read {
-    public final TableName table;
-    public final PageRange range;
+    public final PageRange range; private final TableName table;
     private final ScanGroup group;
     private final long position;
     private final boolean followsPause;
@@ -156,7 +155,7 @@ public final class ScanSchedule {
       this.group = group;
       table = group.table;
       position = group.startRead(maxPageCount);
-      range = PageRange.ofPositions(position, group.getReadPosition(), group.tablePageCount);
+      range = group.layout.createRange(position, group.getReadPosition());
       double idleSeconds = predictReadSeconds(table, range.pageCount());
       isUndisturbed = !pacer.isYielding(nowSeconds) && !pacer.hasPriorityRead(nowSeconds);
       followsPause = pacer.startRead(nowSeconds, idleSeconds) && readCount == 0;
@@ -201,34 +200,36 @@ public final class ScanSchedule {
     this.clockSeconds = clockSeconds;
   }
 
-  /** {@code expectedSeconds} is the CPU time of all chunks. */
-  public synchronized Scan addScan(
-      Operation.Chunking chunking, String user, double expectedSeconds) {
+  /**
+   * @param partitions those to read, or empty if the table is a heap
+   * @param expectedSeconds the CPU time for the whole table
+   */
+  public synchronized Scan addScan(Operation.Chunking chunking, List<ScanLayout.Heap> partitions, String user, double expectedSeconds) {
     TableName table = chunking.table();
-    double cpuSeconds = Math.max(1e-6, expectedSeconds);
-    long pageCount = Math.max(1, disk.findPageCount(table).orElse(chunking.pageCount()));
+    long pageCount = Math.max(1, partitions.isEmpty() ? disk.findPageCount(table).orElse(chunking.pageCount()) : chunking.pageCount());
+    var layout = new ScanLayout(partitions.isEmpty() ? List.of(new ScanLayout.Heap(table, pageCount)) : partitions);
+    double cpuSeconds = Math.max(1e-6, expectedSeconds * Math.min(1, (double) layout.getPageCount() / (double) pageCount));
     long minChunkPageCount = Math.ceilDiv(pageCount, Math.max(1, chunking.maxChunkCount()));
     if (minChunkPageCount > 2 * Operation.Chunking.MAX_CHUNK_PAGE_COUNT) {
       // Such chunks would leave the cache before they are used, so they read their own pages.
       var scan =
           new Scan(
-              table, user, new ScanCursor(pageCount, 0, minChunkPageCount, 0, cpuSeconds), null);
+              table, user, new ScanCursor(layout, 0, minChunkPageCount, 0, cpuSeconds), null);
       scans.add(scan);
       return scan;
     }
     ScanGroup group =
         groups.stream()
-            .filter(candidate -> candidate.table.equals(table))
+            .filter(candidate -> candidate.table.equals(table) && candidate.layout.listTables().equals(layout.listTables()))
             .max(Comparator.comparingLong(ScanGroup::getJoinPosition))
             .orElse(null);
     // Also a table that is cached now gets a group, because it may leave the cache meanwhile.
     if (group == null || isCached(group)) {
-      group = new ScanGroup(table, pageCount, 0);
+      group = new ScanGroup(table, layout, 0);
       groups.add(group);
     }
     var cursor =
-        new ScanCursor(
-            group.tablePageCount,
+        new ScanCursor(group.layout,
             group.getJoinPosition(),
             Math.min(minChunkPageCount, Operation.Chunking.MAX_CHUNK_PAGE_COUNT),
             isCached(group) ? Operation.Chunking.MAX_CHUNK_PAGE_COUNT : getMaxSharedPageCount(),
@@ -371,9 +372,10 @@ public final class ScanSchedule {
   }
 
   private boolean isCached(ScanGroup group) {
-    DiskState.TableCache cache = disk.getState().tables().get(group.table);
-    return group.tablePageCount < MIN_SHARED_PAGE_COUNT
-        || (cache != null && cache.cachedShare() == 1 && group.cursors.size() < 2);
+    DiskState state = disk.getState();
+    long pageCount = group.layout.getPageCount();
+    return pageCount < MIN_SHARED_PAGE_COUNT
+        || (!state.tables().isEmpty() && state.getCache(group.table, pageCount).cachedShare() == 1 && group.cursors.size() < 2);
   }
 
   private boolean needsRead(ScanGroup group) {

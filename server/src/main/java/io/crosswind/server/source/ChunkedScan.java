@@ -1,5 +1,7 @@
 package io.crosswind.server.source;
 
+import io.crosswind.planner.cost.DiskState;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.batch.Batch;
@@ -21,6 +23,9 @@ final class ChunkedScan implements Turn {
   /** Greater than the address of every row. */
   private static final String END_ADDRESS = "(4294967295,65535)";
 
+  /** 4 MiB. On average, a partition must have this many pages to be worth its own statements. */
+  private static final long MIN_PARTITION_PAGE_COUNT = 512;
+
   static final List<String> WHOLE_RANGE = List.of(FIRST_ADDRESS, END_ADDRESS);
 
   private final OwnedServer server;
@@ -36,6 +41,15 @@ final class ChunkedScan implements Turn {
   private double queueSeconds = Double.POSITIVE_INFINITY;
   private double chunkSeconds;
   private double networkSeconds;
+
+  /** Returns whether the statements for {@code partitions} add little to the time of one for all. */
+  static boolean isWorthChunking(Operation.Chunking chunking, List<ScannedPartition> partitions, double roundTripSeconds) {
+    double pageCount = (double) partitions.stream().mapToLong(ScannedPartition::pageCount).sum();
+    double minPageCount = MIN_PARTITION_PAGE_COUNT + roundTripSeconds / DiskState.UNMEASURED.sequentialPageSeconds();
+    return !partitions.isEmpty()
+        && (!chunking.fixedBoundaries().isEmpty()
+            || (pageCount >= Math.max(DiskState.MIN_UNCACHED_PAGE_COUNT, minPageCount * partitions.size()) && partitions.size() <= 2L * chunking.maxChunkCount()));
+  }
 
   /** Waits for the first chunk. */
   ChunkedScan(
@@ -104,8 +118,7 @@ final class ChunkedScan implements Turn {
     statements.startStatement(
         statement
             .get()
-            .createChunk(
-                formatAddress(range.firstPage()),
+            .createChunk(range.table(), formatAddress(range.firstPage()),
                 range.isLast() ? END_ADDRESS : formatAddress(range.firstPage() + range.pageCount()),
                 chunk.expectedSeconds),
         timing -> {
@@ -127,11 +140,10 @@ final class ChunkedScan implements Turn {
     List<String> addresses = new ArrayList<>(fixedBoundaries);
     addresses.addFirst(FIRST_ADDRESS);
     addresses.add(END_ADDRESS);
-    for (int index = 1; index < addresses.size(); index++) {
-      statements.startStatement(
-          statement.createChunk(
-              addresses.get(index - 1), addresses.get(index), statement.expectedIdleSeconds()),
-          timing -> recordChunk(timing, 0, listener));
+    for (TableName heap : statement.listChunkedHeaps()) {
+      for (int index = 1; index < addresses.size(); index++) {
+        statements.startStatement(statement.createChunk(heap, addresses.get(index - 1), addresses.get(index), statement.expectedIdleSeconds()), timing -> recordChunk(timing, 0, listener));
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.crosswind.server.source;
 
+import io.crosswind.server.scheduling.ScanLayout;
+import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.error.QueryException;
@@ -105,8 +107,9 @@ final class ServerDisk {
   }
 
   synchronized ScanSchedule.Scan addScan(SourceStatement statement, Operation.Chunking chunking) {
+    List<ScanLayout.Heap> partitions = statement.partitions().stream().map(each -> new ScanLayout.Heap(each.table().name(), each.pageCount())).toList();
     ScanSchedule.Scan scan =
-        schedule.addScan(chunking, statement.user(), statement.expectedIdleSeconds());
+        schedule.addScan(chunking, partitions, statement.user(), statement.expectedIdleSeconds());
     for (; readerCount < ScanSchedule.MAX_READ_COUNT; readerCount++) {
       Thread.startVirtualThread(this::readWhileScanning);
     }
@@ -140,7 +143,7 @@ final class ServerDisk {
     try {
       sample =
           access.readStorage(reader ->
-              reader.readPages(read.table, read.range.firstPage(), read.range.pageCount()));
+              reader.readPages(read.range.table(), read.range.firstPage(), read.range.pageCount()));
       Metrics.counter("crosswind.source.scan.pages", "server", server, "kind", "read")
           .increment((double) read.range.pageCount());
     } catch (RuntimeException failure) {

@@ -1,5 +1,7 @@
 package io.crosswind.server.source;
 
+import io.crosswind.planner.schema.TableName;
+import java.util.List;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -50,6 +52,14 @@ public interface ServerSession extends AutoCloseable {
 
   /** Like {@link #readSchema}. */
   <T> T readStorage(Function<StorageReader, T> action, CancellationToken cancellation);
+
+  /**
+   * Returns the partitions of {@code parent} that {@code statement} reads, or none unless each can
+   * be read in page ranges under its own name.
+   *
+   * @param executor runs a statement in the snapshot of {@code statement}, and returns its rows
+   */
+  List<ScannedPartition> listPartitions(SourceStatement statement, TableName parent, Function<SourceStatement, List<Batch>> executor);
 
   ProbeSample probeLoad(int clockReadCount, int paddingByteCount);
 

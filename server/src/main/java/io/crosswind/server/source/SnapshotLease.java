@@ -1,5 +1,6 @@
 package io.crosswind.server.source;
 
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Operation;
@@ -69,7 +70,12 @@ public final class SnapshotLease implements AutoCloseable {
     if (chunking != null
         && chunking.fixedBoundaries().isEmpty()
         && server.getDisk().isSingleChunk(statement)) {
-      return execute(statement.withWholeRange(), listener, output, cancellation);
+      return executeUnchunked(statement, listener, output, cancellation); }
+    if (chunking != null && chunking.partitionSql() != null && statement.partitions().isEmpty()) {
+      List<ScannedPartition> partitions = listPartitions(server, statement, chunking.table(), cancellation);
+      return ChunkedScan.isWorthChunking(chunking, partitions, server.getRoundTripSeconds())
+          ? execute(statement.withPartitions(partitions), listener, output, cancellation)
+          : executeUnchunked(statement, listener, output, cancellation);
     }
     addQueuedWork(
         statement,
@@ -139,6 +145,20 @@ public final class SnapshotLease implements AutoCloseable {
       snapshot.close();
     }
     isClosed = true;
+  }
+
+  private SourceTiming executeUnchunked(SourceStatement statement, StatementListener listener, Consumer<Batch> output, CancellationToken cancellation) {
+    listener.markUnchunked();
+    return execute(statement.withWholeRange(), listener, output, cancellation);
+  }
+
+  private List<ScannedPartition> listPartitions(OwnedServer server, SourceStatement statement, TableName parent, CancellationToken cancellation) {
+    ParallelStatements.Executor executor = createPartExecutor(server);
+    return server.awaitSessionForQuery(cancellation).listPartitions(statement, parent, lookup -> {
+      List<Batch> rows = new ArrayList<>();
+      executor.executeStatement(lookup, () -> {}, rows::add, cancellation);
+      return rows;
+    });
   }
 
   /** Returns empty if a merged scan has failed, so that the statement must run alone. */

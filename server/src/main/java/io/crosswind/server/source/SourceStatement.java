@@ -1,5 +1,9 @@
 package io.crosswind.server.source;
 
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import static io.crosswind.planner.schema.SqlText.quoteTableName;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosswind.planner.plan.KeyedScan;
@@ -25,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param range the two last parameters of one chunk; otherwise empty
  * @param columnTypes the types of the columns to read in binary; empty to read text
  * @param keyedScan null unless the statement may be merged with others
+ * @param partitions those of a chunked parent table, once they are known; otherwise empty
  */
 public record SourceStatement(
     String sql,
@@ -41,8 +46,7 @@ public record SourceStatement(
     Operation.@Nullable Chunking chunking,
     List<String> range,
     List<ValueType> columnTypes,
-    @Nullable KeyedScan keyedScan) {
-  /** Creates a statement that is not chunked, and whose page reads are unknown. */
+    @Nullable KeyedScan keyedScan, List<ScannedPartition> partitions) { /** Creates a statement that is not chunked, and whose page reads are unknown. */
   public SourceStatement(
       String sql,
       List<TableVersion> tables,
@@ -67,9 +71,7 @@ public record SourceStatement(
         timeoutMillis,
         List.of(),
         null,
-        List.of(),
-        List.of(),
-        null);
+        List.of(), List.of(), null, List.of());
   }
 
   public SourceStatement withPages(
@@ -112,7 +114,25 @@ public record SourceStatement(
   SourceStatement withWholeRange() {
     return copyWith(copy -> {
       copy.chunking = null;
-      copy.range = ChunkedScan.WHOLE_RANGE;
+      copy.range = requireNonNull(chunking).partitionSql() == null ? ChunkedScan.WHOLE_RANGE : List.of(); }); }
+
+  SourceStatement withPartitions(List<ScannedPartition> newPartitions) {
+    return copyWith(copy -> copy.partitions = newPartitions);
+  }
+
+  /** Returns the chunked heap, or the partitions of the chunked parent. */
+  List<TableName> listChunkedHeaps() {
+    return partitions.isEmpty() ? List.of(requireNonNull(chunking).table()) : partitions.stream().map(partition -> partition.table().name()).toList();
+  }
+
+  /** Returns a short statement that depends on the same tables, and whose result is text. */
+  public SourceStatement createLookup(String lookupSql, List<Input> lookupInputs) {
+    return copyWith(copy -> {
+      copy.sql = lookupSql;
+      copy.inputs = lookupInputs;
+      copy.expectedIdleSeconds = 0; copy.pageReads = List.of();
+      copy.chunking = null;
+      copy.columnTypes = List.of();
     });
   }
 
@@ -126,9 +146,15 @@ public record SourceStatement(
     });
   }
 
-  /** Returns the statement for the row addresses from {@code start} up to {@code end}. */
-  SourceStatement createChunk(String start, String end, double chunkSeconds) {
+  /** Returns the statement for the row addresses of {@code heap} from {@code start} up to {@code end}. */
+  SourceStatement createChunk(TableName heap, String start, String end, double chunkSeconds) {
+    Operation.Chunking whole = requireNonNull(chunking);
     return copyWith(copy -> {
+      if (whole.partitionSql() != null) {
+        TableVersion partition = partitions.stream().map(ScannedPartition::table).filter(table -> table.name().equals(heap)).findFirst().orElseThrow();
+        copy.sql = whole.partitionSql().replace(quoteTableName(SourceTable.PARTITION_PLACEHOLDER), "ONLY " + quoteTableName(heap));
+        copy.tables = tables.stream().map(table -> table.name().equals(whole.table()) ? partition : table).distinct().toList();
+      }
       copy.expectedIdleSeconds = chunkSeconds;
       copy.expectedByteCount = 0;
       copy.pageReads = List.of();
@@ -156,8 +182,7 @@ public record SourceStatement(
     var copy = new Copy(this);
     change.accept(copy);
     return new SourceStatement(
-        copy.sql,
-        tables,
+        copy.sql, copy.tables,
         copy.inputs,
         splittableInput,
         settings,
@@ -169,13 +194,11 @@ public record SourceStatement(
         copy.pageReads,
         copy.chunking,
         copy.range,
-        copy.columnTypes,
-        copy.keyedScan);
+        copy.columnTypes, copy.keyedScan, copy.partitions);
   }
 
   /** The components that a derived statement may change. */
-  private static final class Copy {
-    String sql;
+  private static final class Copy { String sql; List<TableVersion> tables; List<ScannedPartition> partitions;
     List<Input> inputs;
     double expectedIdleSeconds;
     double expectedByteCount;
@@ -187,7 +210,7 @@ public record SourceStatement(
     @Nullable KeyedScan keyedScan;
 
     Copy(SourceStatement original) {
-      sql = original.sql;
+      sql = original.sql; tables = original.tables; partitions = original.partitions;
       inputs = original.inputs;
       expectedIdleSeconds = original.expectedIdleSeconds;
       expectedByteCount = original.expectedByteCount;

@@ -19,6 +19,9 @@ public interface StatementListener {
   /** Called before {@link #markRunning} if the statement runs as one of {@code memberCount}. */
   default void markMerged(int memberCount) {}
 
+  /** Called before {@link #markRunning} if a chunked statement runs as an ordinary one. */
+  default void markUnchunked() {}
+
   /** Called after each chunk of a chunked scan. */
   default void recordScanProgress(StageProgress.ScanProgress progress) {}
 }

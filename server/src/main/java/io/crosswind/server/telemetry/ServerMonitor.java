@@ -53,6 +53,13 @@ final class ServerMonitor {
       }
 
       @Override
+      public void markUnchunked() {
+        synchronized (ServerMonitor.this) {
+          site.markUnchunked(tracked);
+        }
+      }
+
+      @Override
       public void markMerged(int memberCount) {
         synchronized (ServerMonitor.this) {
           site.markMerged(tracked, memberCount);

@@ -12,4 +12,7 @@ public interface StageTracker {
 
   /** Notes that the stage shares one statement with others, so that its time is not its own. */
   default void markMerged(int memberCount) {}
+
+  /** Notes that a chunked stage runs as one statement, which the scan schedule does not report. */
+  default void markUnchunked() {}
 }

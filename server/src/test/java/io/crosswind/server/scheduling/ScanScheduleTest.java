@@ -1,5 +1,6 @@
 package io.crosswind.server.scheduling;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +33,7 @@ class ScanScheduleTest {
   private double nowSeconds;
   private final ScanSchedule schedule = new ScanSchedule(() -> nowSeconds);
   private final List<Client> clients = new ArrayList<>();
-  private long readPageCount;
+  private long readPageCount; private List<ScanLayout.Heap> partitions = List.of();
   private boolean hasOtherSession;
   private boolean isReading;
 
@@ -54,8 +55,7 @@ class ScanScheduleTest {
       pageSeconds = cpuSeconds / (double) pageCount;
       scan =
           schedule.addScan(
-              new Operation.Chunking(table, pageCount, maxChunkCount, List.of()),
-              "user" + clients.size() % 3,
+              new Operation.Chunking(table, pageCount, maxChunkCount, List.of()), partitions, "user" + clients.size() % 3,
               1);
       request = scan.requestChunk();
     }
@@ -94,6 +94,23 @@ class ScanScheduleTest {
     assertThat(clients).allMatch(client -> client.seconds < 1.05 * PASS_SECONDS);
     assertThat(readPageCount * PAGE_SECONDS).isLessThan(9 + 1.05 * PASS_SECONDS);
     assertThat(clients.getLast().ranges.getFirst().isLast()).isFalse();
+  }
+
+  @Test
+  void scansOfTheSamePartitionsShareOnePassAndReadEachPageOnce() {
+    long[] pageCounts = {100_000, 1, 199_000, 999};
+    partitions = IntStream.range(0, pageCounts.length).mapToObj(index -> new ScanLayout.Heap(new TableName("public", "p" + index), pageCounts[index])).toList();
+    for (int index = 0; index < 5; index++) {
+      addScanAt(2 * index, TABLE, PAGE_COUNT, 2, 1_000);
+    }
+    runUntilIdle();
+
+    for (Client client : clients) {
+      assertThat(client.seconds).isLessThan(1.05 * PASS_SECONDS);
+      for (ScanLayout.Heap heap : partitions) {
+        assertThat(countPages(client.ranges.stream().filter(range -> range.table().equals(heap.table())).toList())).isEqualTo(heap.pageCount());
+      }
+    }
   }
 
   @Test
@@ -179,15 +196,18 @@ class ScanScheduleTest {
     }
     runUntilIdle();
     for (Client client : clients) {
-      client.ranges.sort(Comparator.comparingLong(PageRange::firstPage));
-      long nextPage = 0;
-      for (PageRange range : client.ranges) {
-        assertThat(range.firstPage()).isEqualTo(nextPage);
-        assertThat(range.isLast()).isEqualTo(range.equals(client.ranges.getLast()));
-        nextPage += range.pageCount();
-      }
-      assertThat(nextPage).isPositive();
+      assertThat(countPages(client.ranges)).isPositive(); } }
+
+  /** Also asserts that {@code ranges} partition their heap. */
+  private static long countPages(List<PageRange> ranges) {
+    List<PageRange> sorted = ranges.stream().sorted(Comparator.comparingLong(PageRange::firstPage)).toList();
+    long nextPage = 0;
+    for (PageRange range : sorted) {
+      assertThat(range.firstPage()).isEqualTo(nextPage);
+      assertThat(range.isLast()).isEqualTo(range.equals(sorted.getLast()));
+      nextPage += range.pageCount();
     }
+    return nextPage;
   }
 
   private void addScanAt(

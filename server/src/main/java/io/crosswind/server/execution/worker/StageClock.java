@@ -45,6 +45,11 @@ final class StageClock implements StatementListener {
     tracker.markMerged(memberCount);
   }
 
+  @Override
+  public void markUnchunked() {
+    tracker.markUnchunked();
+  }
+
   /** Counts the time in which a running operator waits for rows as input wait. */
   void setWaiting(boolean isWaiting) {
     enterState(isWaiting ? State.WAITING : State.RUNNING);

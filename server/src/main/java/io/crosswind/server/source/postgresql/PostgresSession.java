@@ -1,5 +1,7 @@
 package io.crosswind.server.source.postgresql;
 
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.source.ScannedPartition;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -140,6 +142,11 @@ final class PostgresSession implements ServerSession {
         throw PostgresSnapshot.classifyFailure(failure);
       }
     }
+  }
+
+  @Override
+  public List<ScannedPartition> listPartitions(SourceStatement statement, TableName parent, Function<SourceStatement, List<Batch>> executor) {
+    return PartitionLister.listPartitions(statement, parent, executor);
   }
 
   @Override

@@ -1,0 +1,111 @@
+package io.crosswind.server.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test has three partitions of 2,100 rows, with one row on each page. */
+class PartitionedScanTest {
+  private static TestPostgres server;
+  private static TestGateway gateway;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory, @TempDir Path serverDirectory) throws IOException {
+    server = new TestPostgres(serverDirectory);
+    gateway = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1);
+  }
+
+  @AfterAll
+  static void stopServer() {
+    gateway.close();
+    server.close();
+  }
+
+  @BeforeEach
+  void createTable() {
+    server.executeScript("postgres",
+        """
+        DROP TABLE IF EXISTS t, p0;
+        CREATE TABLE t (id int, padding char(500) DEFAULT '') PARTITION BY RANGE (id);
+        CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (2100) WITH (fillfactor = 10);
+        CREATE TABLE nested PARTITION OF t DEFAULT PARTITION BY RANGE (id);
+        CREATE TABLE "p 1" PARTITION OF nested FOR VALUES FROM (2100) TO (4200) WITH (fillfactor = 10);
+        CREATE TABLE p2 (padding char(500), id int) WITH (fillfactor = 10);
+        ALTER TABLE nested ATTACH PARTITION p2 DEFAULT;
+        INSERT INTO t SELECT generate_series(0, 6299)\
+        """);
+  }
+
+  @Test
+  void readsEachPartitionInRanges() {
+    try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
+      List<Long> counts = countRows(lease, "true");
+
+      assertThat(counts).hasSizeGreaterThan(3);
+      assertThat(counts.stream().mapToLong(Long::longValue).sum()).isEqualTo(6_300);
+    }
+  }
+
+  @Test
+  void skipsPrunedPartitions() {
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      List<Long> counts = countRows(lease, "id >= 2100");
+
+      assertThat(counts).hasSizeGreaterThan(1).doesNotContain(0L);
+      assertThat(counts.stream().mapToLong(Long::longValue).sum()).isEqualTo(4_200);
+      assertThat(countRows(lease, "false")).containsExactly(0L);
+    }
+  }
+
+  @Test
+  void readsThroughTheParentIfAPartitionHasRowSecurity() {
+    server.executeScript("postgres", "ALTER TABLE p2 ENABLE ROW LEVEL SECURITY");
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(countRows(lease, "true")).containsExactly(6_300L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE p0", "ALTER TABLE t DETACH PARTITION p0", "ALTER TABLE p0 ENABLE ROW LEVEL SECURITY"})
+  void failsRetriablyIfAPartitionChangesAfterTheSnapshot(String change) {
+    SourceStatement statement = createScan("true");
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      TestGateway.queryValue(lease, "SELECT 1");
+      server.executeScript("postgres", change);
+
+      QueryException failure = catchThrowableOfType(QueryException.class, () -> TestGateway.executeStatement(lease, statement, new CancellationToken()));
+
+      assertThat(failure.getError().kind()).isNotEqualTo(QueryError.Kind.PERMANENT);
+    }
+  }
+
+  /** Returns one count for each statement. */
+  private static List<Long> countRows(SnapshotLease lease, String condition) {
+    return TestGateway.executeStatement(lease, createScan(condition), new CancellationToken()).stream().map(row -> Long.parseLong(row.getFirst())).toList();
+  }
+
+  private static SourceStatement createScan(String condition) {
+    TableVersion table = gateway.readVersion("t");
+    String partitionSql = "SELECT count(*) FROM %s t WHERE %s AND %s".formatted(SqlText.quoteTableName(SourceTable.PARTITION_PLACEHOLDER), condition, Operation.Chunking.formatCondition("t", 0));
+    return TestGateway.createStatement("SELECT count(*) FROM public.t WHERE " + condition, List.of(table))
+        .withPages(List.of(), new Operation.Chunking(table.name(), 6_300, 100, List.of(), partitionSql));
+  }
+}
