@@ -1,5 +1,8 @@
 package io.crosswind.planner.search;
 
+import io.crosswind.planner.cost.Backlog;
+import io.crosswind.planner.cost.LoadState;
+import java.util.Arrays;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.UnreachableSource;
@@ -24,10 +27,18 @@ final class ServerSelector {
   /** Servers within this fraction of the best are all likely, so that queries do not herd. */
   private static final double TIE_FRACTION = 0.1;
 
+  /** A queued server gets no share once it would take this many times as long as the best. */
+  private static final double MAX_TIME_RATIO = 3;
+
   private static final Work NOMINAL_WORK = new Work(100, 5_000, 0.01);
 
   private final CostModel costModel;
   private final RandomGenerator random;
+
+  /** The point in [0, 1) that selects among queued servers; 0 selects the best. */
+  private final double drawPoint;
+
+  private boolean hasDrawn;
   private final Map<String, List<Site.Server>> candidatesBySource = new LinkedHashMap<>();
   private final Map<String, Site.Server> serversInUse = new HashMap<>();
   private final Map<Site.Server, Double> tieBreakers = new HashMap<>();
@@ -39,7 +50,7 @@ final class ServerSelector {
       ExecutionProgress progress,
       RandomGenerator random) {
     this.costModel = costModel;
-    this.random = random;
+    this.random = random; drawPoint = progress.stages().isEmpty() ? random.nextDouble() : 0;
     Map<Site.Server, Double> finishedSeconds = new HashMap<>();
     for (DispatchedStage stage : progress.stages().values()) {
       if (stage.stage().site().withGeneration(0) instanceof Site.Server server
@@ -96,8 +107,11 @@ final class ServerSelector {
     Map<String, Site.Server> servers = new HashMap<>();
     candidatesBySource.forEach((source, candidates) ->
         servers.put(
-            source, chooseServer(candidates, workBySource.getOrDefault(source, NOMINAL_WORK))));
-    return servers;
+            source, drawServer(candidates, workBySource.getOrDefault(source, NOMINAL_WORK)))); return servers; }
+
+  /** Returns whether {@link #chooseServersForPlan} has spread the load instead of taking the best. */
+  boolean hasDrawn() {
+    return hasDrawn;
   }
 
   Map<String, Site.Server> chooseRandomServers() {
@@ -120,6 +134,41 @@ final class ServerSelector {
         ? candidates.getFirst()
         : Collections.min(
             candidates, Comparator.comparingDouble(server -> scoreServer(server, work)));
+  }
+
+  /**
+   * Takes the best server, unless even that has a queue. An error of a few percent in a predicted
+   * wait would then send all queries to one server for a while. Each server instead gets a share in
+   * proportion to its capacity, which is reduced the longer its wait is.
+   */
+  private Site.Server drawServer(List<Site.Server> candidates, Work work) {
+    Site.Server best = chooseServer(candidates, work);
+    if (candidates.size() == 1 || drawPoint == 0) {
+      return best;
+    }
+    LoadState bestLoad = costModel.getLoad(best);
+    double bestSeconds = predictRoundTripSeconds(costModel, best, work);
+    double waitSeconds = bestLoad.predictSeconds(work) - bestLoad.withBacklog(Backlog.EMPTY).predictSeconds(work);
+    if (bestLoad.backlog().countStages() <= bestLoad.slotCount() || waitSeconds < bestSeconds / 2) {
+      return best;
+    }
+    hasDrawn = true;
+    double[] weights = new double[candidates.size()];
+    for (int index = 0; index < weights.length; index++) {
+      Site.Server server = candidates.get(index);
+      LoadState load = costModel.getLoad(server);
+      weights[index] =
+          load.slotCount() / load.computeSlowdown(load.slotCount())
+              * Math.max(0, MAX_TIME_RATIO - predictRoundTripSeconds(costModel, server, work) / bestSeconds);
+    }
+    double remainder = drawPoint * Arrays.stream(weights).sum();
+    for (int index = 0; index < weights.length; index++) {
+      remainder -= weights[index];
+      if (remainder < 0) {
+        return candidates.get(index);
+      }
+    }
+    return best;
   }
 
   /** Returns the time from the dispatch of {@code work} until the coordinator has its rows. */

@@ -74,6 +74,12 @@ record WaitPredictor(
 
   private double predictWait(Resource resource, double amount) {
     return switch (resource) {
+      // A queued statement moves to the copy that would start it first.
+      case Resource.SiteResource(Site.Server server) ->
+          model.listServers(server.source()).stream()
+              .mapToDouble(copy -> predictSiteWait(new Resource.SiteResource(copy), copy, amount))
+              .min()
+              .orElseGet(() -> predictSiteWait(resource, server, amount));
       case Resource.SiteResource(Site site) -> predictSiteWait(resource, site, amount);
       case Resource.LinkResource link -> predictLinkWait(link, amount);
     };

@@ -9,7 +9,7 @@ public enum LoadBalancingPolicy {
   /** Plans see each change of a backlog and this node's reservations, not a view up to 2 s old. */
   LIVE_BACKLOG,
 
-  /** Servers within 10% of the best are all likely to be chosen. */
+  /** Servers within 10% of the best are all likely, and queued ones get shares by capacity. */
   RANDOM_TIES,
 
   /** The wait behind a queue follows from the rate at which its statements finish. */

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cost.AssumedConditions;
@@ -39,6 +40,8 @@ record PlannedQuery(
     RandomGenerator random,
     Plan plan,
     Prediction prediction) {
+  private static final AtomicLong QUERY_COUNTER = new AtomicLong(new SplittableRandom().nextLong());
+
   private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(6);
 
   /** Plans a query against the conditions now. {@code now} is the value of {@code now()}. */
@@ -152,9 +155,13 @@ record PlannedQuery(
     if (options.randomPlanSeed() != 0) {
       return new SplittableRandom(options.randomPlanSeed());
     }
-    return config.loadBalancingPolicies().contains(LoadBalancingPolicy.RANDOM_TIES)
-        ? new SplittableRandom()
-        : () -> 0;
+    if (!config.loadBalancingPolicies().contains(LoadBalancingPolicy.RANDOM_TIES)) {
+      return () -> 0;
+    }
+    // A Kronecker sequence: the n-th values of consecutive queries are more even than random ones.
+    long queryIndex = QUERY_COUNTER.incrementAndGet();
+    var multipliers = new SplittableRandom(0);
+    return () -> queryIndex * multipliers.nextLong();
   }
 
   /** Returns the model that plans {@code request} now. */
