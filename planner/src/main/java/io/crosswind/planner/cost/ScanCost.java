@@ -49,12 +49,24 @@ record ScanCost(
               Comparator.comparingDouble(seconds -> Math.abs(seconds - cpuSeconds))));
     }
     return new ScanCost(
-        disk.predictReadSeconds(scan) * readSlowdown,
+        forecastReadSeconds(load, disk.predictReadSeconds(scan), readSlowdown),
         cpuSeconds,
         disk.listCompetingReadSeconds(scan.table()).stream()
             .map(seconds -> seconds * readSlowdown)
             .toList(),
         competingCpuSeconds);
+  }
+
+  /** The load of other clients lasts as the site's forecast says, and then returns to its average. */
+  private static double forecastReadSeconds(LoadState load, double idleSeconds, double slowdown) {
+    LoadForecast forecast = load.forecast();
+    if (idleSeconds * slowdown <= forecast.persistenceSeconds()) {
+      return idleSeconds * slowdown;
+    }
+    double laterSlowdown =
+        Math.max(1, slowdown / load.storage().slowdown())
+            * (1 + load.storage().typicalFraction() * Math.max(0, forecast.laterSlowdown() - 1));
+    return forecast.persistenceSeconds() + (idleSeconds - forecast.persistenceSeconds() / slowdown) * laterSlowdown;
   }
 
   double predictSeconds() {

@@ -157,7 +157,6 @@ public record SourceStatement(
       }
       copy.expectedIdleSeconds = chunkSeconds;
       copy.expectedByteCount = 0;
-      copy.pageReads = List.of();
       copy.chunking = null;
       copy.range = List.of(start, end);
     });
