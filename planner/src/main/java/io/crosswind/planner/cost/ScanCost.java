@@ -37,10 +37,19 @@ record ScanCost(
     double cpuSlowdown =
         load.withoutScans().computeSlowdown(Math.min(chunkCount, load.slotCount()), 0) / chunkCount;
     // The other statements get half of the cores until their backlog has drained.
-    double allScanSeconds = idleSeconds + scans.running().stream().mapToDouble(DiskState.RunningScan::cpuSeconds).sum();
-    cpuSlowdown *= 1 + Math.min(1, load.backlog().sumIdleSeconds() * (1 - load.storage().typicalFraction()) / Math.max(allScanSeconds, 1e-6));
+    double allScanSeconds =
+        idleSeconds + scans.running().stream().mapToDouble(DiskState.RunningScan::cpuSeconds).sum();
+    cpuSlowdown *=
+        1
+            + Math.min(
+                1,
+                load.backlog().sumIdleSeconds()
+                    * (1 - load.storage().typicalFraction())
+                    / Math.max(allScanSeconds, 1e-6));
     List<Double> competingCpuSeconds = new ArrayList<>();
-    for (DiskState.RunningScan other : scans.running()) { competingCpuSeconds.add(other.cpuSeconds() * cpuSlowdown); }
+    for (DiskState.RunningScan other : scans.running()) {
+      competingCpuSeconds.add(other.cpuSeconds() * cpuSlowdown);
+    }
     double cpuSeconds = idleSeconds * cpuSlowdown;
     if (isRunning && !competingCpuSeconds.isEmpty()) {
       competingCpuSeconds.remove(
@@ -57,7 +66,9 @@ record ScanCost(
         competingCpuSeconds);
   }
 
-  /** The load of other clients lasts as the site's forecast says, and then returns to its average. */
+  /**
+   * The load of other clients lasts as the site's forecast says, and then returns to its average.
+   */
   private static double forecastReadSeconds(LoadState load, double idleSeconds, double slowdown) {
     LoadForecast forecast = load.forecast();
     if (idleSeconds * slowdown <= forecast.persistenceSeconds()) {
@@ -66,7 +77,8 @@ record ScanCost(
     double laterSlowdown =
         Math.max(1, slowdown / load.storage().slowdown())
             * (1 + load.storage().typicalFraction() * Math.max(0, forecast.laterSlowdown() - 1));
-    return forecast.persistenceSeconds() + (idleSeconds - forecast.persistenceSeconds() / slowdown) * laterSlowdown;
+    return forecast.persistenceSeconds()
+        + (idleSeconds - forecast.persistenceSeconds() / slowdown) * laterSlowdown;
   }
 
   double predictSeconds() {

@@ -1,7 +1,5 @@
 package io.crosswind.planner.dataflow;
 
-import io.crosswind.planner.schema.TableTraits;
-import java.util.function.Supplier;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
@@ -12,11 +10,13 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableTraits;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Translates a fragment that runs at sources to SQL statements, with their page range chunking. */
@@ -73,10 +73,20 @@ final class SourceStatementEmitter {
       Set<TableName> tables = new LinkedHashSet<>();
       scans.forEach(
           scan -> stageWork.listTables(scan, source).forEach(table -> tables.add(table.name())));
-      Operation.Chunking chunking = chunked == null ? null : createChunking(chunked, scans, source, () -> dialect.printSourceSql(ranged, source, columnCounts));
+      Operation.Chunking chunking =
+          chunked == null
+              ? null
+              : createChunking(
+                  chunked,
+                  scans,
+                  source,
+                  () -> dialect.printSourceSql(ranged, source, columnCounts));
       var statement =
           new Operation.SourceSql(
-              dialect.printSourceSql(chunking == null || chunking.partitionSql() != null ? relation : ranged, source, columnCounts)
+              dialect.printSourceSql(
+                      chunking == null || chunking.partitionSql() != null ? relation : ranged,
+                      source,
+                      columnCounts)
                   + salt,
               List.copyOf(tables),
               splittableInput);
@@ -93,7 +103,11 @@ final class SourceStatementEmitter {
   }
 
   /** {@code scans} are all those of the statement. */
-  private Operation.@Nullable Chunking createChunking(StatementDivider.ChunkedScan chunked, List<Scan> scans, String source, Supplier<String> rangedSql) {
+  private Operation.@Nullable Chunking createChunking(
+      StatementDivider.ChunkedScan chunked,
+      List<Scan> scans,
+      String source,
+      Supplier<String> rangedSql) {
     List<SourceTable> tables = stageWork.listTables(chunked.scan(), source);
     if (tables.size() != 1) {
       return null;

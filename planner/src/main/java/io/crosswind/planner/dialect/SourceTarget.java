@@ -84,7 +84,9 @@ final class SourceTarget implements SqlTarget {
     printedTables.put(scan, tables);
     readsView |= tables.stream().anyMatch(each -> each.traits().isView());
     // Only a page range reads the row address.
-    return scan.columnNames().contains("ctid") ? Lists.transform(tables, SourceTable::toChunkedHeap) : tables;
+    return scan.columnNames().contains("ctid")
+        ? Lists.transform(tables, SourceTable::toChunkedHeap)
+        : tables;
   }
 
   private List<SourceTable> findTables(Scan scan, String source) {

@@ -1,7 +1,7 @@
 package io.crosswind.planner.plan;
 
-import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +64,15 @@ public sealed interface Operation {
    *     {@link #MAX_CHUNK_PAGE_COUNT}.
    * @param fixedBoundaries row addresses at which a random plan splits even the smallest table;
    *     otherwise empty
-   * @param partitionSql null for a heap. For a parent, the stage's own statement takes no range, and this one reads a range of the partition {@link SourceTable#PARTITION_PLACEHOLDER}.
+   * @param partitionSql null for a heap. For a parent, the stage's own statement takes no range,
+   *     and this one reads a range of the partition {@link SourceTable#PARTITION_PLACEHOLDER}.
    */
-  record Chunking(TableName table, long pageCount, int maxChunkCount, List<String> fixedBoundaries, @Nullable String partitionSql) {
-    
+  record Chunking(
+      TableName table,
+      long pageCount,
+      int maxChunkCount,
+      List<String> fixedBoundaries,
+      @Nullable String partitionSql) {
 
     /** The CPU time of a chunk that the gateway aims for. */
     public static final double CHUNK_SECONDS = 0.25;
@@ -78,7 +83,8 @@ public sealed interface Operation {
     /** 256 MiB, which must stay cached until every scan of the table has used it. */
     public static final long MAX_CHUNK_PAGE_COUNT = 32_768;
 
-    public Chunking(TableName table, long pageCount, int maxChunkCount, List<String> fixedBoundaries) {
+    public Chunking(
+        TableName table, long pageCount, int maxChunkCount, List<String> fixedBoundaries) {
       this(table, pageCount, maxChunkCount, fixedBoundaries, null);
     }
 

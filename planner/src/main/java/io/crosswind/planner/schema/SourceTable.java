@@ -149,7 +149,21 @@ public record SourceTable(
   /** Returns this heap, or the placeholder for one partition of this parent. */
   public SourceTable toChunkedHeap() {
     return traits.isPartitioned() || traits.isInheritanceParent()
-        ? new SourceTable(source, PARTITION_PLACEHOLDER, columns, primaryKey, indexes, true, rowCount, pageCount, columnStatistics, definitionHash, allVisibleFraction, traits, mapping, comments)
+        ? new SourceTable(
+            source,
+            PARTITION_PLACEHOLDER,
+            columns,
+            primaryKey,
+            indexes,
+            true,
+            rowCount,
+            pageCount,
+            columnStatistics,
+            definitionHash,
+            allVisibleFraction,
+            traits,
+            mapping,
+            comments)
         : this;
   }
 

@@ -90,7 +90,10 @@ public final class PlanSearch implements PlanSpace {
     search.offer(greedy);
     Map<String, Site.Server> betterServers = selector.chooseServersForPlan(greedy.plan());
     if (!betterServers.equals(servers)) {
-      greedy = search.build(Map.of(), betterServers); if (selector.hasDrawn()) { search = new Search(costModel, progress); }
+      greedy = search.build(Map.of(), betterServers);
+      if (selector.hasDrawn()) {
+        search = new Search(costModel, progress);
+      }
       search.offer(greedy);
     }
     search.tryAlternatives(greedy);

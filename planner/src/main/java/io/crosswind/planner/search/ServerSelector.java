@@ -1,9 +1,8 @@
 package io.crosswind.planner.search;
 
 import io.crosswind.planner.cost.Backlog;
-import io.crosswind.planner.cost.LoadState;
-import java.util.Arrays;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.UnreachableSource;
 import io.crosswind.planner.plan.ExecutionProgress;
@@ -12,6 +11,7 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,7 +50,8 @@ final class ServerSelector {
       ExecutionProgress progress,
       RandomGenerator random) {
     this.costModel = costModel;
-    this.random = random; drawPoint = progress.stages().isEmpty() ? random.nextDouble() : 0;
+    this.random = random;
+    drawPoint = progress.stages().isEmpty() ? random.nextDouble() : 0;
     Map<Site.Server, Double> finishedSeconds = new HashMap<>();
     for (DispatchedStage stage : progress.stages().values()) {
       if (stage.stage().site().withGeneration(0) instanceof Site.Server server
@@ -107,9 +108,13 @@ final class ServerSelector {
     Map<String, Site.Server> servers = new HashMap<>();
     candidatesBySource.forEach((source, candidates) ->
         servers.put(
-            source, drawServer(candidates, workBySource.getOrDefault(source, NOMINAL_WORK)))); return servers; }
+            source, drawServer(candidates, workBySource.getOrDefault(source, NOMINAL_WORK))));
+    return servers;
+  }
 
-  /** Returns whether {@link #chooseServersForPlan} has spread the load instead of taking the best. */
+  /**
+   * Returns whether {@link #chooseServersForPlan} has spread the load instead of taking the best.
+   */
   boolean hasDrawn() {
     return hasDrawn;
   }
@@ -148,7 +153,8 @@ final class ServerSelector {
     }
     LoadState bestLoad = costModel.getLoad(best);
     double bestSeconds = predictRoundTripSeconds(costModel, best, work);
-    double waitSeconds = bestLoad.predictSeconds(work) - bestLoad.withBacklog(Backlog.EMPTY).predictSeconds(work);
+    double waitSeconds =
+        bestLoad.predictSeconds(work) - bestLoad.withBacklog(Backlog.EMPTY).predictSeconds(work);
     if (bestLoad.backlog().countStages() <= bestLoad.slotCount() || waitSeconds < bestSeconds / 2) {
       return best;
     }
@@ -158,8 +164,11 @@ final class ServerSelector {
       Site.Server server = candidates.get(index);
       LoadState load = costModel.getLoad(server);
       weights[index] =
-          load.slotCount() / load.computeSlowdown(load.slotCount())
-              * Math.max(0, MAX_TIME_RATIO - predictRoundTripSeconds(costModel, server, work) / bestSeconds);
+          load.slotCount()
+              / load.computeSlowdown(load.slotCount())
+              * Math.max(
+                  0,
+                  MAX_TIME_RATIO - predictRoundTripSeconds(costModel, server, work) / bestSeconds);
     }
     double remainder = drawPoint * Arrays.stream(weights).sum();
     for (int index = 0; index < weights.length; index++) {

@@ -35,7 +35,10 @@ public final class ReplicaBalancer implements AutoCloseable {
   /** A move must gain this much, so that two equally long queues exchange nothing. */
   private static final double MIN_GAIN_SECONDS = 0.05;
 
-  /** It must also gain this fraction of the wait, so that moves do not chase the noise of long queues. */
+  /**
+   * It must also gain this fraction of the wait, so that moves do not chase the noise of long
+   * queues.
+   */
   private static final double MIN_GAIN_FRACTION = 0.25;
 
   private static final int MIN_CANDIDATE_COUNT = 4;
@@ -143,7 +146,8 @@ public final class ReplicaBalancer implements AutoCloseable {
                     candidate
                         .work()
                         .withAgeSeconds(
-                            (1 - MIN_GAIN_FRACTION) * candidate.work().ageSeconds() - predictMoveCost(model, candidate, target))))
+                            (1 - MIN_GAIN_FRACTION) * candidate.work().ageSeconds()
+                                - predictMoveCost(model, candidate, target))))
             .filter(candidate -> candidate.work().ageSeconds() > 0)
             .sorted(Comparator.comparingDouble(candidate -> -candidate.work().getOverdueSeconds()))
             .limit(MIN_CANDIDATE_COUNT + 2L * lastAcceptedCounts.getOrDefault(pair, 0))

@@ -5,8 +5,8 @@ import java.util.Map;
 
 /**
  * Judges the busy sessions whose waits Crosswind's role may not see. Such a session counts as
- * waiting for the device, until it has been seen to start transactions as fast beside a scan's reads
- * as between them. Not thread-safe.
+ * waiting for the device, until it has been seen to start transactions as fast beside a scan's
+ * reads as between them. Not thread-safe.
  */
 final class HiddenSessions {
   /** A session is judged once it has been busy for this long beside reads, and between them. */
@@ -39,7 +39,9 @@ final class HiddenSessions {
 
   /** {@code followsPause} tells whether the device was free of scans before the read. */
   void recordRead(double nowSeconds, ReadSample sample, boolean followsPause) {
-    sessionsByProcessId.values().removeIf(session -> nowSeconds - session.firstSeconds() > RETENTION_SECONDS);
+    sessionsByProcessId
+        .values()
+        .removeIf(session -> nowSeconds - session.firstSeconds() > RETENTION_SECONDS);
     double pauseSeconds = nowSeconds - sample.seconds() - previousSeconds;
     // After a longer pause, a process ID may belong to another session.
     if (followsPause && pauseSeconds > 0 && pauseSeconds < RETENTION_SECONDS / 10) {
@@ -51,8 +53,8 @@ final class HiddenSessions {
   }
 
   /**
-   * Returns whether one of {@code sessions} may be waiting for the device. One long statement starts
-   * no transaction, so every busy session counts while {@code isDeviceShared}.
+   * Returns whether one of {@code sessions} may be waiting for the device. One long statement
+   * starts no transaction, so every busy session counts while {@code isDeviceShared}.
    */
   boolean isAnyWaiting(ReadSample.Sessions sessions, boolean isDeviceShared) {
     return sessions.isWaiting()
@@ -61,15 +63,23 @@ final class HiddenSessions {
             .anyMatch(session -> isDeviceShared || session == null || !session.isUnaffected());
   }
 
-  private void recordInterval(double nowSeconds, ReadSample.Sessions start, ReadSample.Sessions end, double seconds, boolean isRead) {
-    end.hiddenTransactionCounts().forEach((processId, endCount) -> {
-      Long startCount = start.hiddenTransactionCounts().get(processId);
-      if (startCount != null && startCount >= 0 && startCount <= endCount) {
-        Session session = sessionsByProcessId.computeIfAbsent(processId, _ -> new Session(nowSeconds, new Rate(), new Rate()));
-        Rate rate = isRead ? session.besideReads() : session.betweenReads();
-        rate.transactionCount += endCount - startCount;
-        rate.seconds += seconds;
-      }
-    });
+  private void recordInterval(
+      double nowSeconds,
+      ReadSample.Sessions start,
+      ReadSample.Sessions end,
+      double seconds,
+      boolean isRead) {
+    end.hiddenTransactionCounts()
+        .forEach((processId, endCount) -> {
+          Long startCount = start.hiddenTransactionCounts().get(processId);
+          if (startCount != null && startCount >= 0 && startCount <= endCount) {
+            Session session =
+                sessionsByProcessId.computeIfAbsent(
+                    processId, _ -> new Session(nowSeconds, new Rate(), new Rate()));
+            Rate rate = isRead ? session.besideReads() : session.betweenReads();
+            rate.transactionCount += endCount - startCount;
+            rate.seconds += seconds;
+          }
+        });
   }
 }

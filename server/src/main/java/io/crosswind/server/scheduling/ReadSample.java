@@ -13,7 +13,8 @@ public record ReadSample(double seconds, Sessions before, Sessions after) {
    *
    * @param isWaiting whether one is seen to wait for I/O
    * @param hiddenTransactionCounts by process ID, the transactions that each busy session has
-   *     started, if Crosswind's role may not see what it waits for; -1 if its transaction has just ended
+   *     started, if Crosswind's role may not see what it waits for; -1 if its transaction has just
+   *     ended
    */
   public record Sessions(boolean isWaiting, Map<Long, Long> hiddenTransactionCounts) {
     public static final Sessions IDLE = new Sessions(false, Map.of());

@@ -3,7 +3,8 @@ package io.crosswind.server.scheduling;
 import io.crosswind.planner.plan.Operation;
 
 /**
- * One scan's way through its table, and the size of its chunks. See {@link ScanLayout} for positions. Not thread-safe.
+ * One scan's way through its table, and the size of its chunks. See {@link ScanLayout} for
+ * positions. Not thread-safe.
  */
 final class ScanCursor {
 
@@ -12,7 +13,8 @@ final class ScanCursor {
 
   private static final int MAX_GROWTH_FACTOR = 4;
 
-  final long tablePageCount; private final ScanLayout layout;
+  final long tablePageCount;
+  private final ScanLayout layout;
   private final long minChunkPageCount;
   private final long maxChunkPageCount;
   private final long endPosition;
@@ -21,12 +23,14 @@ final class ScanCursor {
   private long pageLimit = FIRST_CHUNK_PAGE_COUNT;
   private double pageSeconds;
 
-  ScanCursor(ScanLayout layout,
+  ScanCursor(
+      ScanLayout layout,
       long startPosition,
       long minChunkPageCount,
       long maxChunkPageCount,
       double expectedSeconds) {
-    this.layout = layout; tablePageCount = layout.getPageCount();
+    this.layout = layout;
+    tablePageCount = layout.getPageCount();
     this.minChunkPageCount = minChunkPageCount;
     this.maxChunkPageCount = Math.max(minChunkPageCount, maxChunkPageCount);
     position = startPosition;
@@ -58,9 +62,7 @@ final class ScanCursor {
             (long) Math.min((double) pageLimit, Math.ceil(seconds / pageSeconds)),
             minChunkPageCount,
             maxChunkPageCount);
-    return Math.min(
-        position + pageCount,
-        Math.min(endPosition, layout.findHeapEnd(position)));
+    return Math.min(position + pageCount, Math.min(endPosition, layout.findHeapEnd(position)));
   }
 
   PageRange takeChunk(long chunkEndPosition) {

@@ -91,7 +91,9 @@ final class ScanGroup {
     cursors.removeAll(slowCursors);
     var group =
         new ScanGroup(
-            table, layout, slowCursors.stream().mapToLong(ScanCursor::getPosition).min().orElseThrow());
+            table,
+            layout,
+            slowCursors.stream().mapToLong(ScanCursor::getPosition).min().orElseThrow());
     group.cursors.addAll(slowCursors);
     return Optional.of(group);
   }

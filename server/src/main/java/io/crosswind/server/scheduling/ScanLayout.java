@@ -49,7 +49,8 @@ public final class ScanLayout {
     Heap heap = findHeap(startPosition).getValue();
     long firstPage = findHeapEnd(startPosition) - endPosition;
     long pageCount = endPosition - startPosition;
-    return new PageRange(heap.table(), firstPage, pageCount, firstPage + pageCount == heap.pageCount());
+    return new PageRange(
+        heap.table(), firstPage, pageCount, firstPage + pageCount == heap.pageCount());
   }
 
   private Map.Entry<Long, Heap> findHeap(long position) {

@@ -48,7 +48,7 @@ public final class ScanSchedule {
   private final DoubleSupplier clockSeconds;
   private final DiskEstimator disk = new DiskEstimator();
   private final ReadPacer pacer = new ReadPacer();
- private final HiddenSessions hiddenSessions = new HiddenSessions();
+  private final HiddenSessions hiddenSessions = new HiddenSessions();
   private final MovingAverage meanChunkCount = new MovingAverage(1);
   private final List<Scan> scans = new ArrayList<>();
 
@@ -60,7 +60,7 @@ public final class ScanSchedule {
   private double roundTripSeconds;
   private int chunkCount;
   private int statementCount;
- private boolean hasQueuedStatements;
+  private boolean hasQueuedStatements;
   private int readCount;
   private double expectedReadEndSeconds;
   private double pollSeconds;
@@ -145,7 +145,8 @@ public final class ScanSchedule {
 
   /** Pages to bring into the cache. */
   public final class Read {
-    public final PageRange range; private final TableName table;
+    public final PageRange range;
+    private final TableName table;
     private final ScanGroup group;
     private final long position;
     private final boolean followsPause;
@@ -176,7 +177,9 @@ public final class ScanSchedule {
         } else {
           recordSample(nowSeconds, sample);
         }
-        grantChunks(); } }
+        grantChunks();
+      }
+    }
 
     private void recordSample(double nowSeconds, ReadSample sample) {
       hiddenSessions.recordRead(nowSeconds, sample, followsPause);
@@ -186,7 +189,8 @@ public final class ScanSchedule {
       if (followsPause) {
         pacer.recordUnloadedSample(hiddenSessions.isAnyWaiting(sample.before(), isDeviceShared));
       }
-      disk.recordSequentialRead(nowSeconds, table, range.pageCount(), sample.seconds(), isUndisturbed && !isOtherWaiting);
+      disk.recordSequentialRead(
+          nowSeconds, table, range.pageCount(), sample.seconds(), isUndisturbed && !isOtherWaiting);
     }
   }
 
@@ -204,23 +208,38 @@ public final class ScanSchedule {
    * @param partitions those to read, or empty if the table is a heap
    * @param expectedSeconds the CPU time for the whole table
    */
-  public synchronized Scan addScan(Operation.Chunking chunking, List<ScanLayout.Heap> partitions, String user, double expectedSeconds) {
+  public synchronized Scan addScan(
+      Operation.Chunking chunking,
+      List<ScanLayout.Heap> partitions,
+      String user,
+      double expectedSeconds) {
     TableName table = chunking.table();
-    long pageCount = Math.max(1, partitions.isEmpty() ? disk.findPageCount(table).orElse(chunking.pageCount()) : chunking.pageCount());
-    var layout = new ScanLayout(partitions.isEmpty() ? List.of(new ScanLayout.Heap(table, pageCount)) : partitions);
-    double cpuSeconds = Math.max(1e-6, expectedSeconds * Math.min(1, (double) layout.getPageCount() / (double) pageCount));
+    long pageCount =
+        Math.max(
+            1,
+            partitions.isEmpty()
+                ? disk.findPageCount(table).orElse(chunking.pageCount())
+                : chunking.pageCount());
+    var layout =
+        new ScanLayout(
+            partitions.isEmpty() ? List.of(new ScanLayout.Heap(table, pageCount)) : partitions);
+    double cpuSeconds =
+        Math.max(
+            1e-6,
+            expectedSeconds * Math.min(1, (double) layout.getPageCount() / (double) pageCount));
     long minChunkPageCount = Math.ceilDiv(pageCount, Math.max(1, chunking.maxChunkCount()));
     if (minChunkPageCount > 2 * Operation.Chunking.MAX_CHUNK_PAGE_COUNT) {
       // Such chunks would leave the cache before they are used, so they read their own pages.
       var scan =
-          new Scan(
-              table, user, new ScanCursor(layout, 0, minChunkPageCount, 0, cpuSeconds), null);
+          new Scan(table, user, new ScanCursor(layout, 0, minChunkPageCount, 0, cpuSeconds), null);
       scans.add(scan);
       return scan;
     }
     ScanGroup group =
         groups.stream()
-            .filter(candidate -> candidate.table.equals(table) && candidate.layout.listTables().equals(layout.listTables()))
+            .filter(candidate ->
+                candidate.table.equals(table)
+                    && candidate.layout.listTables().equals(layout.listTables()))
             .max(Comparator.comparingLong(ScanGroup::getJoinPosition))
             .orElse(null);
     // Also a table that is cached now gets a group, because it may leave the cache meanwhile.
@@ -229,7 +248,8 @@ public final class ScanSchedule {
       groups.add(group);
     }
     var cursor =
-        new ScanCursor(group.layout,
+        new ScanCursor(
+            group.layout,
             group.getJoinPosition(),
             Math.min(minChunkPageCount, Operation.Chunking.MAX_CHUNK_PAGE_COUNT),
             isCached(group) ? Operation.Chunking.MAX_CHUNK_PAGE_COUNT : getMaxSharedPageCount(),
@@ -307,7 +327,8 @@ public final class ScanSchedule {
    * {@code slotLimit} is the server's limit for all statements, of which chunks get half. They keep
    * that half while other statements are queued, so that neither kind can starve the other.
    */
-  public synchronized void updateServer(int slotLimit, int queuedStatementCount, double newRoundTripSeconds) {
+  public synchronized void updateServer(
+      int slotLimit, int queuedStatementCount, double newRoundTripSeconds) {
     hasQueuedStatements = queuedStatementCount > 0;
     chunkLimit = Math.max(1, slotLimit / 2);
     roundTripSeconds = newRoundTripSeconds;
@@ -375,7 +396,9 @@ public final class ScanSchedule {
     DiskState state = disk.getState();
     long pageCount = group.layout.getPageCount();
     return pageCount < MIN_SHARED_PAGE_COUNT
-        || (!state.tables().isEmpty() && state.getCache(group.table, pageCount).cachedShare() == 1 && group.cursors.size() < 2);
+        || (!state.tables().isEmpty()
+            && state.getCache(group.table, pageCount).cachedShare() == 1
+            && group.cursors.size() < 2);
   }
 
   private boolean needsRead(ScanGroup group) {
@@ -414,7 +437,8 @@ public final class ScanSchedule {
    * scan would take in arrival order. The other scans share the rest.
    */
   private void grantChunks() {
-    while (!scans.isEmpty() && chunkCount < Math.max(1, chunkLimit - (hasQueuedStatements ? 0 : statementCount))) {
+    while (!scans.isEmpty()
+        && chunkCount < Math.max(1, chunkLimit - (hasQueuedStatements ? 0 : statementCount))) {
       List<Scan> ready = scans.stream().filter(this::isReady).toList();
       if (ready.isEmpty()) {
         return;

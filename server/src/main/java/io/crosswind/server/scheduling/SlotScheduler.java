@@ -1,13 +1,13 @@
 package io.crosswind.server.scheduling;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * bounded time. Much shorter statements overtake a queue of any age, with up to half of the work.
  * When every long statement has run for a second, another may start beyond the limit.
  *
- * <p>The chunks of scans count against the limit, but wait only for a connection: the {@link ScanSchedule} keeps them to half of the slots.
+ * <p>The chunks of scans count against the limit, but wait only for a connection: the {@link
+ * ScanSchedule} keeps them to half of the slots.
  */
 public final class SlotScheduler {
   private static final int MAX_QUEUED_COUNT = 20_000;
@@ -40,8 +41,10 @@ public final class SlotScheduler {
   private static final double MIN_OVERTAKING_RATIO = 4;
   private static final int DEFAULT_SLOT_LIMIT = 8;
 
-/** A scan asks for its next chunk only after one has ended, and must not lose the slot meanwhile. */
-private static final long CHUNK_GAP_NANOS = Duration.ofMillis(50).toNanos();
+  /**
+   * A scan asks for its next chunk only after one has ended, and must not lose the slot meanwhile.
+   */
+  private static final long CHUNK_GAP_NANOS = Duration.ofMillis(50).toNanos();
 
   private final LongSupplier clock;
   private final Map<String, UserQueue> users = new HashMap<>();
@@ -55,17 +58,17 @@ private static final long CHUNK_GAP_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Deque<Slot> queuedChunks = new ArrayDeque<>();
 
-/** When the chunks ended whose slots are kept for the next ones. */
-private final Deque<Long> chunkEndNanos = new ArrayDeque<>();
+  /** When the chunks ended whose slots are kept for the next ones. */
+  private final Deque<Long> chunkEndNanos = new ArrayDeque<>();
 
-private final DrainRateMeter drainRate = new DrainRateMeter();
+  private final DrainRateMeter drainRate = new DrainRateMeter();
   private final TransferBudget shortTransfers = new TransferBudget();
   private final TransferBudget longTransfers = new TransferBudget();
   private int slotLimit = DEFAULT_SLOT_LIMIT;
   private int connectionLimit = 1;
   private double roundTripSeconds;
   private double usedConnectionCount;
- private int runningChunkCount;
+  private int runningChunkCount;
   private long nextSequence;
 
   /** The work that has overtaken the queue since a statement last started in its turn. */
@@ -82,7 +85,7 @@ private final DrainRateMeter drainRate = new DrainRateMeter();
     private long startNanos;
     private DrainRateMeter.@Nullable Reading startReading;
     private int finishedCount;
- private boolean isChunk;
+    private boolean isChunk;
 
     private Slot(String user, double idleSeconds, double connectionShare, long queryStartNanos) {
       this.connectionShare = connectionShare;
@@ -217,12 +220,17 @@ private final DrainRateMeter drainRate = new DrainRateMeter();
     return queuedSlots.size();
   }
 
-  private synchronized void releaseSlot(Slot slot) { UserQueue user = users.get(slot.user); if (queuedChunks.remove(slot) || user == null) {
+  private synchronized void releaseSlot(Slot slot) {
+    UserQueue user = users.get(slot.user);
+    if (queuedChunks.remove(slot) || user == null) {
       return;
     }
     advanceClock();
     if (runningSlots.remove(slot)) {
-      if (slot.isChunk) { runningChunkCount--; chunkEndNanos.add(clock.getAsLong()); } else if (slot.finishedCount > 0) {
+      if (slot.isChunk) {
+        runningChunkCount--;
+        chunkEndNanos.add(clock.getAsLong());
+      } else if (slot.finishedCount > 0) {
         drainRate.recordCompletion(
             requireNonNull(slot.startReading),
             slot.idleSeconds * slot.finishedCount,
@@ -241,7 +249,9 @@ private final DrainRateMeter drainRate = new DrainRateMeter();
   }
 
   /** The time that chunks take makes the queue drain more slowly. */
-private void advanceClock() { drainRate.advanceClock(clock.getAsLong(), runningSlots.size() - runningChunkCount, queuedSlots.size());
+  private void advanceClock() {
+    drainRate.advanceClock(
+        clock.getAsLong(), runningSlots.size() - runningChunkCount, queuedSlots.size());
   }
 
   private TransferBudget getTransferBudget(boolean isLong) {
@@ -258,10 +268,13 @@ private void advanceClock() { drainRate.advanceClock(clock.getAsLong(), runningS
 
   private void grantSlots() {
     while (!queuedChunks.isEmpty() && usedConnectionCount + 1 <= connectionLimit) {
-      runningChunkCount++; chunkEndNanos.poll();
+      runningChunkCount++;
+      chunkEndNanos.poll();
       startSlot(queuedChunks.remove());
     }
-    while (queuedChunks.isEmpty() && !queuedSlots.isEmpty() && usedConnectionCount < connectionLimit) {
+    while (queuedChunks.isEmpty()
+        && !queuedSlots.isEmpty()
+        && usedConnectionCount < connectionLimit) {
       Slot nextInTurn = chooseNextSlot();
       if (nextInTurn == null) {
         return;
@@ -297,11 +310,13 @@ private void advanceClock() { drainRate.advanceClock(clock.getAsLong(), runningS
   private @Nullable Slot chooseNextSlot() {
     long nowNanos = clock.getAsLong();
     chunkEndNanos.removeIf(endNanos -> nowNanos - endNanos > CHUNK_GAP_NANOS);
-int longCount = chunkEndNanos.size();
+    int longCount = chunkEndNanos.size();
     double shortWeight = 0;
     long youngestLongNanos = Long.MAX_VALUE;
     for (Slot slot : runningSlots) {
-      if (slot.isChunk) { longCount++; } else if (slot.isExpectedLong() || nowNanos - slot.startNanos > MAX_SHORT_RUNNING_NANOS) {
+      if (slot.isChunk) {
+        longCount++;
+      } else if (slot.isExpectedLong() || nowNanos - slot.startNanos > MAX_SHORT_RUNNING_NANOS) {
         longCount++;
         youngestLongNanos = Math.min(youngestLongNanos, nowNanos - slot.startNanos);
       } else {

@@ -1,9 +1,9 @@
 package io.crosswind.server.source;
 
 import io.crosswind.planner.cost.DiskState;
-import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.scheduling.PageRange;
@@ -42,13 +42,19 @@ final class ChunkedScan implements Turn {
   private double chunkSeconds;
   private double networkSeconds;
 
-  /** Returns whether the statements for {@code partitions} add little to the time of one for all. */
-  static boolean isWorthChunking(Operation.Chunking chunking, List<ScannedPartition> partitions, double roundTripSeconds) {
+  /**
+   * Returns whether the statements for {@code partitions} add little to the time of one for all.
+   */
+  static boolean isWorthChunking(
+      Operation.Chunking chunking, List<ScannedPartition> partitions, double roundTripSeconds) {
     double pageCount = (double) partitions.stream().mapToLong(ScannedPartition::pageCount).sum();
-    double minPageCount = MIN_PARTITION_PAGE_COUNT + roundTripSeconds / DiskState.UNMEASURED.sequentialPageSeconds();
+    double minPageCount =
+        MIN_PARTITION_PAGE_COUNT + roundTripSeconds / DiskState.UNMEASURED.sequentialPageSeconds();
     return !partitions.isEmpty()
         && (!chunking.fixedBoundaries().isEmpty()
-            || (pageCount >= Math.max(DiskState.MIN_UNCACHED_PAGE_COUNT, minPageCount * partitions.size()) && partitions.size() <= 2L * chunking.maxChunkCount()));
+            || (pageCount
+                    >= Math.max(DiskState.MIN_UNCACHED_PAGE_COUNT, minPageCount * partitions.size())
+                && partitions.size() <= 2L * chunking.maxChunkCount()));
   }
 
   /** Waits for the first chunk. */
@@ -118,7 +124,9 @@ final class ChunkedScan implements Turn {
     statements.startStatement(
         statement
             .get()
-            .createChunk(range.table(), formatAddress(range.firstPage()),
+            .createChunk(
+                range.table(),
+                formatAddress(range.firstPage()),
                 range.isLast() ? END_ADDRESS : formatAddress(range.firstPage() + range.pageCount()),
                 chunk.expectedSeconds),
         timing -> {
@@ -142,7 +150,13 @@ final class ChunkedScan implements Turn {
     addresses.add(END_ADDRESS);
     for (TableName heap : statement.listChunkedHeaps()) {
       for (int index = 1; index < addresses.size(); index++) {
-        statements.startStatement(statement.createChunk(heap, addresses.get(index - 1), addresses.get(index), statement.expectedIdleSeconds()), timing -> recordChunk(timing, 0, listener));
+        statements.startStatement(
+            statement.createChunk(
+                heap,
+                addresses.get(index - 1),
+                addresses.get(index),
+                statement.expectedIdleSeconds()),
+            timing -> recordChunk(timing, 0, listener));
       }
     }
   }

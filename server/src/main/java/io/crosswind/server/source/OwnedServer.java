@@ -259,7 +259,9 @@ final class OwnedServer implements AutoCloseable {
 
   private void updateLimits(ServerSession opened) {
     scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());
-    disk.getSchedule().updateServer(scheduler.getSlotLimit(), scheduler.getQueuedCount(), opened.getRoundTripSeconds());
+    disk.getSchedule()
+        .updateServer(
+            scheduler.getSlotLimit(), scheduler.getQueuedCount(), opened.getRoundTripSeconds());
   }
 
   private void publishSession(ServerSession opened) {

@@ -1,7 +1,5 @@
 package io.crosswind.server.source;
 
-import io.crosswind.server.scheduling.ScanLayout;
-import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.error.QueryException;
@@ -12,9 +10,11 @@ import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.scheduling.ReadSample;
+import io.crosswind.server.scheduling.ScanLayout;
 import io.crosswind.server.scheduling.ScanSchedule;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,7 +107,10 @@ final class ServerDisk {
   }
 
   synchronized ScanSchedule.Scan addScan(SourceStatement statement, Operation.Chunking chunking) {
-    List<ScanLayout.Heap> partitions = statement.partitions().stream().map(each -> new ScanLayout.Heap(each.table().name(), each.pageCount())).toList();
+    List<ScanLayout.Heap> partitions =
+        statement.partitions().stream()
+            .map(each -> new ScanLayout.Heap(each.table().name(), each.pageCount()))
+            .toList();
     ScanSchedule.Scan scan =
         schedule.addScan(chunking, partitions, statement.user(), statement.expectedIdleSeconds());
     for (; readerCount < ScanSchedule.MAX_READ_COUNT; readerCount++) {
@@ -229,7 +232,11 @@ final class ServerDisk {
       if (readPageCount > maxPageCount / 2 || seconds > MAX_CALIBRATION_SECONDS / 2) {
         schedule.updateDisk(disk ->
             disk.recordSequentialRead(
-                readSeconds(), table, pageCount, sample.seconds(), sample.after().equals(ReadSample.Sessions.IDLE)));
+                readSeconds(),
+                table,
+                pageCount,
+                sample.seconds(),
+                sample.after().equals(ReadSample.Sessions.IDLE)));
       }
       LOGGER.debug("read {} pages at server {}: {}", pageCount, server, sample);
       readPageCount += pageCount;

@@ -1,11 +1,11 @@
 package io.crosswind.server.source;
 
-import io.crosswind.planner.schema.TableName;
-import java.util.List;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.SnapshotReport;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -59,7 +59,8 @@ public interface ServerSession extends AutoCloseable {
    *
    * @param executor runs a statement in the snapshot of {@code statement}, and returns its rows
    */
-  List<ScannedPartition> listPartitions(SourceStatement statement, TableName parent, Function<SourceStatement, List<Batch>> executor);
+  List<ScannedPartition> listPartitions(
+      SourceStatement statement, TableName parent, Function<SourceStatement, List<Batch>> executor);
 
   ProbeSample probeLoad(int clockReadCount, int paddingByteCount);
 

@@ -1,9 +1,9 @@
 package io.crosswind.server.source;
 
-import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.LoadBalancingPolicy;
@@ -70,9 +70,11 @@ public final class SnapshotLease implements AutoCloseable {
     if (chunking != null
         && chunking.fixedBoundaries().isEmpty()
         && server.getDisk().isSingleChunk(statement)) {
-      return executeUnchunked(statement, listener, output, cancellation); }
+      return executeUnchunked(statement, listener, output, cancellation);
+    }
     if (chunking != null && chunking.partitionSql() != null && statement.partitions().isEmpty()) {
-      List<ScannedPartition> partitions = listPartitions(server, statement, chunking.table(), cancellation);
+      List<ScannedPartition> partitions =
+          listPartitions(server, statement, chunking.table(), cancellation);
       return ChunkedScan.isWorthChunking(chunking, partitions, server.getRoundTripSeconds())
           ? execute(statement.withPartitions(partitions), listener, output, cancellation)
           : executeUnchunked(statement, listener, output, cancellation);
@@ -94,7 +96,9 @@ public final class SnapshotLease implements AutoCloseable {
     }
     cancellation.throwIfCancelled();
     List<SourceStatement> parts =
-        StatementSplitter.splitStatement(statement, server.getDisk().getSchedule().getDisk(),
+        StatementSplitter.splitStatement(
+            statement,
+            server.getDisk().getSchedule().getDisk(),
             server.getRoundTripSeconds(),
             server.getScheduler().getFreeConnectionCount());
     return parts.size() == 1
@@ -147,18 +151,31 @@ public final class SnapshotLease implements AutoCloseable {
     isClosed = true;
   }
 
-  private SourceTiming executeUnchunked(SourceStatement statement, StatementListener listener, Consumer<Batch> output, CancellationToken cancellation) {
+  private SourceTiming executeUnchunked(
+      SourceStatement statement,
+      StatementListener listener,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
     listener.markUnchunked();
     return execute(statement.withWholeRange(), listener, output, cancellation);
   }
 
-  private List<ScannedPartition> listPartitions(OwnedServer server, SourceStatement statement, TableName parent, CancellationToken cancellation) {
+  private List<ScannedPartition> listPartitions(
+      OwnedServer server,
+      SourceStatement statement,
+      TableName parent,
+      CancellationToken cancellation) {
     ParallelStatements.Executor executor = createPartExecutor(server);
-    return server.awaitSessionForQuery(cancellation).listPartitions(statement, parent, lookup -> {
-      List<Batch> rows = new ArrayList<>();
-      executor.executeStatement(lookup, () -> {}, rows::add, cancellation);
-      return rows;
-    });
+    return server
+        .awaitSessionForQuery(cancellation)
+        .listPartitions(
+            statement,
+            parent,
+            lookup -> {
+              List<Batch> rows = new ArrayList<>();
+              executor.executeStatement(lookup, () -> {}, rows::add, cancellation);
+              return rows;
+            });
   }
 
   /** Returns empty if a merged scan has failed, so that the statement must run alone. */
@@ -268,10 +285,14 @@ public final class SnapshotLease implements AutoCloseable {
 
     while (true) {
       double idleSeconds = server.getDisk().predictIdleSeconds(statement);
-      double connectionShare = server.awaitSessionForQuery(cancellation).getConnectionShare(statement);
-      SlotScheduler.Slot slot = statement.isChunk()
-          ? server.getScheduler().requestChunkSlot(statement.user(), idleSeconds)
-          : server.getScheduler().requestSlot(statement.user(), idleSeconds, connectionShare, queryStartNanos);
+      double connectionShare =
+          server.awaitSessionForQuery(cancellation).getConnectionShare(statement);
+      SlotScheduler.Slot slot =
+          statement.isChunk()
+              ? server.getScheduler().requestChunkSlot(statement.user(), idleSeconds)
+              : server
+                  .getScheduler()
+                  .requestSlot(statement.user(), idleSeconds, connectionShare, queryStartNanos);
       try {
         cancellation.await(slot.granted);
       } catch (RuntimeException failure) {

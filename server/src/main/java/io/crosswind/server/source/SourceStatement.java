@@ -1,15 +1,15 @@
 package io.crosswind.server.source;
 
-import io.crosswind.planner.schema.SourceTable;
-import io.crosswind.planner.schema.TableName;
 import static io.crosswind.planner.schema.SqlText.quoteTableName;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.plan.KeyedScan;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
@@ -46,7 +46,9 @@ public record SourceStatement(
     Operation.@Nullable Chunking chunking,
     List<String> range,
     List<ValueType> columnTypes,
-    @Nullable KeyedScan keyedScan, List<ScannedPartition> partitions) { /** Creates a statement that is not chunked, and whose page reads are unknown. */
+    @Nullable KeyedScan keyedScan,
+    List<ScannedPartition> partitions) {
+  /** Creates a statement that is not chunked, and whose page reads are unknown. */
   public SourceStatement(
       String sql,
       List<TableVersion> tables,
@@ -71,7 +73,10 @@ public record SourceStatement(
         timeoutMillis,
         List.of(),
         null,
-        List.of(), List.of(), null, List.of());
+        List.of(),
+        List.of(),
+        null,
+        List.of());
   }
 
   public SourceStatement withPages(
@@ -114,7 +119,10 @@ public record SourceStatement(
   SourceStatement withWholeRange() {
     return copyWith(copy -> {
       copy.chunking = null;
-      copy.range = requireNonNull(chunking).partitionSql() == null ? ChunkedScan.WHOLE_RANGE : List.of(); }); }
+      copy.range =
+          requireNonNull(chunking).partitionSql() == null ? ChunkedScan.WHOLE_RANGE : List.of();
+    });
+  }
 
   SourceStatement withPartitions(List<ScannedPartition> newPartitions) {
     return copyWith(copy -> copy.partitions = newPartitions);
@@ -122,7 +130,9 @@ public record SourceStatement(
 
   /** Returns the chunked heap, or the partitions of the chunked parent. */
   List<TableName> listChunkedHeaps() {
-    return partitions.isEmpty() ? List.of(requireNonNull(chunking).table()) : partitions.stream().map(partition -> partition.table().name()).toList();
+    return partitions.isEmpty()
+        ? List.of(requireNonNull(chunking).table())
+        : partitions.stream().map(partition -> partition.table().name()).toList();
   }
 
   /** Returns a short statement that depends on the same tables, and whose result is text. */
@@ -130,7 +140,8 @@ public record SourceStatement(
     return copyWith(copy -> {
       copy.sql = lookupSql;
       copy.inputs = lookupInputs;
-      copy.expectedIdleSeconds = 0; copy.pageReads = List.of();
+      copy.expectedIdleSeconds = 0;
+      copy.pageReads = List.of();
       copy.chunking = null;
       copy.columnTypes = List.of();
     });
@@ -146,14 +157,31 @@ public record SourceStatement(
     });
   }
 
-  /** Returns the statement for the row addresses of {@code heap} from {@code start} up to {@code end}. */
+  /**
+   * Returns the statement for the row addresses of {@code heap} from {@code start} up to {@code
+   * end}.
+   */
   SourceStatement createChunk(TableName heap, String start, String end, double chunkSeconds) {
     Operation.Chunking whole = requireNonNull(chunking);
     return copyWith(copy -> {
       if (whole.partitionSql() != null) {
-        TableVersion partition = partitions.stream().map(ScannedPartition::table).filter(table -> table.name().equals(heap)).findFirst().orElseThrow();
-        copy.sql = whole.partitionSql().replace(quoteTableName(SourceTable.PARTITION_PLACEHOLDER), "ONLY " + quoteTableName(heap));
-        copy.tables = tables.stream().map(table -> table.name().equals(whole.table()) ? partition : table).distinct().toList();
+        TableVersion partition =
+            partitions.stream()
+                .map(ScannedPartition::table)
+                .filter(table -> table.name().equals(heap))
+                .findFirst()
+                .orElseThrow();
+        copy.sql =
+            whole
+                .partitionSql()
+                .replace(
+                    quoteTableName(SourceTable.PARTITION_PLACEHOLDER),
+                    "ONLY " + quoteTableName(heap));
+        copy.tables =
+            tables.stream()
+                .map(table -> table.name().equals(whole.table()) ? partition : table)
+                .distinct()
+                .toList();
       }
       copy.expectedIdleSeconds = chunkSeconds;
       copy.expectedByteCount = 0;
@@ -181,7 +209,8 @@ public record SourceStatement(
     var copy = new Copy(this);
     change.accept(copy);
     return new SourceStatement(
-        copy.sql, copy.tables,
+        copy.sql,
+        copy.tables,
         copy.inputs,
         splittableInput,
         settings,
@@ -193,11 +222,16 @@ public record SourceStatement(
         copy.pageReads,
         copy.chunking,
         copy.range,
-        copy.columnTypes, copy.keyedScan, copy.partitions);
+        copy.columnTypes,
+        copy.keyedScan,
+        copy.partitions);
   }
 
   /** The components that a derived statement may change. */
-  private static final class Copy { String sql; List<TableVersion> tables; List<ScannedPartition> partitions;
+  private static final class Copy {
+    String sql;
+    List<TableVersion> tables;
+    List<ScannedPartition> partitions;
     List<Input> inputs;
     double expectedIdleSeconds;
     double expectedByteCount;
@@ -209,7 +243,9 @@ public record SourceStatement(
     @Nullable KeyedScan keyedScan;
 
     Copy(SourceStatement original) {
-      sql = original.sql; tables = original.tables; partitions = original.partitions;
+      sql = original.sql;
+      tables = original.tables;
+      partitions = original.partitions;
       inputs = original.inputs;
       expectedIdleSeconds = original.expectedIdleSeconds;
       expectedByteCount = original.expectedByteCount;

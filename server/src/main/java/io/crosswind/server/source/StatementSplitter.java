@@ -1,9 +1,9 @@
 package io.crosswind.server.source;
 
-import io.crosswind.planner.plan.PageReads;
-import io.crosswind.planner.cost.DiskState;
 import com.google.common.hash.Hashing;
+import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.StatementParts;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TextColumn;
@@ -40,7 +40,11 @@ final class StatementSplitter {
             (double) keys.stream().mapToLong(Batch::getByteCount).sum(),
             statement.expectedByteCount());
     int partCount =
-        Math.min(Math.max(StatementParts.countParts(byteCount, roundTripSeconds), countReadingParts(statement, disk, keys.stream().mapToLong(Batch::rowCount).sum())), freeConnectionCount / 2);
+        Math.min(
+            Math.max(
+                StatementParts.countParts(byteCount, roundTripSeconds),
+                countReadingParts(statement, disk, keys.stream().mapToLong(Batch::rowCount).sum())),
+            freeConnectionCount / 2);
     if (partCount < 2) {
       return List.of(statement);
     }
@@ -58,8 +62,11 @@ final class StatementSplitter {
   private static int countReadingParts(SourceStatement statement, DiskState disk, long keyCount) {
     double readSeconds = 0;
     for (PageReads reads : statement.pageReads()) {
-      if (reads.access() == PageReads.Access.INDEX && reads.randomPageCount() > reads.sequentialPageCount()) {
-        readSeconds += disk.predictReadSeconds(reads) * Math.max(1, (double) keyCount / reads.randomPageCount());
+      if (reads.access() == PageReads.Access.INDEX
+          && reads.randomPageCount() > reads.sequentialPageCount()) {
+        readSeconds +=
+            disk.predictReadSeconds(reads)
+                * Math.max(1, (double) keyCount / reads.randomPageCount());
       }
     }
     return (int) Math.min(readSeconds / PART_READ_SECONDS, MAX_READING_PART_COUNT);

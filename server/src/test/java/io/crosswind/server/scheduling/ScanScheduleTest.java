@@ -1,23 +1,23 @@
 package io.crosswind.server.scheduling;
 
-import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.within;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.TableName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the schedule against a simulated device and cores, in steps of 1 ms. */
 class ScanScheduleTest {
@@ -33,7 +33,8 @@ class ScanScheduleTest {
   private double nowSeconds;
   private final ScanSchedule schedule = new ScanSchedule(() -> nowSeconds);
   private final List<Client> clients = new ArrayList<>();
-  private long readPageCount; private List<ScanLayout.Heap> partitions = List.of();
+  private long readPageCount;
+  private List<ScanLayout.Heap> partitions = List.of();
   private boolean hasOtherSession;
   private boolean isReading;
 
@@ -55,7 +56,9 @@ class ScanScheduleTest {
       pageSeconds = cpuSeconds / (double) pageCount;
       scan =
           schedule.addScan(
-              new Operation.Chunking(table, pageCount, maxChunkCount, List.of()), partitions, "user" + clients.size() % 3,
+              new Operation.Chunking(table, pageCount, maxChunkCount, List.of()),
+              partitions,
+              "user" + clients.size() % 3,
               1);
       request = scan.requestChunk();
     }
@@ -99,7 +102,11 @@ class ScanScheduleTest {
   @Test
   void scansOfTheSamePartitionsShareOnePassAndReadEachPageOnce() {
     long[] pageCounts = {100_000, 1, 199_000, 999};
-    partitions = IntStream.range(0, pageCounts.length).mapToObj(index -> new ScanLayout.Heap(new TableName("public", "p" + index), pageCounts[index])).toList();
+    partitions =
+        IntStream.range(0, pageCounts.length)
+            .mapToObj(index ->
+                new ScanLayout.Heap(new TableName("public", "p" + index), pageCounts[index]))
+            .toList();
     for (int index = 0; index < 5; index++) {
       addScanAt(2 * index, TABLE, PAGE_COUNT, 2, 1_000);
     }
@@ -108,7 +115,12 @@ class ScanScheduleTest {
     for (Client client : clients) {
       assertThat(client.seconds).isLessThan(1.05 * PASS_SECONDS);
       for (ScanLayout.Heap heap : partitions) {
-        assertThat(countPages(client.ranges.stream().filter(range -> range.table().equals(heap.table())).toList())).isEqualTo(heap.pageCount());
+        assertThat(
+                countPages(
+                    client.ranges.stream()
+                        .filter(range -> range.table().equals(heap.table()))
+                        .toList()))
+            .isEqualTo(heap.pageCount());
       }
     }
   }
@@ -145,13 +157,15 @@ class ScanScheduleTest {
 
   @ParameterizedTest
   @CsvSource({"0, 0, false", "1000, 950, false", "1000, 30, true"})
-  void yieldsToAHiddenSessionOnlyIfReadsSlowItDown(double idleRate, double readRate, boolean isYieldExpected) {
+  void yieldsToAHiddenSessionOnlyIfReadsSlowItDown(
+      double idleRate, double readRate, boolean isYieldExpected) {
     hiddenIdleRate = idleRate;
     hiddenReadRate = readRate;
     addScanAt(0, new TableName("public", "large"), 10 * PAGE_COUNT, 1, 1_000);
     runUntilIdle();
 
-    assertThat(clients.getFirst().seconds / (10 * PASS_SECONDS)).isCloseTo(isYieldExpected ? 2.5 : 1, within(0.15));
+    assertThat(clients.getFirst().seconds / (10 * PASS_SECONDS))
+        .isCloseTo(isYieldExpected ? 2.5 : 1, within(0.15));
   }
 
   @Test
@@ -196,11 +210,14 @@ class ScanScheduleTest {
     }
     runUntilIdle();
     for (Client client : clients) {
-      assertThat(countPages(client.ranges)).isPositive(); } }
+      assertThat(countPages(client.ranges)).isPositive();
+    }
+  }
 
   /** Also asserts that {@code ranges} partition their heap. */
   private static long countPages(List<PageRange> ranges) {
-    List<PageRange> sorted = ranges.stream().sorted(Comparator.comparingLong(PageRange::firstPage)).toList();
+    List<PageRange> sorted =
+        ranges.stream().sorted(Comparator.comparingLong(PageRange::firstPage)).toList();
     long nextPage = 0;
     for (PageRange range : sorted) {
       assertThat(range.firstPage()).isEqualTo(nextPage);
@@ -229,7 +246,8 @@ class ScanScheduleTest {
   }
 
   private ReadSample.Sessions sampleSessions(boolean isWaiting) {
-    return new ReadSample.Sessions(isWaiting, hiddenIdleRate < 0 ? Map.of() : Map.of(1L, (long) transactionCount));
+    return new ReadSample.Sessions(
+        isWaiting, hiddenIdleRate < 0 ? Map.of() : Map.of(1L, (long) transactionCount));
   }
 
   private void startRead(ScanSchedule.Read read) {

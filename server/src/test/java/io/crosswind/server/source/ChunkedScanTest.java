@@ -1,9 +1,5 @@
 package io.crosswind.server.source;
 
-import io.crosswind.server.source.postgresql.PostgresDriver;
-import io.crosswind.server.config.ClusterConfig;
-import io.crosswind.server.postgres.PostgresConnection;
-import io.crosswind.server.scheduling.ReadSample;
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +10,11 @@ import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.scheduling.ReadSample;
+import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,7 +30,8 @@ class ChunkedScanTest {
   private static final int ROW_COUNT = 9_000;
 
   private static TestPostgres server;
-  private static TestGateway gateway; private static ClusterConfig config;
+  private static TestGateway gateway;
+  private static ClusterConfig config;
 
   @BeforeAll
   static void createTable(@TempDir Path directory, @TempDir Path serverDirectory)
@@ -43,7 +44,8 @@ class ChunkedScanTest {
         INSERT INTO t SELECT generate_series(1, %d)\
         """
             .formatted(ROW_COUNT));
-    config = TestGateway.createConfig(directory, server.getPort(), 10); gateway = new TestGateway(config, 1);
+    config = TestGateway.createConfig(directory, server.getPort(), 10);
+    gateway = new TestGateway(config, 1);
   }
 
   @AfterAll
@@ -156,8 +158,16 @@ class ChunkedScanTest {
 
   private static ReadSample.Sessions readSessions() {
     var driver = new PostgresDriver(_ -> null);
-    try (ServerSession session = driver.openSession(config.listServers().getFirst(), config.security(), new SourceDriver.Ownership("other", 1))) {
-      return session.readStorage(reader -> reader.readPages(new TableName("public", "t"), 0, 1), new CancellationToken()).after();
+    try (ServerSession session =
+        driver.openSession(
+            config.listServers().getFirst(),
+            config.security(),
+            new SourceDriver.Ownership("other", 1))) {
+      return session
+          .readStorage(
+              reader -> reader.readPages(new TableName("public", "t"), 0, 1),
+              new CancellationToken())
+          .after();
     }
   }
 

@@ -28,7 +28,8 @@ class PartitionedScanTest {
   private static TestGateway gateway;
 
   @BeforeAll
-  static void startServer(@TempDir Path directory, @TempDir Path serverDirectory) throws IOException {
+  static void startServer(@TempDir Path directory, @TempDir Path serverDirectory)
+      throws IOException {
     server = new TestPostgres(serverDirectory);
     gateway = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1);
   }
@@ -41,7 +42,8 @@ class PartitionedScanTest {
 
   @BeforeEach
   void createTable() {
-    server.executeScript("postgres",
+    server.executeScript(
+        "postgres",
         """
         DROP TABLE IF EXISTS t, p0;
         CREATE TABLE t (id int, padding char(500) DEFAULT '') PARTITION BY RANGE (id);
@@ -84,14 +86,22 @@ class PartitionedScanTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"TRUNCATE p0", "ALTER TABLE t DETACH PARTITION p0", "ALTER TABLE p0 ENABLE ROW LEVEL SECURITY"})
+  @ValueSource(
+      strings = {
+        "TRUNCATE p0",
+        "ALTER TABLE t DETACH PARTITION p0",
+        "ALTER TABLE p0 ENABLE ROW LEVEL SECURITY"
+      })
   void failsRetriablyIfAPartitionChangesAfterTheSnapshot(String change) {
     SourceStatement statement = createScan("true");
     try (SnapshotLease lease = gateway.openSnapshot()) {
       TestGateway.queryValue(lease, "SELECT 1");
       server.executeScript("postgres", change);
 
-      QueryException failure = catchThrowableOfType(QueryException.class, () -> TestGateway.executeStatement(lease, statement, new CancellationToken()));
+      QueryException failure =
+          catchThrowableOfType(
+              QueryException.class,
+              () -> TestGateway.executeStatement(lease, statement, new CancellationToken()));
 
       assertThat(failure.getError().kind()).isNotEqualTo(QueryError.Kind.PERMANENT);
     }
@@ -99,13 +109,23 @@ class PartitionedScanTest {
 
   /** Returns one count for each statement. */
   private static List<Long> countRows(SnapshotLease lease, String condition) {
-    return TestGateway.executeStatement(lease, createScan(condition), new CancellationToken()).stream().map(row -> Long.parseLong(row.getFirst())).toList();
+    return TestGateway.executeStatement(lease, createScan(condition), new CancellationToken())
+        .stream()
+        .map(row -> Long.parseLong(row.getFirst()))
+        .toList();
   }
 
   private static SourceStatement createScan(String condition) {
     TableVersion table = gateway.readVersion("t");
-    String partitionSql = "SELECT count(*) FROM %s t WHERE %s AND %s".formatted(SqlText.quoteTableName(SourceTable.PARTITION_PLACEHOLDER), condition, Operation.Chunking.formatCondition("t", 0));
-    return TestGateway.createStatement("SELECT count(*) FROM public.t WHERE " + condition, List.of(table))
-        .withPages(List.of(), new Operation.Chunking(table.name(), 6_300, 100, List.of(), partitionSql));
+    String partitionSql =
+        "SELECT count(*) FROM %s t WHERE %s AND %s"
+            .formatted(
+                SqlText.quoteTableName(SourceTable.PARTITION_PLACEHOLDER),
+                condition,
+                Operation.Chunking.formatCondition("t", 0));
+    return TestGateway.createStatement(
+            "SELECT count(*) FROM public.t WHERE " + condition, List.of(table))
+        .withPages(
+            List.of(), new Operation.Chunking(table.name(), 6_300, 100, List.of(), partitionSql));
   }
 }

@@ -1,6 +1,5 @@
 package io.crosswind.server.execution.coordinator;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cost.AssumedConditions;
@@ -29,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

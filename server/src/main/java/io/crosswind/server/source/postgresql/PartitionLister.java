@@ -46,13 +46,28 @@ final class PartitionLister {
 
   private PartitionLister() {}
 
-  static List<ScannedPartition> listPartitions(SourceStatement statement, TableName parent, Function<SourceStatement, List<Batch>> executor) {
-    JsonNode plan = parseJson(executor.apply(statement.createLookup("EXPLAIN (FORMAT JSON) " + statement.sql(), statement.inputs())));
+  static List<ScannedPartition> listPartitions(
+      SourceStatement statement,
+      TableName parent,
+      Function<SourceStatement, List<Batch>> executor) {
+    JsonNode plan =
+        parseJson(
+            executor.apply(
+                statement.createLookup(
+                    "EXPLAIN (FORMAT JSON) " + statement.sql(), statement.inputs())));
     // The plan has no schemas. A further partition of the same name adds no row.
     Map<String, Boolean> isScannedByName = new HashMap<>();
     collectRelations(plan.path(0).path("Plan"), isScannedByName);
-    List<SourceStatement.Input> inputs = List.of(createInput(List.of(SqlText.quoteTableName(parent))), createInput(List.copyOf(isScannedByName.keySet())));
-    TableTraits parentTraits = statement.tables().stream().filter(table -> table.name().equals(parent)).findFirst().orElseThrow().traits();
+    List<SourceStatement.Input> inputs =
+        List.of(
+            createInput(List.of(SqlText.quoteTableName(parent))),
+            createInput(List.copyOf(isScannedByName.keySet())));
+    TableTraits parentTraits =
+        statement.tables().stream()
+            .filter(table -> table.name().equals(parent))
+            .findFirst()
+            .orElseThrow()
+            .traits();
     List<ScannedPartition> partitions = new ArrayList<>();
     for (JsonNode row : parseJson(executor.apply(statement.createLookup(PARTITIONS_SQL, inputs)))) {
       if (!row.path("isReadable").asBoolean()) {
@@ -61,21 +76,30 @@ final class PartitionLister {
       var name = new TableName(row.path("schema").asText(), row.path("name").asText());
       partitions.add(
           new ScannedPartition(
-              new TableVersion(name, row.path("hash").asLong(), row.path("isParent").asBoolean() ? parentTraits : TableTraits.STORED),
-              isScannedByName.getOrDefault(name.name(), false) ? row.path("pageCount").asLong() : 0));
+              new TableVersion(
+                  name,
+                  row.path("hash").asLong(),
+                  row.path("isParent").asBoolean() ? parentTraits : TableTraits.STORED),
+              isScannedByName.getOrDefault(name.name(), false)
+                  ? row.path("pageCount").asLong()
+                  : 0));
     }
     return partitions;
   }
 
   private static void collectRelations(JsonNode node, Map<String, Boolean> isScannedByName) {
     if (node.has("Relation Name")) {
-      isScannedByName.merge(node.path("Relation Name").asText(), node.path("Node Type").asText().equals("Seq Scan"), Boolean::logicalOr);
+      isScannedByName.merge(
+          node.path("Relation Name").asText(),
+          node.path("Node Type").asText().equals("Seq Scan"),
+          Boolean::logicalOr);
     }
     node.path("Plans").forEach(child -> collectRelations(child, isScannedByName));
   }
 
   private static SourceStatement.Input createInput(List<String> values) {
-    return new SourceStatement.Input(BatchBuilder.createBatches(1, values.stream().map(List::of).toList()), 1);
+    return new SourceStatement.Input(
+        BatchBuilder.createBatches(1, values.stream().map(List::of).toList()), 1);
   }
 
   private static JsonNode parseJson(List<Batch> rows) {

@@ -18,7 +18,9 @@ final class PlanHints {
   /** A cost rather than {@code enable_seqscan}, so that a scan remains for far too many keys. */
   private static final int SEQUENTIAL_PAGE_COST = 10;
 
-  /** The scattered pages that a bitmap scan requests at once. It is the default from version 18 on. */
+  /**
+   * The scattered pages that a bitmap scan requests at once. It is the default from version 18 on.
+   */
   private static final int PREFETCH_PAGE_COUNT = 16;
 
   private PlanHints() {}
@@ -47,7 +49,10 @@ final class PlanHints {
       }
       // A bitmap scan prefetches page by page, which keeps the kernel from merging adjacent reads.
       if (reads.sequentialPageCount() > reads.randomPageCount()) {
-        settings.put("effective_io_concurrency", "0"); } else { settings.putIfAbsent("effective_io_concurrency", Integer.toString(PREFETCH_PAGE_COUNT)); }
+        settings.put("effective_io_concurrency", "0");
+      } else {
+        settings.putIfAbsent("effective_io_concurrency", Integer.toString(PREFETCH_PAGE_COUNT));
+      }
       // PostgreSQL prices each key as a random read, so it scans a table for many adjacent keys.
       if (keyCount * PAGES_PER_KEY > reads.tablePageCount()
           && SEQUENTIAL_PAGE_COST * (reads.sequentialPageCount() + reads.randomPageCount())

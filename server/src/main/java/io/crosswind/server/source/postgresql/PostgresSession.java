@@ -1,13 +1,12 @@
 package io.crosswind.server.source.postgresql;
 
-import io.crosswind.server.batch.Batch;
-import io.crosswind.server.source.ScannedPartition;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
@@ -16,6 +15,7 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.LogPosition;
 import io.crosswind.server.source.ProbeSample;
 import io.crosswind.server.source.SaturatedTransfer;
+import io.crosswind.server.source.ScannedPartition;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceErrors;
@@ -145,7 +145,10 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
-  public List<ScannedPartition> listPartitions(SourceStatement statement, TableName parent, Function<SourceStatement, List<Batch>> executor) {
+  public List<ScannedPartition> listPartitions(
+      SourceStatement statement,
+      TableName parent,
+      Function<SourceStatement, List<Batch>> executor) {
     return PartitionLister.listPartitions(statement, parent, executor);
   }
 

@@ -1,7 +1,5 @@
 package io.crosswind.server.source.postgresql;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -10,7 +8,9 @@ import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.scheduling.ReadSample;
 import io.crosswind.server.source.StorageReader;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -114,7 +114,9 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
             Command.of(WAITING_SQL).withCaching());
     return new ReadSample(
         results.get(2).getFirstRow().getDouble(1),
-        parseSessions(results.getFirst()), parseSessions(results.getLast())); }
+        parseSessions(results.getFirst()),
+        parseSessions(results.getLast()));
+  }
 
   private static ReadSample.Sessions parseSessions(CommandResult result) {
     Map<Long, Long> transactionCounts = new HashMap<>();
@@ -123,7 +125,8 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
         transactionCounts.put(row.getLong(0), row.getLong(1));
       }
     }
-    return new ReadSample.Sessions(transactionCounts.size() < result.getRows().size(), transactionCounts);
+    return new ReadSample.Sessions(
+        transactionCounts.size() < result.getRows().size(), transactionCounts);
   }
 
   private List<CommandResult> executeCommands(Command... commands) {
