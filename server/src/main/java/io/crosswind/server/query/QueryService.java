@@ -3,6 +3,7 @@ package io.crosswind.server.query;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,11 @@ public interface QueryService {
   /** Returns the lines of EXPLAIN, or of EXPLAIN ANALYZE after running the query. */
   List<String> explainQuery(QueryRequest request, boolean analyze, CancellationToken cancellation);
 
-  /** Returns a query's report, after waiting up to {@code waitMillis} for a final state. */
-  Optional<QueryReport> findReport(String id, long waitMillis);
+  /**
+   * Returns a query's report, after waiting up to {@code waitMillis} for a final state. Returns
+   * empty at once unless {@code isUserVisible} accepts the query's user.
+   */
+  Optional<QueryReport> findReport(String id, long waitMillis, Predicate<String> isUserVisible);
 
   /**
    * Returns the most recent queries of {@code user}, or of all users if it is null. They are newest

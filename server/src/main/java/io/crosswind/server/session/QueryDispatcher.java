@@ -112,11 +112,7 @@ public final class QueryDispatcher {
 
   /** Returns the report of a query that the client may see, after waiting for a final state. */
   public Optional<QueryReport> findReport(Client client, String id, long waitMillis) {
-    User user = accessControl.getUser(client);
-    Optional<QueryReport> report =
-        queryService.findReport(id, 0).filter(found -> user.canSeeQueriesOf(found.user()));
-    boolean needsWait = waitMillis > 0 && report.isPresent() && !report.get().state().isFinal();
-    return needsWait ? queryService.findReport(id, waitMillis) : report;
+    return queryService.findReport(id, waitMillis, accessControl.getUser(client)::canSeeQueriesOf);
   }
 
   /** Returns the tables and views that the client may read, with their columns, as JSON. */

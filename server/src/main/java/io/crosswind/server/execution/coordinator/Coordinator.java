@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,8 +132,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   @Override
-  public Optional<QueryReport> findReport(String id, long waitMillis) {
-    return directory.findReport(id, waitMillis);
+  public Optional<QueryReport> findReport(
+      String id, long waitMillis, Predicate<String> isUserVisible) {
+    return directory.findReport(id, waitMillis, isUserVisible);
   }
 
   @Override

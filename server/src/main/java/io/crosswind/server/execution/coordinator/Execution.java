@@ -1,6 +1,5 @@
 package io.crosswind.server.execution.coordinator;
 
-import com.google.common.collect.Queues;
 import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -13,11 +12,9 @@ import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.SnapshotReport;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Runs a planned query: applies the workers' reports, and acts on them at each safe point. */
 final class Execution {
   private static final Logger LOGGER = LoggerFactory.getLogger(Execution.class);
-  private static final long TICK_MILLIS = 50;
+  private static final Duration TICK = Duration.ofMillis(50);
 
   /** How long the reports of stages may trail the last row. */
   private static final long FINAL_REPORT_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
@@ -81,11 +78,14 @@ final class Execution {
   }
 
   synchronized void start(AdoptableStages adoptable) {
-    BlockingQueue<ReportRouter.ReceivedReport> mailbox =
-        reportRouter.openMailbox(id, this::applyOffer);
-    Thread.startVirtualThread(() -> processReports(mailbox));
-    reviewer.expectRemainder(query.prediction());
-    runningPlan.startPlan(query.prediction(), adoptable);
+    ReportRouter.Mailbox mailbox = reportRouter.openMailbox(id, this::applyOffer);
+    try {
+      reviewer.expectRemainder(query.prediction());
+      runningPlan.startPlan(query.prediction(), adoptable);
+    } finally {
+      // Started last, so that it does not spin on this object's lock.
+      Thread.startVirtualThread(() -> processReports(mailbox));
+    }
     services.hedgeBudget().recordPlan(query.plan());
   }
 
@@ -189,13 +189,10 @@ final class Execution {
     }
   }
 
-  private void processReports(BlockingQueue<ReportRouter.ReceivedReport> mailbox) {
+  private void processReports(ReportRouter.Mailbox mailbox) {
     try {
       while (!termination.isDone()) {
-        List<ReportRouter.ReceivedReport> reports = new ArrayList<>();
-        Queues.drainUninterruptibly(mailbox, reports, 1, Duration.ofMillis(TICK_MILLIS));
-        mailbox.drainTo(reports);
-        processSafePoint(reports);
+        processSafePoint(mailbox.takeReports(TICK));
       }
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error("the coordinator of query {} failed", queryId, failure);

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,11 +62,21 @@ final class QueryDirectory {
     return attempts.isEmpty();
   }
 
-  Optional<QueryReport> findReport(String id, long waitMillis) {
+  Optional<QueryReport> findReport(String id, long waitMillis, Predicate<String> isUserVisible) {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    // A short query of this node then needs no call to the leader.
+    QueryAttempt local = attempts.get(id);
+    if (local != null && isUserVisible.test(local.getSavedReport().user())) {
+      awaitPublication(local, Math.min(waitMillis, MAX_OWNER_WAIT_MILLIS));
+    }
     boolean hasOwnerAnswered = true;
     while (true) {
-      Optional<QueryReport> saved = services.queryLog().findQuery(id).map(SavedQuery::report);
+      Optional<QueryReport> saved =
+          services
+              .queryLog()
+              .findQuery(id)
+              .map(SavedQuery::report)
+              .filter(report -> isUserVisible.test(report.user()));
       long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
       if (saved.isEmpty()
           || saved.get().state().isFinal()
@@ -178,8 +189,10 @@ final class QueryDirectory {
   }
 
   private static boolean awaitPublication(QueryAttempt attempt, long waitMillis) {
-    return Timeouts.completeOnTimeout(
-            attempt.getPublication().thenApply(_ -> true), false, Duration.ofMillis(waitMillis))
-        .join();
+    return waitMillis <= 0
+        ? attempt.getPublication().isDone()
+        : Timeouts.completeOnTimeout(
+                attempt.getPublication().thenApply(_ -> true), false, Duration.ofMillis(waitMillis))
+            .join();
   }
 }

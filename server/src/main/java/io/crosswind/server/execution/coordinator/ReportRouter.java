@@ -3,13 +3,15 @@ package io.crosswind.server.execution.coordinator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.server.balancing.RebindOffer;
+import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.worker.Release;
 import io.crosswind.server.execution.worker.WorkerReport;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -23,7 +25,27 @@ final class ReportRouter {
   /** A report, with this node's {@code System.nanoTime()} on its arrival. */
   record ReceivedReport(String node, WorkerReport report, long receivedNanos) {}
 
-  private final Map<Long, Queue<ReceivedReport>> mailboxes = new ConcurrentHashMap<>();
+  /** The reports of one execution, for one reader. */
+  static final class Mailbox {
+    private final BlockingQueue<ReceivedReport> reports = new LinkedBlockingQueue<>(10_000);
+    private final Sleeper sleeper = new Sleeper();
+
+    /** Waits up to {@code timeout} for a report, and returns all that have arrived. */
+    List<ReceivedReport> takeReports(Duration timeout) {
+      sleeper.sleep(timeout);
+      List<ReceivedReport> taken = new ArrayList<>();
+      reports.drainTo(taken);
+      return taken;
+    }
+
+    /** A report that does not fit is repeated by the worker's next full report. */
+    private void addReport(ReceivedReport report) {
+      reports.offer(report);
+      sleeper.wakeUp();
+    }
+  }
+
+  private final Map<Long, Mailbox> mailboxes = new ConcurrentHashMap<>();
   private final Map<Long, Consumer<RebindOffer>> offerHandlers = new ConcurrentHashMap<>();
 
   private final Map<Long, Long> executionIdsByAlias = new ConcurrentHashMap<>();
@@ -34,10 +56,9 @@ final class ReportRouter {
     exchange.registerHandler(
         WorkerReport.class,
         (node, report) -> {
-          Queue<ReceivedReport> mailbox = mailboxes.get(resolveAlias(report.executionId()));
+          Mailbox mailbox = mailboxes.get(resolveAlias(report.executionId()));
           if (mailbox != null) {
-            // A report that does not fit is repeated by the worker's next full report.
-            mailbox.offer(new ReceivedReport(node, report, System.nanoTime()));
+            mailbox.addReport(new ReceivedReport(node, report, System.nanoTime()));
           } else if (abandonedIds.getIfPresent(resolveAlias(report.executionId())) == null) {
             exchange.send(node, new Release(report.executionId()), Exchange.Priority.BACKGROUND);
           }
@@ -49,9 +70,9 @@ final class ReportRouter {
                 .ifPresent(handler -> Thread.startVirtualThread(() -> handler.accept(offer))));
   }
 
-  BlockingQueue<ReceivedReport> openMailbox(long executionId, Consumer<RebindOffer> offerHandler) {
+  Mailbox openMailbox(long executionId, Consumer<RebindOffer> offerHandler) {
     offerHandlers.put(executionId, offerHandler);
-    BlockingQueue<ReceivedReport> mailbox = new LinkedBlockingQueue<>(10_000);
+    var mailbox = new Mailbox();
     mailboxes.put(executionId, mailbox);
     return mailbox;
   }

@@ -42,6 +42,7 @@ public final class Worker implements AutoCloseable {
       Caffeine.newBuilder()
           .maximumSize(MAX_RELEASED_ID_COUNT)
           .expireAfterWrite(Duration.ofMinutes(10))
+          .executor(Runnable::run)
           .build();
 
   public Worker(WorkerServices services, Supplier<ClusterConfig> config) {
