@@ -252,6 +252,7 @@ public final class CatalogService implements AutoCloseable {
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     states.keySet().removeIf(source -> newConfig.findSource(source).isEmpty());
+    watchers.values().forEach(SourceWatcher::requestPoll);
     isStale.set(true);
     sleeper.wakeUp();
     rebuildCatalog();

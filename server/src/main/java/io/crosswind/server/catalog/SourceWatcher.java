@@ -9,6 +9,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.estimation.TokenBucket;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.SchemaReader;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SourceWatcher implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SourceWatcher.class);
-  private static final Duration TICK = Duration.ofSeconds(1);
+
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL_PER_TABLE = Duration.ofMillis(200);
@@ -52,6 +53,7 @@ final class SourceWatcher implements AutoCloseable {
   private final Consumer<SourceState> publisher;
   private final CancellationToken shutdown = new CancellationToken();
   private final CountDownLatch recovery = new CountDownLatch(1);
+  private final Sleeper sleeper = new Sleeper();
   private final Object importLock = new Object();
   private final StatisticsSampler sampler =
       new StatisticsSampler(this::readSchema, () -> (double) System.nanoTime() / 1e9);
@@ -116,6 +118,11 @@ final class SourceWatcher implements AutoCloseable {
     }
   }
 
+  /** Polls now instead of after the interval, because the configuration has changed. */
+  void requestPoll() {
+    sleeper.wakeUp();
+  }
+
   /** Adopts the bindings that another node made earlier than this one. */
   synchronized void mergeBindings(TableBindings other) {
     bindings = bindings.mergeBindings(other);
@@ -128,6 +135,7 @@ final class SourceWatcher implements AutoCloseable {
   @Override
   public void close() {
     shutdown.cancel(QueryError.of(SqlState.QUERY_CANCELED, "the source's gateway has changed"));
+    sleeper.wakeUp();
   }
 
   private void recoverState(SourceState state) {
@@ -144,7 +152,7 @@ final class SourceWatcher implements AutoCloseable {
   private void pollSchema() {
     int failureCount = 0;
     while (!shutdown.isCancelled()) {
-      ClusterConfig polledConfig = config.get();
+
       Duration interval = RETRY_INTERVAL;
       synchronized (importLock) {
         updateSchema(schema == null);
@@ -162,12 +170,7 @@ final class SourceWatcher implements AutoCloseable {
         }
       }
       updateSamples();
-      long startNanos = System.nanoTime();
-      while (System.nanoTime() - startNanos < interval.toNanos()
-          && !shutdown.isCancelled()
-          && config.get().equals(polledConfig)) {
-        Uninterruptibles.sleepUninterruptibly(Collections.min(List.of(interval, TICK)));
-      }
+      sleeper.sleep(interval);
     }
   }
 

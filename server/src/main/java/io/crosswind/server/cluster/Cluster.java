@@ -146,6 +146,8 @@ public final class Cluster implements AutoCloseable {
         new PeriodicTask(
             "region-probes",
             PROBE_INTERVAL,
+            Duration.ofHours(1),
+            () -> !regionProber.listPendingServers(membership.getConfig(), region).isEmpty(),
             () -> regionProber.probeRegions(membership.getConfig(), region)));
     startLeaderTask("takeovers", _ -> takeovers.scheduleTakeovers());
     startLeaderTask("gateway-assignment", _ -> gatewayAssigner.assignGateways());

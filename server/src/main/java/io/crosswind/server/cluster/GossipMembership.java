@@ -25,7 +25,12 @@ import org.slf4j.LoggerFactory;
 /** Builds the {@link Membership} from the exchange's reachability and each node's status. */
 final class GossipMembership implements Membership {
   private static final Logger LOG = LoggerFactory.getLogger(GossipMembership.class);
-  private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Just below the second after which a settled node publishes again. */
+  private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+  /** Repeats a status that a broken connection may have lost. */
+  private static final long UNCHANGED_STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private record FetchGateways() implements Exchange.UrgentRequest {}
 
@@ -56,6 +61,7 @@ final class GossipMembership implements Membership {
   private volatile Runnable diskCheck = () -> {};
   private volatile Runnable roleListener = () -> {};
   private long lastStatusNanos;
+  private long lastChangeNanos;
   private long lastSequenceNumber;
 
   GossipMembership(ClusterConfig config, String localNode, TcpExchange exchange) {
@@ -324,18 +330,27 @@ final class GossipMembership implements Membership {
     if (!isUpdateDue && System.nanoTime() - lastStatusNanos < STATUS_INTERVAL_NANOS) {
       return;
     }
-    lastStatusNanos = System.nanoTime();
     Map<String, Integer> nodeRttMillis = new TreeMap<>();
     listNodes().forEach(node -> nodeRttMillis.put(node.id(), getRttMillis(node.id())));
-    var status =
+    var content =
         new NodeStatus(
             exchange.getIncarnation(),
-            ++lastSequenceNumber,
+            lastSequenceNumber,
             role,
             getHighestCommittedIndex(),
             nodeRttMillis,
             regionRttMillis,
             servers.snapshotAgeMillis());
+    long nowNanos = System.nanoTime();
+    if (isUpdateDue || !findStatus(localNode).equals(Optional.of(content))) {
+      lastChangeNanos = nowNanos;
+    }
+    if (nowNanos - lastChangeNanos > 3 * STATUS_INTERVAL_NANOS
+        && nowNanos - lastStatusNanos < UNCHANGED_STATUS_INTERVAL_NANOS) {
+      return;
+    }
+    lastStatusNanos = nowNanos;
+    NodeStatus status = content.withSequenceNumber(++lastSequenceNumber);
     receiveStatus(localNode, status);
     Exchange.Priority priority =
         isUpdateDue ? Exchange.Priority.CONTROL : Exchange.Priority.PERIODIC;

@@ -5,7 +5,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node tells every other node, each second and whenever its {@code role} changes.
+ * What a node tells every other node, at once when its {@code role} changes, within a second of any
+ * other change, and every few seconds.
  *
  * @param highestCommittedIndex the highest log index that the node has heard to be committed
  * @param nodeRttMillis the recent minimum round trip to each other node
@@ -22,6 +23,17 @@ record NodeStatus(
     Map<String, Long> snapshotAgeMillis) {
   /** Stands for every user in {@link Role#usersOverLogBudget}. No user has this name. */
   static final String ALL_USERS = "";
+
+  NodeStatus withSequenceNumber(long number) {
+    return new NodeStatus(
+        incarnation,
+        number,
+        role,
+        highestCommittedIndex,
+        nodeRttMillis,
+        regionRttMillis,
+        snapshotAgeMillis);
+  }
 
   /**
    * The part of the status that other nodes must learn at once.

@@ -5,6 +5,7 @@ import io.crosswind.server.config.ServerConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -31,14 +32,20 @@ final class RegionProber {
     return new TreeMap<>(rttMillis);
   }
 
-  /** Takes one more sample of each region that has too few, and keeps the minimum. */
-  void probeRegions(ClusterConfig config, String localRegion) {
+  /** Returns the servers of the other regions that have too few samples. */
+  List<ServerConfig> listPendingServers(ClusterConfig config, String localRegion) {
     if (config.nodes().stream().allMatch(node -> node.region().equals(localRegion))) {
-      return;
+      return List.of();
     }
-    config.listServers().stream()
+    return config.listServers().stream()
         .filter(server -> !server.region().equals(localRegion))
         .filter(server -> sampleCounts.getOrDefault(server.region(), 0) < SAMPLE_COUNT)
+        .toList();
+  }
+
+  /** Takes one more sample of each region that has too few, and keeps the minimum. */
+  void probeRegions(ClusterConfig config, String localRegion) {
+    listPendingServers(config, localRegion).stream()
         .collect(Collectors.groupingBy(ServerConfig::region))
         .values()
         .forEach(servers -> {

@@ -27,6 +27,11 @@ public final class Timeouts {
   /** Keeps deadlines far from overflow. */
   private static final Duration MAX_DELAY = Duration.ofDays(36_500);
 
+  private static final long ALIGNMENT_NANOS = 500_000_000;
+
+  /** A poller that wakes this much early still sleeps for a whole period. */
+  private static final long ALIGNMENT_MARGIN_NANOS = 20_000_000;
+
   private static final long ORIGIN_NANOS = System.nanoTime();
   private static final NavigableSet<Timeout> PENDING = new TreeSet<>();
   private static final Thread THREAD =
@@ -79,6 +84,21 @@ public final class Timeouts {
     }
     LockSupport.unpark(THREAD);
     return timeout;
+  }
+
+  /**
+   * Shortens a multiple of half a second so that it ends when the other pollers of this process
+   * wake, and returns any other delay unchanged. Work that follows other work finds the caches
+   * warm.
+   */
+  public static Duration alignDelay(Duration delay) {
+    long nanos = delay.toNanos();
+    if (nanos <= 0 || nanos % ALIGNMENT_NANOS != 0) {
+      return delay;
+    }
+    long periodNanos = nanos % (2 * ALIGNMENT_NANOS) == 0 ? 2 * ALIGNMENT_NANOS : ALIGNMENT_NANOS;
+    return delay.plusNanos(
+        ALIGNMENT_MARGIN_NANOS - (readNanos() + ALIGNMENT_MARGIN_NANOS) % periodNanos);
   }
 
   /** Like {@link CompletableFuture#completeOnTimeout}. */

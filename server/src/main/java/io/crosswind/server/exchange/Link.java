@@ -248,7 +248,7 @@ final class Link {
       return;
     }
     transmission.markDelivered();
-    if (!priority.isDeferrable() || !isLong()) {
+    if (!priority.isDeferrable() || (priority == Exchange.Priority.BACKGROUND && !isLong())) {
       boolean shouldCopy =
           (priority == Exchange.Priority.URGENT && isLong())
               || (priority == Exchange.Priority.CONTROL && isLongAndLossy());

@@ -1,6 +1,7 @@
 package io.crosswind.server.exchange;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.NodeConfig;
@@ -9,6 +10,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -259,7 +261,9 @@ final class Transport implements AutoCloseable {
   private void handleTick() {
     int elapsedTickCount = ticksPerHeartbeat;
     ticksPerHeartbeat = isBusy() ? 1 : IDLE_TICKS_PER_HEARTBEAT;
-    scheduleTask(this::handleTick, ticksPerHeartbeat * TICK_MILLIS);
+    scheduleTask(
+        this::handleTick,
+        Timeouts.alignDelay(Duration.ofMillis(ticksPerHeartbeat * TICK_MILLIS)).toMillis());
     for (Link link : links.values()) {
       link.handleTicks(elapsedTickCount);
       connector.dialMissingLanes(link);

@@ -3,6 +3,7 @@ package io.crosswind.server.pgwire;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.Timeouts;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -12,7 +13,6 @@ import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.OptionalLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ final class ClientSocket {
   private Socket socket;
   private DataInputStream input;
   private byte @Nullable [] certificateHash;
-  private volatile OptionalLong deadlineNanos = OptionalLong.empty();
+  private Timeouts.@Nullable Timeout timeout;
 
   ClientSocket(Socket tcpSocket) throws IOException {
     this.tcpSocket = tcpSocket;
@@ -58,12 +58,9 @@ final class ClientSocket {
 
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
-        OptionalLong outerDeadline = deadlineNanos;
-        if (outerDeadline.isEmpty()) {
-          setTimeout(READ_STALL_TIMEOUT);
+        try (var _ = scheduleAbort(READ_STALL_TIMEOUT)) {
+          socket.getOutputStream().write(bytes, offset, length);
         }
-        socket.getOutputStream().write(bytes, offset, length);
-        deadlineNanos = outerDeadline;
       }
     };
   }
@@ -122,20 +119,27 @@ final class ClientSocket {
     return tcpSocket.getInetAddress().getHostAddress();
   }
 
-  void setTimeout(Duration timeout) {
-    deadlineNanos = OptionalLong.of(System.nanoTime() + timeout.toNanos());
+  void setTimeout(Duration delay) {
+    clearTimeout();
+    timeout = scheduleAbort(delay);
   }
 
   void clearTimeout() {
-    deadlineNanos = OptionalLong.empty();
+    if (timeout != null) {
+      timeout.close();
+      timeout = null;
+    }
   }
 
-  void abortIfExpired() {
-    OptionalLong deadline = deadlineNanos;
-    if (deadline.isPresent() && System.nanoTime() - deadline.getAsLong() > 0) {
-      LOGGER.info("Closing the connection from {}: the client exceeded a timeout", getAddress());
-      abort();
-    }
+  private Timeouts.Timeout scheduleAbort(Duration delay) {
+    return Timeouts.scheduleTask(
+        delay,
+        () ->
+            Thread.startVirtualThread(() -> {
+              LOGGER.info(
+                  "Closing the connection from {}: the client exceeded a timeout", getAddress());
+              abort();
+            }));
   }
 
   /** Closes the connection, which fails blocked reads and writes. Thread-safe. */
@@ -158,6 +162,7 @@ final class ClientSocket {
     } catch (IOException failure) {
       LOGGER.debug("Ending the output to a client failed", failure);
     }
+    clearTimeout();
     abort();
   }
 

@@ -15,10 +15,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,8 +34,7 @@ public final class PgWireServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PgWireServer.class);
 
   private final Set<ClientSocket> sockets = ConcurrentHashMap.newKeySet();
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+
   private final ClientConnection.Services services;
   private final ServerSocket listener;
 
@@ -65,9 +61,7 @@ public final class PgWireServer implements AutoCloseable {
       throw new ConfigException(
           "cannot listen on sql_port %s: %s".formatted(address, failure.getMessage()), failure);
     }
-    var _ =
-        timer.scheduleWithFixedDelay(
-            () -> sockets.forEach(ClientSocket::abortIfExpired), 1, 1, TimeUnit.SECONDS);
+
     Thread.ofVirtual().name("sql-listener").start(this::acceptClients);
   }
 
@@ -84,7 +78,7 @@ public final class PgWireServer implements AutoCloseable {
     while (!sockets.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
-    timer.shutdownNow();
+
     sockets.forEach(ClientSocket::abort);
   }
 

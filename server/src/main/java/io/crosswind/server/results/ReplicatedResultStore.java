@@ -60,10 +60,17 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     replicator = new ResultReplicator(directory, exchange, membership);
     ResultRepairer repairer = new ResultRepairer(directory, replicator, exchange, membership);
     exchange.registerCallHandler(Read.class, (_, read) -> readLocalPage(read));
+    var repair =
+        new PeriodicTask(
+            "result-repair",
+            MAINTENANCE_INTERVAL,
+            EXPIRY_INTERVAL,
+            repairer::hasWork,
+            repairer::repairResults);
+    membership.addListener(repair::endIdleWait);
     tasks =
         List.of(
-            new PeriodicTask("result-expiry", EXPIRY_INTERVAL, this::deleteExpiredResults),
-            new PeriodicTask("result-repair", MAINTENANCE_INTERVAL, repairer::repairResults));
+            new PeriodicTask("result-expiry", EXPIRY_INTERVAL, this::deleteExpiredResults), repair);
   }
 
   public void updateConfig(ClusterConfig config) {

@@ -59,7 +59,12 @@ final class ResultRepairer {
                     .toList()));
   }
 
-  /** Called periodically by one thread. */
+  /** Returns whether a repair is due, or a node is missing and may be counted as lost. */
+  boolean hasWork() {
+    return isRepairDue || replicator.listPeers().size() < observations.size();
+  }
+
+  /** Called by one thread, after each change of membership and while it {@link #hasWork}. */
   void repairResults() {
     long nowNanos = System.nanoTime();
     List<String> peers = replicator.listPeers();

@@ -1,5 +1,7 @@
 package io.crosswind.server.telemetry;
 
+import io.crosswind.server.concurrent.Timeouts;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -13,7 +15,7 @@ final class TickTimer implements AutoCloseable {
   private static final double RECENT_INTERVAL_SECONDS = 0.25;
 
   private static final double RECENT_SECONDS = 10;
-  private static final double IDLE_INTERVAL_SECONDS = 1;
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
   private final Thread thread;
   private volatile double activitySeconds = MonotonicClock.readSeconds();
@@ -45,13 +47,14 @@ final class TickTimer implements AutoCloseable {
 
   private void runTicks(Runnable task) {
     double tickSeconds = MonotonicClock.readSeconds();
+    double idleIntervalSeconds = 0;
     while (!isClosed) {
       // Set before activitySeconds is read, so that no activity is missed.
       isPauseLong = true;
       double idleSeconds = tickSeconds - activitySeconds;
       double intervalSeconds =
           idleSeconds > RECENT_SECONDS
-              ? IDLE_INTERVAL_SECONDS
+              ? idleIntervalSeconds
               : Math.clamp(idleSeconds, MIN_INTERVAL_SECONDS, RECENT_INTERVAL_SECONDS);
       isPauseLong = intervalSeconds > MIN_INTERVAL_SECONDS;
       double remainingSeconds = tickSeconds + intervalSeconds - MonotonicClock.readSeconds();
@@ -60,6 +63,7 @@ final class TickTimer implements AutoCloseable {
       } else {
         task.run();
         tickSeconds = MonotonicClock.readSeconds();
+        idleIntervalSeconds = Timeouts.alignDelay(IDLE_INTERVAL).toNanos() / 1e9;
       }
     }
   }
