@@ -6,13 +6,14 @@ public final class QueryException extends RuntimeException {
 
   private final transient QueryError error;
 
+  /** A refusal has no stack trace, because an overloaded node creates thousands a second. */
   public QueryException(QueryError error) {
-    super(error.message());
+    super(error.message(), null, true, error.retryAfterMillis() == 0);
     this.error = error;
   }
 
   public QueryException(QueryError error, Throwable cause) {
-    super(error.message(), cause);
+    super(error.message(), cause, true, error.retryAfterMillis() == 0);
     this.error = error;
   }
 

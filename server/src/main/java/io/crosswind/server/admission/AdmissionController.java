@@ -77,8 +77,13 @@ public final class AdmissionController {
     return reservation;
   }
 
-  /** Analyzes or plans a statement, unless this node is overloaded. */
-  public <T> T prepareQuery(String user, Supplier<T> preparation) {
+  /** Plans a statement that {@link #admitAnalysis} has admitted. A refusal now would come late. */
+  public <T> T runPlanning(String user, Supplier<T> planning) {
+    return coordinator.runPreparation(user, planning);
+  }
+
+  /** Analyzes a statement, unless this node is overloaded. */
+  public <T> T admitAnalysis(String user, Supplier<T> preparation) {
     if (!coordinator.tryAdmit(user, getMaxQueueSeconds())) {
       throw createRefusal(
           "this node is overloaded: it has %d unfinished queries, %d of them of user \"%s\""

@@ -72,15 +72,17 @@ final class BackendWriter {
   }
 
   void sendNotice(Notice notice) {
-    sendReport('N', notice.severity(), QueryError.of(notice.sqlState(), notice.message()));
+    writeReport('N', notice.severity(), QueryError.of(notice.sqlState(), notice.message()));
+    flush();
   }
 
-  void sendError(QueryError error) {
-    sendReport('E', "ERROR", error);
+  void writeError(QueryError error) {
+    writeReport('E', "ERROR", error);
   }
 
   void sendFatalError(QueryError error) {
-    sendReport('E', "FATAL", error);
+    writeReport('E', "FATAL", error);
+    flush();
   }
 
   /** Reports the parameters that have changed, then ReadyForQuery. */
@@ -118,7 +120,7 @@ final class BackendWriter {
     }
   }
 
-  private void sendReport(char type, String severity, QueryError error) {
+  private void writeReport(char type, String severity, QueryError error) {
     startMessage(type);
     writeField('S', severity);
     writeField('V', severity);
@@ -131,7 +133,6 @@ final class BackendWriter {
     writeField('R', error.equals(Session.RESULT_TYPE_CHANGED) ? "RevalidateCachedQuery" : null);
     output.writeByte(0);
     finishMessage();
-    flush();
   }
 
   private void writeField(char code, @Nullable String value) {

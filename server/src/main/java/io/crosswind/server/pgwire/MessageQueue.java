@@ -87,6 +87,11 @@ final class MessageQueue implements AutoCloseable {
     return message;
   }
 
+  /** Returns whether {@link #takeMessage} would return without waiting. */
+  boolean hasMessage() {
+    return peekedMessage != null || !messages.isEmpty();
+  }
+
   FrontendMessage peekMessage() throws IOException {
     if (peekedMessage == null) {
       Optional<FrontendMessage> message = Uninterruptibles.takeUninterruptibly(messages);

@@ -63,6 +63,7 @@ final class QueryProtocol {
     }
     // A client may send the rest of a COPY that has failed.
     if ((isSkippingToSync && type != 'S') || "dcf".indexOf(type) >= 0) {
+      flushPendingError();
       return true;
     }
     if (!isRequestOpen) {
@@ -79,7 +80,7 @@ final class QueryProtocol {
         LOGGER.error("Executing a client message failed", failure);
       }
       session.abortStatement();
-      writer.sendError(error);
+      writer.writeError(error);
       isSkippingToSync = true;
     }
     if (type == 'S' || type == 'Q' || type == 'F') {
@@ -88,7 +89,15 @@ final class QueryProtocol {
       session.finishRequest();
       writer.sendReady(session.getParameters(), session.getStatus());
     }
+    flushPendingError();
     return true;
+  }
+
+  /** An error shares a packet with ReadyForQuery if the client's Sync has already arrived. */
+  private void flushPendingError() {
+    if (isSkippingToSync && !messages.hasMessage()) {
+      writer.flush();
+    }
   }
 
   /** Only Bind, Describe and Execute may pass deferred inserts, and their errors never do. */

@@ -195,7 +195,7 @@ class AdmissionControllerTest {
 
   private QueryError findRefusal(String user, Plan plan) {
     try {
-      reservations.add(admission.admitQuery(user, admission.prepareQuery(user, () -> plan)));
+      reservations.add(admission.admitQuery(user, admission.admitAnalysis(user, () -> plan)));
       return null;
     } catch (QueryException refusal) {
       return refusal.getError();

@@ -174,7 +174,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   @Override
   public AnalyzedQuery admitAnalysis(String user, Supplier<AnalyzedQuery> analysis) {
     try {
-      return services.admission().prepareQuery(user, analysis);
+      return services.admission().admitAnalysis(user, analysis);
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
@@ -238,7 +238,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
           PlannedQuery.planWhenReachable(() ->
               services
                   .admission()
-                  .prepareQuery(
+                  .runPlanning(
                       request.user(),
                       () -> PlannedQuery.planQuery(request, now, services, cancellation)));
       checkEstimate(query, isStored);
