@@ -76,10 +76,13 @@ final class FleetCommands {
     return isStopRequested;
   }
 
-  @Command(name = "status", description = "Prints how to connect to each node.")
+  @Command(name = "status", description = "Prints each node's addresses and CPU time.")
   void printStatus() {
     for (CrosswindNode node : fleet.getNodes()) {
-      String state = node.isRunning() ? "pid " + node.getProcessId() : "stopped";
+      String state =
+          node.isRunning()
+              ? "pid %d, %.2f s of CPU".formatted(node.getProcessId(), node.readCpuSeconds())
+              : "stopped";
       getOutput()
           .printf(
               "%-10s psql %s  %s  %s%n", node.getId(), node.getSqlUrl(), node.getHttpUri(), state);

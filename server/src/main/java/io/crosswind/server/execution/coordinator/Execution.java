@@ -106,7 +106,7 @@ final class Execution {
   synchronized void awaitRecovery() {
     while (recovery.hasPendingFailure() && !isStopped) {
       try {
-        wait(TICK_MILLIS);
+        wait(TICK.toMillis());
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         return;
