@@ -210,7 +210,10 @@ public final class OperatorEstimator {
         .addSeconds(
             WorkFormulas.estimateAggregateSeconds(
                     input.rowCount(), groupCount, aggregate.calls().size())
-                + WorkFormulas.estimateGroupSpillSeconds(input.rowCount(), groupCount / partCount)
+                + WorkFormulas.estimateGroupSpillSeconds(
+                    input.rowCount(),
+                    groupCount / partCount,
+                    input.statistics().findHashMemoryBytes(input.sourceShares().keySet()))
                 + sortCount * WorkFormulas.estimateSortSeconds(input.rowCount(), input.rowCount()));
   }
 

@@ -55,7 +55,7 @@ public final class RelationEstimator {
   private static final int DEFAULT_ITERATION_COUNT = 10;
 
   private final Catalog catalog;
-  private final VariableStatistics statistics = new VariableStatistics();
+  private final VariableStatistics statistics;
   private final IdentityHashMap<Relation, ScanModel> scanModels = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, JoinGraph> joinGraphs = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, Boolean> dependentJoins = new IdentityHashMap<>();
@@ -68,6 +68,7 @@ public final class RelationEstimator {
 
   public RelationEstimator(Catalog catalog) {
     this.catalog = catalog;
+    statistics = new VariableStatistics(catalog);
   }
 
   /** Starts the estimates of one more plan, with {@code newPrices} as of {@code conditions}. */
@@ -84,7 +85,8 @@ public final class RelationEstimator {
   public double estimateTableScans(Relation relation) {
     if (relation instanceof Scan scan) {
       // Without its filter, the scan must not redefine the statistics of its variables.
-      return new ScanModel(scan, List.of(), getTable(scan), new VariableStatistics(), corrections)
+      return new ScanModel(
+              scan, List.of(), getTable(scan), new VariableStatistics(catalog), corrections)
           .estimateRows(List.of(), prices)
           .estimateFetchSeconds();
     }

@@ -13,11 +13,14 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.transfer.ValueCounts;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of each variable of a query where it is defined. */
@@ -30,6 +33,10 @@ public final class VariableStatistics {
           "hour", 24.0, "dow", 7.0, "isodow", 7.0, "day", 31.0, "week", 53.0, "month", 12.0,
           "quarter", 4.0);
 
+  /** PostgreSQL's default {@code work_mem} times its default {@code hash_mem_multiplier}. */
+  private static final double DEFAULT_HASH_MEMORY_BYTES = 8 << 20;
+
+  private final Catalog catalog;
   private final Map<Variable, ValueCounts> counts = new HashMap<>();
   private final Map<Variable, Origin> origins = new HashMap<>();
   private final Map<Variable, Double> meanTotals = new HashMap<>();
@@ -44,6 +51,20 @@ public final class VariableStatistics {
    */
   record Origin(
       StoredColumn column, double keptFraction, double spanFraction, boolean hasDisjointRanges) {}
+
+  VariableStatistics(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Returns the smallest memory for hash tables among {@code sources}. */
+  double findHashMemoryBytes(Set<String> sources) {
+    return sources.stream()
+        .flatMap(source -> Stream.ofNullable(catalog.sources().get(source)))
+        .mapToDouble(profile -> profile.environment().hashMemoryBytes())
+        .filter(byteCount -> byteCount > 0)
+        .min()
+        .orElse(DEFAULT_HASH_MEMORY_BYTES);
+  }
 
   void defineColumn(Variable variable, Origin origin, ValueCounts values) {
     counts.put(variable, values);

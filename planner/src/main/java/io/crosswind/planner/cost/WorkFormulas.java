@@ -38,8 +38,8 @@ public final class WorkFormulas {
 
   private static final double SPILLED_ROW_SECONDS = 600e-9;
 
-  /** The groups that fit into PostgreSQL's default of 8 MiB. */
-  private static final double MAX_HASHED_GROUP_COUNT = 50_000;
+  /** The memory of one group in PostgreSQL's hash table. */
+  private static final double HASHED_GROUP_BYTES = 168;
 
   private WorkFormulas() {}
 
@@ -82,10 +82,11 @@ public final class WorkFormulas {
   }
 
   /** What an aggregate adds if the groups of one server exceed its memory for hash tables. */
-  public static double estimateGroupSpillSeconds(double inputRowCount, double groupCount) {
+  public static double estimateGroupSpillSeconds(
+      double inputRowCount, double groupCount, double hashMemoryBytes) {
     return inputRowCount
         * SPILLED_ROW_SECONDS
-        * Math.max(0, 1 - MAX_HASHED_GROUP_COUNT / groupCount);
+        * Math.max(0, 1 - hashMemoryBytes / (groupCount * HASHED_GROUP_BYTES));
   }
 
   /** A sort, also for a window, that keeps the first {@code keptRowCount} rows. */

@@ -2,10 +2,9 @@ package io.crosswind.planner.locality;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
@@ -29,22 +28,15 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
-import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dialect.Dialect;
-import io.crosswind.planner.rules.CommonTables;
 import io.crosswind.planner.schema.Catalog;
-import io.crosswind.planner.schema.LogicalTable;
-import io.crosswind.planner.schema.LogicalTable.Partition;
-import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -60,9 +52,6 @@ public final class Locator {
    * The same for a function's arguments, such as an uploaded table. A source would spool its rows.
    */
   private static final int MAX_PRINTED_CHARACTER_COUNT = 8192;
-
-  private static final Cache<LogicalTable, Map<String, Set<String>>> LAYOUTS =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   private final Catalog catalog;
   private final Dialect dialect;
@@ -131,34 +120,16 @@ public final class Locator {
       case Aggregate aggregate when isPartial(aggregate) -> listDivisibleScans(aggregate.input());
       case Join join when join.kind() != JoinKind.FULL -> {
         List<Scan> scans = new ArrayList<>();
-        if (isRepeatable(join.right())) {
+        if (Determinism.isDeterministic(join.right())) {
           scans.addAll(listDivisibleScans(join.left()));
         }
-        if (JoinGraph.isReorderable(join) && isRepeatable(join.left())) {
+        if (JoinGraph.isReorderable(join) && Determinism.isDeterministic(join.left())) {
           scans.addAll(listDivisibleScans(join.right()));
         }
         yield scans;
       }
       default -> List.of();
     };
-  }
-
-  /** Returns whether every evaluation in one snapshot yields the same rows. */
-  public static boolean isRepeatable(Relation relation) {
-    return CommonTables.isDeterministic(relation)
-        && !Relations.contains(
-            relation,
-            operator ->
-                operator instanceof Limit
-                    || (operator instanceof Scan scan && scan.sample() != null)
-                    || (operator instanceof Aggregate aggregate
-                        && !aggregate.columns().stream()
-                            .map(Variable::type)
-                            .allMatch(Locator::isIndependentOfRowOrder)));
-  }
-
-  private static boolean isIndependentOfRowOrder(ValueType type) {
-    return Types.isExactNumber(type) || Types.hasIdentityEquality(type);
   }
 
   private Optional<Location> locate(Relation relation) {
@@ -183,7 +154,7 @@ public final class Locator {
 
   private @Nullable Location locateOperator(Relation relation) {
     return switch (relation) {
-      case Scan scan -> locateScan(scan);
+      case Scan scan -> ScanLocations.locateScan(scan, catalog);
       case Values values -> values.rows().size() > MAX_PRINTED_ROW_COUNT ? null : Location.ANYWHERE;
       case TableFunction function ->
           countConstantCharacters(function.item()) > MAX_PRINTED_CHARACTER_COUNT
@@ -347,37 +318,5 @@ public final class Locator {
         && isBoundToSource(inputs.getFirst(), outer)
         && !Relations.hasSubquery(relation)
         && canEvaluate(relation, outer.sources());
-  }
-
-  private Location locateScan(Scan scan) {
-    LogicalTable table = requireNonNull(catalog.tables().get(scan.table()));
-    List<String> sources =
-        scan.partitionIndexes().stream()
-            .map(index -> table.partitions().get(index).table().source())
-            .distinct()
-            .toList();
-    int keyIndex =
-        table.partitionColumn() == null ? -1 : scan.columnNames().indexOf(table.partitionColumn());
-    Map<String, Set<String>> layout = LAYOUTS.get(table, Locator::createLayout);
-    return keyIndex < 0
-            || layout.isEmpty()
-            || !Types.hasIdentityEquality(scan.columns().get(keyIndex).type())
-        ? new Location(sources, Set.of(), Map.of(), false)
-        : new Location(sources, Set.of(scan.columns().get(keyIndex)), layout, false);
-  }
-
-  /** Returns the proven values by source; empty unless they assign each value to one source. */
-  private static Map<String, Set<String>> createLayout(LogicalTable table) {
-    Map<String, Set<String>> layout = new HashMap<>();
-    Set<String> seenValues = new HashSet<>();
-    for (Partition partition : table.partitions()) {
-      if (partition.values().isEmpty() || !partition.values().stream().allMatch(seenValues::add)) {
-        return Map.of();
-      }
-      layout
-          .computeIfAbsent(partition.table().source(), _ -> new HashSet<>())
-          .addAll(partition.values());
-    }
-    return layout;
   }
 }

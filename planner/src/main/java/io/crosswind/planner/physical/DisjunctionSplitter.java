@@ -1,5 +1,6 @@
 package io.crosswind.planner.physical;
 
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
@@ -11,7 +12,6 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalars;
-import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.Normalizer;
 import java.util.ArrayList;
@@ -73,7 +73,7 @@ final class DisjunctionSplitter {
     int[] operatorCount = {0};
     Relations.visit(relation, _ -> operatorCount[0]++);
     return operatorCount[0] <= MAX_COPIED_OPERATOR_COUNT
-        && Locator.isRepeatable(relation)
+        && Determinism.isDeterministic(relation)
         && query.locator.listFreeTables(relation).isEmpty();
   }
 

@@ -2,6 +2,7 @@ package io.crosswind.planner.physical;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
@@ -18,7 +19,6 @@ import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
 import java.util.ArrayList;
@@ -219,7 +219,7 @@ final class JoinPlanner {
     Relation member = graph.members().get(index);
     if ((index == 0 && join.kind() != JoinKind.INNER)
         || !query.locator.isLocal(member)
-        || !Locator.isRepeatable(member)) {
+        || !Determinism.isDeterministic(member)) {
       return Optional.empty();
     }
     List<Scalar> conditions = graph.listConditions(outer.columns(), member.columns());

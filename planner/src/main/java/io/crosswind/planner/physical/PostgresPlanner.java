@@ -2,6 +2,7 @@ package io.crosswind.planner.physical;
 
 import static java.util.Comparator.comparingDouble;
 
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
@@ -30,7 +31,6 @@ import io.crosswind.planner.dataflow.Feed;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Timeline;
-import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.rules.ArrayJoins;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
@@ -264,7 +264,7 @@ final class PostgresPlanner {
         || !query.allowsNodeStages()
         || !query.allowsEarlyErrors()
         || !isTransportable(subtree)
-        || !Locator.isRepeatable(subtree)
+        || !Determinism.isDeterministic(subtree)
         || Relations.contains(
             rewritten, each -> each instanceof Recursion || each instanceof CommonTableScan)) {
       return Optional.empty();

@@ -2,6 +2,7 @@ package io.crosswind.planner.rules;
 
 import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Join;
@@ -128,7 +129,7 @@ public record ArrayJoins(VariableAllocator allocator) {
   }
 
   private Relation reduceRightInput(Join join, Scalar array, Variable element, Scalar equality) {
-    if (!CommonTables.isCheap(join.left()) || !CommonTables.isDeterministic(join.left())) {
+    if (!CommonTables.isCheap(join.left()) || !Determinism.isDeterministic(join.left())) {
       return join;
     }
     Relation copy = Relations.copyWithNewVariables(join.left(), allocator);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
@@ -50,9 +51,6 @@ import java.util.TreeSet;
  * visits each operator before those that supply its variables, so one set holds all uses.
  */
 final class ColumnPruner {
-  private static final Set<String> ORDER_INDEPENDENT_AGGREGATES =
-      Set.of(
-          "count", "min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "GROUPING");
 
   private final Constraints constraints;
   private final Set<Variable> used = new HashSet<>();
@@ -69,14 +67,6 @@ final class ColumnPruner {
   Relation pruneColumns(Relation root) {
     Relation pruned = pruneTo(root, root.columns(), true);
     return prunedTableIds.isEmpty() ? pruned : Relations.rewrite(pruned, this::pruneTableScan);
-  }
-
-  /** Returns whether the result of {@code call} depends on the order of its input rows. */
-  static boolean dependsOnOrder(AggregateCall call) {
-    String name = call.routine().name();
-    boolean isExactSum =
-        (name.equals("sum") || name.equals("avg")) && Types.isExactNumber(call.variable().type());
-    return !isExactSum && !ORDER_INDEPENDENT_AGGREGATES.contains(name);
   }
 
   private Relation pruneTo(Relation relation, List<Variable> columns, boolean needsOrder) {
@@ -124,7 +114,8 @@ final class ColumnPruner {
             calls.stream().filter(call -> used.contains(call.variable())).toList();
         yield pruneInput(
             new Aggregate(input, keys, sets, kept),
-            kept.stream().anyMatch(call -> call.order().isEmpty() && dependsOnOrder(call)));
+            kept.stream()
+                .anyMatch(call -> call.order().isEmpty() && Determinism.dependsOnRowOrder(call)));
       }
       case Window(var input, var keys, var order, var frame, var calls) -> {
         List<WindowCall> kept =

@@ -2,21 +2,17 @@ package io.crosswind.planner.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
-import io.crosswind.planner.algebra.Relation.DistinctOn;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relation.Values;
-import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Scalar.SubqueryKind;
-import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.VariableAllocator;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,7 +37,7 @@ public final class CommonTables {
    * Returns the body with a copy of the definition for each scan, if all copies give equal rows.
    */
   public static Optional<Relation> inline(With with, VariableAllocator allocator) {
-    if (!isDeterministic(with.definition())) {
+    if (!Determinism.isDeterministic(with.definition())) {
       return Optional.empty();
     }
     var tables = new CommonTables(allocator);
@@ -71,8 +67,10 @@ public final class CommonTables {
     boolean isMaterialized = original instanceof Limit limit && limit.isBarrier();
     boolean isInlined =
         scanCounts.getOrDefault(id, 0) <= 1
-            ? isMaterialized ? isDeterministic(definition) : !Relations.isVolatile(original)
-            : isCheap(definition) && isDeterministic(definition);
+            ? isMaterialized
+                ? Determinism.isDeterministic(definition)
+                : !Relations.isVolatile(original)
+            : isCheap(definition) && Determinism.isDeterministic(definition);
     if (!isInlined) {
       return new With(id, definition, inlineTables(body));
     }
@@ -108,25 +106,5 @@ public final class CommonTables {
                   || operator instanceof Join
                   || (operator instanceof Limit limit && limit.isBarrier()));
         });
-  }
-
-  /** Returns whether each evaluation gives the same rows. Ties and float sums may not. */
-  public static boolean isDeterministic(Relation relation) {
-    return !Relations.isVolatile(relation)
-        && !Relations.contains(
-            relation,
-            operator ->
-                switch (operator) {
-                  case Limit limit ->
-                      !limit.isBarrier()
-                          && !(limit.hasTies() && limit.offset().equals(Limit.NO_OFFSET));
-                  case DistinctOn _, Window _ -> true;
-                  case Aggregate aggregate ->
-                      aggregate.calls().stream().anyMatch(ColumnPruner::dependsOnOrder);
-                  default ->
-                      Relations.listScalars(operator).stream()
-                          .flatMap(each -> Scalars.listSubqueries(each).stream())
-                          .anyMatch(subquery -> subquery.kind() == SubqueryKind.ARRAY);
-                });
   }
 }

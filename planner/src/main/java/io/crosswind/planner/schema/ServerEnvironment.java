@@ -3,7 +3,7 @@ package io.crosswind.planner.schema;
 import java.util.Map;
 
 /**
- * The libraries and settings of a PostgreSQL server on which results depend.
+ * The libraries and settings of a PostgreSQL server on which results and plans depend.
  *
  * @param libcVersion the version of the C library's collations; empty if it has none
  * @param icuVersion the version of ICU's root collation; empty if the server lacks ICU
@@ -13,11 +13,13 @@ import java.util.Map;
  *     lc_time} and {@code lc_numeric} with the meaning that they have on a node. If not, only an
  *     immutable expression means the same in a statement that reads a {@link TableTraits#isView
  *     view}.
+ * @param hashMemoryBytes what a hash table may take before it spills; 0 if that is unknown
  */
 public record ServerEnvironment(
     String libcVersion,
     String icuVersion,
     Map<String, String> extensionSchemas,
-    boolean hasDefaultSettings) {
-  public static final ServerEnvironment UNKNOWN = new ServerEnvironment("", "", Map.of(), true);
+    boolean hasDefaultSettings,
+    long hashMemoryBytes) {
+  public static final ServerEnvironment UNKNOWN = new ServerEnvironment("", "", Map.of(), true, 0);
 }

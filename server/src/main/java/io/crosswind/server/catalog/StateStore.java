@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Keeps source states on disk, so that a restart loses neither bindings nor sources that are down.
  */
 final class StateStore {
-  private static final Logger logger = LoggerFactory.getLogger(StateStore.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateStore.class);
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Holds the format version. */
@@ -42,7 +42,7 @@ final class StateStore {
     } catch (NoSuchFileException _) {
       return loadVersion1State(source);
     } catch (IOException failure) {
-      logger.warn("ignoring the cached schema {}: {}", file, failure.getClass().getSimpleName());
+      LOGGER.warn("ignoring the cached schema {}: {}", file, failure.getClass().getSimpleName());
       return Optional.empty();
     }
   }
@@ -89,7 +89,7 @@ final class StateStore {
       Files.move(
           temporaryFile, directory.resolve(source + FILE_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {
-      logger.warn("cannot cache the schema of source {}: {}", source, failure.toString());
+      LOGGER.warn("cannot cache the schema of source {}: {}", source, failure.toString());
     }
   }
 }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * sample. Confined to one thread. See journal/catalog-statistics.md.
  */
 final class StatisticsSampler {
-  private static final Logger logger = LoggerFactory.getLogger(StatisticsSampler.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(StatisticsSampler.class);
 
   /** Statistics are stale once this fraction of the rows, plus the count below, has changed. */
   private static final double STALE_FRACTION = 0.25;
@@ -160,7 +160,7 @@ final class StatisticsSampler {
     try {
       return source.readSchema(reader -> sampleTable(reader, table, changes, isStale));
     } catch (QueryException failure) {
-      logger.debug("cannot sample {} at source {}", table.name(), table.source(), failure);
+      LOGGER.debug("cannot sample {} at source {}", table.name(), table.source(), failure);
       budgetSeconds.spendTokens(Math.min(BURST_SECONDS, clockSeconds.getAsDouble() - startSeconds));
       return failure.getError().kind() == QueryError.Kind.PERMANENT
           ? keepStatistics(table, changes)

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * needs them. Thread-safe.
  */
 public final class TimeZoneComparison implements TimeZoneAgreement {
-  private static final Logger logger = LoggerFactory.getLogger(TimeZoneComparison.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TimeZoneComparison.class);
 
   /** UTC and fixed offsets, which the time zone database does not define. */
   private static final Pattern FIXED_OFFSET =
@@ -175,7 +175,7 @@ public final class TimeZoneComparison implements TimeZoneAgreement {
                         .digest()));
       }
     } catch (QueryException failure) {
-      logger.debug("cannot read the time zone rules for {}", request, failure);
+      LOGGER.debug("cannot read the time zone rules for {}", request, failure);
     } finally {
       digest.complete(UNKNOWN);
     }

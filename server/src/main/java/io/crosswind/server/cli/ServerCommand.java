@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     description =
         "Runs one node in the foreground, and applies changes of the configuration file. SIGTERM drains and stops it.")
 final class ServerCommand implements Callable<Integer> {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerCommand.class);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
 
   @Mixin private ConfigOption configOption = new ConfigOption();
@@ -54,10 +54,10 @@ final class ServerCommand implements Callable<Integer> {
   }
 
   private static void stopNode(Node node, PeriodicTask reloading) {
-    LOG.info("draining");
+    LOGGER.info("draining");
     reloading.close();
     node.close();
-    LOG.info("stopped");
+    LOGGER.info("stopped");
     // The JVM would report a completed drain as death by SIGTERM, with status 143.
     Runtime.getRuntime().halt(0);
   }

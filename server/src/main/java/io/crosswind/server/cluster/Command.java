@@ -16,7 +16,7 @@ sealed interface Command {
   /**
    * {@code report} omits the SQL, which the save holds.
    *
-   * @param compressedStages null if {@code report} has the stages, as in entries of earlier builds
+   * @param compressedStages null if {@code report} has the stages, as in entries of 0.1.0
    */
   record Finish(
       QueryReport report,

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** Notices when the data directory cannot be written, and when it can be again. */
 final class DiskMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
 
   /** One segment of the private PostgreSQL's write-ahead log. */
   private static final long MIN_FREE_BYTE_COUNT = 16 << 20;
@@ -48,7 +48,7 @@ final class DiskMonitor {
       if (hasProblem && nowNanos - failureNanos >= RECOVERY_NANOS) {
         hasProblem = false;
         listener.accept(Optional.empty());
-        LOG.info("the data directory can be written again");
+        LOGGER.info("the data directory can be written again");
       }
     } catch (IOException failure) {
       failureNanos = nowNanos;
@@ -56,7 +56,7 @@ final class DiskMonitor {
         hasProblem = true;
         String problem = "the node cannot write to its data directory: " + failure.getMessage();
         listener.accept(Optional.of(problem));
-        LOG.error("{}; draining until it can", problem);
+        LOGGER.error("{}; draining until it can", problem);
       }
     }
   }

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** On the leader, keeps each server at a node that can serve it. Used by one thread. */
 final class GatewayAssigner {
-  private static final Logger LOG = LoggerFactory.getLogger(GatewayAssigner.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayAssigner.class);
 
   /** A move may discard a snapshot that is younger than this. */
   private static final Duration MAX_DISCARDED_SNAPSHOT_AGE = Duration.ofSeconds(1);
@@ -58,7 +58,7 @@ final class GatewayAssigner {
     GatewayTable next = GatewayPlanner.planGateways(current, servers, candidates, busyServers);
     if (next.version() != current.version()
         && log.commitCommand(new Command.AssignGateways(next)).isAccepted()) {
-      LOG.info(
+      LOGGER.info(
           "gateway epoch {} assigns {} servers",
           next.version(),
           next.assignments().values().stream()

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** What the leader decides for the cluster. Each method is called by one thread. */
 final class LeaderTasks {
-  private static final Logger LOG = LoggerFactory.getLogger(LeaderTasks.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTasks.class);
   static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
   static final Duration MIN_STABLE_UPTIME = Duration.ofSeconds(3);
   static final Duration CLOCK_INTERVAL = Duration.ofSeconds(60);
@@ -85,7 +85,7 @@ final class LeaderTasks {
     }
     if (!voters.equals(activeVoters)
         && voters.stream().filter(membership::isAlive).count() > voters.size() / 2) {
-      LOG.info("changing the voters from {} to {}", activeVoters, voters);
+      LOGGER.info("changing the voters from {} to {}", activeVoters, voters);
       voter.changeVoters(voters);
     }
   }
@@ -121,7 +121,7 @@ final class LeaderTasks {
     if (better.isPresent() && (isLasting || isDraining)) {
       preferredLeader = Optional.empty();
       nextTransferNanos = System.nanoTime() + MIN_TRANSFER_INTERVAL.toNanos();
-      LOG.info("transferring the query log's leadership to node {}", better.get());
+      LOGGER.info("transferring the query log's leadership to node {}", better.get());
       voter.transferLeadership(better.get());
     }
   }

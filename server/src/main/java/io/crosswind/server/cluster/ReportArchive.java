@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * are a cache of the replicated state, so they are never synced and do not outlive the process.
  */
 final class ReportArchive {
-  private static final Logger LOG = LoggerFactory.getLogger(ReportArchive.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReportArchive.class);
   private static final int MEMORY_SEGMENT_COUNT = 8;
 
   /** Where a record is. */
@@ -127,7 +127,7 @@ final class ReportArchive {
         memorySegments.remove();
       }
     } catch (IOException failure) {
-      LOG.warn("cannot move old reports from memory to {}", directory, failure);
+      LOGGER.warn("cannot move old reports from memory to {}", directory, failure);
     }
   }
 
@@ -139,7 +139,7 @@ final class ReportArchive {
       try {
         Files.deleteIfExists(segment.file);
       } catch (IOException failure) {
-        LOG.warn("cannot delete {}", segment.file, failure);
+        LOGGER.warn("cannot delete {}", segment.file, failure);
       }
     }
     emptySegments.clear();

@@ -23,6 +23,15 @@ final class Reports {
   private Reports() {}
 
   static QueryReport replaceContent(QueryReport report, String sql, List<StageReport> stages) {
+    return replaceTexts(report, sql, report.error(), stages, report.switches());
+  }
+
+  private static QueryReport replaceTexts(
+      QueryReport report,
+      String sql,
+      @Nullable QueryError error,
+      List<StageReport> stages,
+      List<SwitchReport> switches) {
     return new QueryReport(
         report.id(),
         report.user(),
@@ -35,10 +44,10 @@ final class Reports {
         report.estimatedP90Ms(),
         report.actualMs(),
         report.rowCount(),
-        report.error(),
+        error,
         report.snapshots(),
         stages,
-        report.switches(),
+        switches,
         report.sourceMs(),
         report.skippedSources());
   }
@@ -68,24 +77,12 @@ final class Reports {
   /** Returns {@code report} with {@code sql}, without stages, and small enough for a log entry. */
   static QueryReport shrinkSummary(QueryReport report, String sql) {
     QueryError error = report.error();
-    return new QueryReport(
-        report.id(),
-        report.user(),
+    return replaceTexts(
+        report,
         sql,
-        report.submittedEpochMs(),
-        report.state(),
-        report.node(),
-        report.attempt(),
-        report.estimatedMs(),
-        report.estimatedP90Ms(),
-        report.actualMs(),
-        report.rowCount(),
         error == null ? null : shrinkError(error),
-        report.snapshots(),
         List.of(),
-        report.switches().stream().limit(MAX_SWITCH_COUNT).map(Reports::shrinkSwitch).toList(),
-        report.sourceMs(),
-        report.skippedSources());
+        report.switches().stream().limit(MAX_SWITCH_COUNT).map(Reports::shrinkSwitch).toList());
   }
 
   static QueryReport shrinkForListing(QueryReport report) {
@@ -139,22 +136,7 @@ final class Reports {
   }
 
   private static StageReport truncateSql(StageReport stage, int maxLength) {
-    return new StageReport(
-        stage.id(),
-        stage.site(),
-        stage.node(),
-        truncateText(stage.sql(), maxLength),
-        stage.inputs(),
-        stage.state(),
-        stage.estimatedRows(),
-        stage.actualRows(),
-        stage.estimatedMs(),
-        stage.actualMs(),
-        stage.startMs(),
-        stage.queueMs(),
-        stage.sourceMs(),
-        stage.networkMs(),
-        stage.bytes(),
-        stage.isInFinalPlan());
+    return stage.withDefinition(
+        stage.id(), truncateText(stage.sql(), maxLength), stage.inputs(), stage.isInFinalPlan());
   }
 }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** On the leader, gives the unfinished queries of failed processes to live nodes. */
 final class TakeoverScheduler {
-  private static final Logger LOG = LoggerFactory.getLogger(TakeoverScheduler.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TakeoverScheduler.class);
   private static final int MAX_DELIVERY_COUNT = 10_000;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -166,14 +166,15 @@ final class TakeoverScheduler {
     try {
       results = log.commitCommand(new Command.Batch(List.copyOf(claims))).batchResults();
     } catch (QueryException failure) {
-      LOG.debug("the takeover of {} queries will be retried", claims.size(), failure);
+      LOGGER.debug("the takeover of {} queries will be retried", claims.size(), failure);
       return;
     }
     for (int index = 0; index < claims.size(); index++) {
       Command.Claim claim = claims.get(index);
       if (results.get(index).isAccepted()) {
         Metrics.counter("crosswind.query_log.takeovers").increment();
-        LOG.atInfo()
+        LOGGER
+            .atInfo()
             .addKeyValue("query_id", claim.id())
             .log(
                 "node {} takes over from node {} with attempt {}",

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** Starts, restarts and retires this node's Raft server, and hastens elections. */
 final class VoterSupervisor {
-  private static final Logger LOG = LoggerFactory.getLogger(VoterSupervisor.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(VoterSupervisor.class);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
   private static final Duration COMMIT_STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
@@ -48,7 +48,7 @@ final class VoterSupervisor {
     }
     try {
       if (isRetired()) {
-        LOG.info("this node is no longer a voter; deleting its copy of the query log");
+        LOGGER.info("this node is no longer a voter; deleting its copy of the query log");
         voter.stop();
         voter.deleteStorage();
       } else if (membership.hasDiskProblem()) {
@@ -59,7 +59,7 @@ final class VoterSupervisor {
         throw new IOException("the Raft server stopped");
       } else if (isLeaderStuck()) {
         voter.stop();
-        LOG.error(
+        LOGGER.error(
             "the leader has committed nothing for {} s; restarting the query log",
             COMMIT_STALL_TIMEOUT.toSeconds());
         nextStartNanos = System.nanoTime() + RESTART_DELAY.toNanos();
@@ -71,7 +71,7 @@ final class VoterSupervisor {
         startVoter();
       }
     } catch (IOException | RuntimeException failure) {
-      LOG.error(
+      LOGGER.error(
           "the query log failed on this node; retrying in {} s",
           RESTART_DELAY.toSeconds(),
           failure);
@@ -117,7 +117,7 @@ final class VoterSupervisor {
                 .filter(node -> !node.equals(localNode) && membership.isVoterRunning(node))
                 .count()
             > voters.size() / 2) {
-      LOG.warn(
+      LOGGER.warn(
           "moved the damaged query log to {}; copying it from the leader",
           voter.moveStorageAside());
     }
@@ -128,7 +128,7 @@ final class VoterSupervisor {
     try {
       voter.stop();
     } catch (IOException failure) {
-      LOG.warn("cannot close the query log", failure);
+      LOGGER.warn("cannot close the query log", failure);
     }
   }
 
@@ -172,7 +172,7 @@ final class VoterSupervisor {
     } else if (voterIndex >= 0
         && voters.stream().allMatch(membership::isAlive)
         && membership.isViewComplete(FOUNDING_DELAY)) {
-      LOG.info("creating the query log with voters {}", voters);
+      LOGGER.info("creating the query log with voters {}", voters);
       voter.start(voters, voterIndex);
     }
   }
@@ -198,7 +198,7 @@ final class VoterSupervisor {
             state.term(),
             rank,
             candidates.stream().mapToInt(membership::getRttMillis).max().orElseThrow())) {
-      LOG.info("campaigning for the leadership of the query log after term {}", state.term());
+      LOGGER.info("campaigning for the leadership of the query log after term {}", state.term());
       voter.startElection(state.term());
     }
   }

@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a task repeatedly on its own thread, and logs its failures. */
 public final class PeriodicTask implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeriodicTask.class);
 
   private final Sleeper sleeper = new Sleeper();
   private final Duration delay;
@@ -50,7 +50,7 @@ public final class PeriodicTask implements AutoCloseable {
       try {
         task.run();
       } catch (RuntimeException failure) {
-        LOG.warn("{} failed", Thread.currentThread().getName(), failure);
+        LOGGER.warn("{} failed", Thread.currentThread().getName(), failure);
       }
       // Set before isBusy is read, so that no change is missed.
       isIdle = true;

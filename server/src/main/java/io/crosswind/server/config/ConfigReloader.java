@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** Follows the configuration file of a running node. Used by one thread at a time. */
 public final class ConfigReloader {
-  private static final Logger LOG = LoggerFactory.getLogger(ConfigReloader.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConfigReloader.class);
 
   /** The settings that a running node cannot change. */
   private record StartupSettings(
@@ -63,11 +63,11 @@ public final class ConfigReloader {
       if (newConfig.equals(config)) {
         return Optional.empty();
       }
-      LOG.info("applying the changed configuration file {}", file);
+      LOGGER.info("applying the changed configuration file {}", file);
       config = newConfig;
       return Optional.of(newConfig);
     } catch (ConfigException failure) {
-      LOG.error("keeping the previous configuration: {}", failure.getMessage());
+      LOGGER.error("keeping the previous configuration: {}", failure.getMessage());
       return Optional.empty();
     }
   }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Exchanges greetings on a new connection, then passes its frames to the link. */
 final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final Logger LOG = LoggerFactory.getLogger(LaneHandler.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LaneHandler.class);
 
   /** Changes only with a release that cannot keep to the rules of {@link RecordCodec}. */
   private static final int PROTOCOL_VERSION = 3;
@@ -109,7 +109,7 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
         failure instanceof IOException
             && !(failure instanceof SSLException || failure instanceof ProtocolException);
     if (!isDisconnect && transport.shouldLogRejection()) {
-      LOG.warn(
+      LOGGER.warn(
           "closing the cluster connection with {}: {}",
           context.channel().remoteAddress(),
           failure.toString());

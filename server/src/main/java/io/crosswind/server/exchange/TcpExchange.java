@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** The {@link Exchange} of a node: dispatches messages to handlers and matches calls to replies. */
 public final class TcpExchange implements Exchange, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(TcpExchange.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TcpExchange.class);
 
   private static final int MAX_URGENT_THREAD_COUNT = 1_024;
 
@@ -299,7 +299,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     } catch (RuntimeException failure) {
       QueryError error = QueryError.fromThrowable(failure);
       if (error.sqlState().equals(SqlState.INTERNAL_ERROR)) {
-        LOG.error("a call from node {} failed", sender, failure);
+        LOGGER.error("a call from node {} failed", sender, failure);
       }
       return Envelope.wrapMessage(new CallFailure(error), -request.callId(), Priority.CONTROL);
     }

@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * fail with a transient error, and the next call starts a new process.
  */
 public final class LocalDatabase implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(LocalDatabase.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocalDatabase.class);
 
   private static final Duration MAX_LOCK_POLL_TIME = Duration.ofSeconds(10);
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(1);
@@ -147,7 +147,7 @@ public final class LocalDatabase implements AutoCloseable {
         current.changeSchema(catalog, views);
         return current;
       } catch (QueryException failure) {
-        logger.warn("cannot change the logical schema in place; restarting", failure);
+        LOGGER.warn("cannot change the logical schema in place; restarting", failure);
         return restartServer(catalog);
       }
     });
@@ -381,7 +381,7 @@ public final class LocalDatabase implements AutoCloseable {
     }
     if (instance != null) {
       if (!instance.server.isAlive()) {
-        logger.warn("the private PostgreSQL has exited; restarting it");
+        LOGGER.warn("the private PostgreSQL has exited; restarting it");
       }
       instance.server.close();
     }

@@ -27,7 +27,7 @@ final class LocalProfiles {
         server.getMajorVersion(),
         true,
         "UTF8",
-        new ServerEnvironment(row.getString(0), row.getString(1), Map.of(), true));
+        new ServerEnvironment(row.getString(0), row.getString(1), Map.of(), true, 0));
   }
 
   /**

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * one. An object that cannot be created fails only the queries that use it. Not thread-safe.
  */
 final class SchemaInstaller {
-  private static final Logger logger = LoggerFactory.getLogger(SchemaInstaller.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(SchemaInstaller.class);
 
   private final LocalServer server;
   private final QueryAnalyzer analyzer;
@@ -217,7 +217,7 @@ final class SchemaInstaller {
       String message =
           "relation %s.%s is unavailable: %s"
               .formatted(name.schema(), name.name(), failure.getMessage());
-      logger.warn("{}", message);
+      LOGGER.warn("{}", message);
       missingRelations.put(name, QueryError.of(failure.getError().sqlState(), message));
     }
   }

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * thread-safe.
  */
 final class TypeInstaller {
-  private static final Logger logger = LoggerFactory.getLogger(TypeInstaller.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TypeInstaller.class);
   private static final Pattern QUALIFIED_NAME =
       Pattern.compile("(%1$s)\\.%1$s".formatted("(?:(?:\"[^\"]*+\")++|[a-z_][a-z0-9_]*+)"));
   private static final String COLLATION_PREFIX = "CREATE COLLATION ";
@@ -90,7 +90,7 @@ final class TypeInstaller {
             }
             installed.put(key, object);
           } catch (QueryException failure) {
-            logger.warn("cannot create {}: {}", object.name(), failure.getMessage());
+            LOGGER.warn("cannot create {}: {}", object.name(), failure.getMessage());
             failures.put(
                 object.name(), findFailure(object.definition()).orElse(failure.getError()));
           }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * though an explicit transaction needs ROLLBACK. An exception from a callback closes the session.
  */
 public final class PostgresConnection implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(PostgresConnection.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresConnection.class);
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
   private static final int COPY_FLUSH_BYTE_COUNT = 64 * 1024;
@@ -190,7 +190,7 @@ public final class PostgresConnection implements AutoCloseable {
     try {
       transport.socket().close();
     } catch (IOException failure) {
-      logger.debug("cannot close the connection to {}", options.endpoint(), failure);
+      LOGGER.debug("cannot close the connection to {}", options.endpoint(), failure);
     }
   }
 
@@ -209,7 +209,7 @@ public final class PostgresConnection implements AutoCloseable {
         request.flush();
       }
     } catch (IOException failure) {
-      logger.debug("cannot send a cancel request to {}", options.endpoint(), failure);
+      LOGGER.debug("cannot send a cancel request to {}", options.endpoint(), failure);
     }
   }
 

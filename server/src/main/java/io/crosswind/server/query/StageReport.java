@@ -30,4 +30,26 @@ public record StageReport(
   public double computeSourceServerMillis() {
     return site.equals(node) ? 0 : sourceMs;
   }
+
+  /** Returns the same measurements under another description of the stage. */
+  public StageReport withDefinition(
+      int newId, String newSql, List<Integer> newInputs, boolean isStillInFinalPlan) {
+    return new StageReport(
+        newId,
+        site,
+        node,
+        newSql,
+        newInputs,
+        state,
+        estimatedRows,
+        actualRows,
+        estimatedMs,
+        actualMs,
+        startMs,
+        queueMs,
+        sourceMs,
+        networkMs,
+        bytes,
+        isStillInFinalPlan);
+  }
 }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** Groups batches into pages in a temporary file, which a commit publishes and replicates. */
 final class FileResultWriter implements ResultWriter {
-  private static final Logger LOG = LoggerFactory.getLogger(FileResultWriter.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileResultWriter.class);
   private static final int FIRST_PAGE_ROW_COUNT = 10_000;
   private static final long FIRST_PAGE_BYTE_COUNT = 1 << 20;
 
@@ -132,7 +132,7 @@ final class FileResultWriter implements ResultWriter {
         upload.sendFullChunks(Duration.ZERO);
       }
     } catch (QueryException failure) {
-      LOG.debug("result {} will be copied again at its commit", name, failure);
+      LOGGER.debug("result {} will be copied again at its commit", name, failure);
       upload = null;
     } catch (IOException failure) {
       throw ResultDirectory.createStorageError(failure);
@@ -144,7 +144,7 @@ final class FileResultWriter implements ResultWriter {
       try {
         return Optional.of(upload.finish(Duration.ZERO));
       } catch (QueryException failure) {
-        LOG.debug("result {} is copied again", name, failure);
+        LOGGER.debug("result {} is copied again", name, failure);
       }
     }
     return replicator.replicateFile(name, file, Duration.ZERO);

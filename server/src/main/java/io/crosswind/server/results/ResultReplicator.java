@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** Copies result files to other nodes, and receives their copies. */
 final class ResultReplicator {
-  private static final Logger LOG = LoggerFactory.getLogger(ResultReplicator.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultReplicator.class);
   private static final int MAX_ROUND_COUNT = 10;
   private static final Duration ROUND_DELAY = Duration.ofMillis(500);
   private static final Duration ABANDONED_TRANSFER_TIMEOUT = Duration.ofMinutes(10);
@@ -144,7 +144,7 @@ final class ResultReplicator {
     try {
       Files.deleteIfExists(Objects.requireNonNull(removal.getKey()));
     } catch (IOException failure) {
-      LOG.warn("cannot delete {}", removal.getKey(), failure);
+      LOGGER.warn("cannot delete {}", removal.getKey(), failure);
     }
   }
 }

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps the work model across restarts. A lost or damaged file only means learning again. */
 final class WorkModelFile {
-  private static final Logger LOG = LoggerFactory.getLogger(WorkModelFile.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkModelFile.class);
   private static final int FORMAT_VERSION = 3;
 
   record Contents(int formatVersion, List<Correction> corrections) {}
@@ -40,7 +40,7 @@ final class WorkModelFile {
       }
       contents.corrections().forEach(workModel::mergeCorrection);
     } catch (IOException | RuntimeException failure) {
-      LOG.warn("ignoring the work model in {}: {}", path, failure.toString());
+      LOGGER.warn("ignoring the work model in {}: {}", path, failure.toString());
     }
   }
 
@@ -54,7 +54,7 @@ final class WorkModelFile {
       }
       Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {
-      LOG.warn("cannot save the work model to {}: {}", path, failure.toString());
+      LOGGER.warn("cannot save the work model to {}: {}", path, failure.toString());
     }
   }
 }

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** Checks generated queries on a running cluster, on several connections at once. */
 final class DifferentialRun {
-  private static final System.Logger logger = System.getLogger(DifferentialRun.class.getName());
+  private static final System.Logger LOGGER = System.getLogger(DifferentialRun.class.getName());
   private static final Duration SLOW_EXECUTION = Duration.ofSeconds(5);
   private static final int MAX_REPORTS_PER_ERROR = 2;
   private static final int SIMPLIFIED_PERCENT = 30;
@@ -161,7 +161,7 @@ final class DifferentialRun {
       Optional<Difference> difference =
           checker.findDifference(sql, expected, sessionSettings, planSettings);
       if (stopwatch.elapsed().compareTo(SLOW_EXECUTION) > 0) {
-        logger.log(
+        LOGGER.log(
             System.Logger.Level.WARNING,
             "slow execution: {0} with {1} for {2}",
             stopwatch,

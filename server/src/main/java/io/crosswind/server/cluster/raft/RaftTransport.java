@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
  * and compression. It outlives restarts of the Ratis server.
  */
 final class RaftTransport implements ServerFactory, RaftServerRpc {
-  private static final Logger LOG = LoggerFactory.getLogger(RaftTransport.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftTransport.class);
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_QUEUED_APPEND_COUNT = 8_192;
@@ -212,7 +212,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
                 leader, new AppendReply(result.toByteArray()), Exchange.Priority.REPLICATED);
           });
     } catch (IOException failure) {
-      LOG.debug("dropped an append from node {}", leader, failure);
+      LOGGER.debug("dropped an append from node {}", leader, failure);
     }
   }
 

@@ -65,23 +65,8 @@ record ExecutionSummary(
   }
 
   private static StageReport renumberStage(StageReport stage, int offset, boolean isInFinalPlan) {
-    return new StageReport(
-        stage.id() + offset,
-        stage.site(),
-        stage.node(),
-        stage.sql(),
-        addOffset(stage.inputs(), offset),
-        stage.state(),
-        stage.estimatedRows(),
-        stage.actualRows(),
-        stage.estimatedMs(),
-        stage.actualMs(),
-        stage.startMs(),
-        stage.queueMs(),
-        stage.sourceMs(),
-        stage.networkMs(),
-        stage.bytes(),
-        isInFinalPlan);
+    return stage.withDefinition(
+        stage.id() + offset, stage.sql(), addOffset(stage.inputs(), offset), isInFinalPlan);
   }
 
   private static List<Integer> addOffset(List<Integer> numbers, int offset) {

@@ -299,7 +299,9 @@ final class SchemaQueries {
             FROM pg_extension WHERE has_schema_privilege(extnamespace, 'USAGE')),
           'hasDefaultSettings', (
             SELECT bool_and(reset_val ~* '^(Default|C|POSIX|en_US)($|[.])') FROM pg_settings
-            WHERE name IN ('timezone_abbreviations', 'lc_time', 'lc_numeric'))),
+            WHERE name IN ('timezone_abbreviations', 'lc_time', 'lc_numeric')),
+          'hashMemoryBytes', (pg_size_bytes(current_setting('work_mem'))
+            * current_setting('hash_mem_multiplier')::float8)::bigint),
         %s = '-$1,234,567.89'
       FROM pg_database, to_json(pg_database) AS d, LATERAL (
         SELECT CASE d ->> 'datlocprovider' WHEN 'b' THEN d ->> 'datlocale' END AS builtin) AS b
