@@ -81,6 +81,14 @@ public record Estimate(
         + WorkFormulas.estimateTransferSeconds(getByteCount());
   }
 
+  /**
+   * Returns what these rows cost more if each source hashes them into {@code groupCount} groups.
+   */
+  public double estimateSpillSeconds(double groupCount) {
+    return WorkFormulas.estimateGroupSpillSeconds(
+        rowCount, groupCount, statistics.findHashMemoryBytes(sourceShares.keySet()));
+  }
+
   /** Returns whether each partition has its own range of values of one of {@code keys}. */
   public boolean isPartitionedByRange(List<Variable> keys) {
     return keys.stream()

@@ -210,10 +210,7 @@ public final class OperatorEstimator {
         .addSeconds(
             WorkFormulas.estimateAggregateSeconds(
                     input.rowCount(), groupCount, aggregate.calls().size())
-                + WorkFormulas.estimateGroupSpillSeconds(
-                    input.rowCount(),
-                    groupCount / partCount,
-                    input.statistics().findHashMemoryBytes(input.sourceShares().keySet()))
+                + input.estimateSpillSeconds(groupCount / partCount)
                 + sortCount * WorkFormulas.estimateSortSeconds(input.rowCount(), input.rowCount()));
   }
 

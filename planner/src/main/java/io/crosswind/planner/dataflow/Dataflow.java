@@ -321,9 +321,11 @@ public final class Dataflow {
               .addSeconds(
                   WorkFormulas.estimateInputSeconds(rowCount, feed.columns().size())
                       + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0)
-                      + WorkFormulas.estimateGroupSpillSeconds(
-                          fragment.estimate().rowCount(),
-                          Math.min(feed.countRows(), fragment.estimate().rowCount() / partCount)));
+                      + fragment
+                          .estimate()
+                          .estimateSpillSeconds(
+                              Math.min(
+                                  feed.countRows(), fragment.estimate().rowCount() / partCount)));
     }
     return createFragment(
         new Task.Evaluation(

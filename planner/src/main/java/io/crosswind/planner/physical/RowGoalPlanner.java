@@ -65,8 +65,11 @@ final class RowGoalPlanner {
   private record Driver(
       Relation relation, List<Scalar> keys, boolean needsTies, boolean keepsEveryRow) {}
 
-  /** {@code batchRowCount} is 0 if the batch is certain to suffice. */
-  private record Alternative(With input, long batchRowCount) {}
+  /**
+   * @param batchRowCount 0 if the batch is certain to suffice
+   * @param isPromising false if a batch that is expected to suffice would be most of the driver
+   */
+  private record Alternative(With input, long batchRowCount, boolean isPromising) {}
 
   RowGoalPlanner(PlanBuilder builder, Limit limit) {
     this.builder = builder;
@@ -96,7 +99,9 @@ final class RowGoalPlanner {
       costs[index] =
           isTooRisky(alternative, failureCount)
               ? Chooser.INVALID
-              : (failureCount + 1) * (BATCH_SECONDS + estimateSeconds(alternative.input()));
+              : alternative.isPromising()
+                  ? (failureCount + 1) * (BATCH_SECONDS + estimateSeconds(alternative.input()))
+                  : Chooser.UNCOSTED;
     }
 
     int index = builder.choose(guardId + failureCount, costs);
@@ -188,7 +193,7 @@ final class RowGoalPlanner {
                   BATCH_MARGIN * (double) goal * Math.max(1, driverRowCount / resultRowCount))
               * Math.pow(BATCH_GROWTH_FACTOR, failureCount);
       if (driver.keepsEveryRow()) {
-        alternatives.add(new Alternative(createBatchedInput(driver, goal), 0));
+        alternatives.add(new Alternative(createBatchedInput(driver, goal), 0, true));
       } else if (batchRowCount < Integer.MAX_VALUE) {
         long size =
             (long)
@@ -196,7 +201,9 @@ final class RowGoalPlanner {
                     batchRowCount,
                     Math.max((double) goal, driverRowCount / 2)
                         * Math.pow(BATCH_GROWTH_FACTOR, failureCount));
-        alternatives.add(new Alternative(createBatchedInput(driver, size), size));
+        alternatives.add(
+            new Alternative(
+                createBatchedInput(driver, size), size, batchRowCount <= driverRowCount / 2));
       }
     }
     return alternatives;

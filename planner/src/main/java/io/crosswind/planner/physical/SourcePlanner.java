@@ -50,6 +50,9 @@ final class SourcePlanner {
    */
   private static final double SECONDS_PER_HALVING = 0.06;
 
+  /** A statement with this fraction of the work behind its keys adds nothing to that exposure. */
+  private static final double NEGLIGIBLE_WORK_FRACTION = 0.02;
+
   /** A reduction that leaves more than this fraction of the rows and of the work is not costed. */
   private static final double MAX_REMAINING_FRACTION = 0.8;
 
@@ -84,6 +87,7 @@ final class SourcePlanner {
                 each -> timeline.predictDeliverySeconds((Dataset) each.getFirst().source()))
             .min()
             .orElse(0);
+    double negligibleSeconds = computeNegligibleWork(reductions);
     ToDoubleFunction<Dataset> scorer =
         dataset -> {
           Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
@@ -93,7 +97,7 @@ final class SourcePlanner {
           return Math.max(0, delivery.seconds() - savedSeconds - horizonSeconds)
               + Timeline.WORK_WEIGHT * delivery.workSeconds()
               + SECONDS_PER_HALVING
-                  * DoubleMath.log2(1 + delivery.workSeconds() / WorkFormulas.STATEMENT_SECONDS);
+                  * DoubleMath.log2(1 + delivery.workSeconds() / negligibleSeconds);
         };
 
     List<KeyFilter> applied = new ArrayList<>();
@@ -145,6 +149,18 @@ final class SourcePlanner {
         estimate,
         Fingerprints.hashRelation(relation),
         logicalKey);
+  }
+
+  /** Returns the work below which a halving is worth no wait. */
+  private double computeNegligibleWork(List<List<KeyFilter>> reductions) {
+    double keySeconds =
+        reductions.isEmpty()
+            ? 0
+            : dataflow
+                .getTimeline()
+                .predictDelivery((Dataset) reductions.getFirst().getFirst().source(), 1, 0)
+                .workSeconds();
+    return Math.max(WorkFormulas.STATEMENT_SECONDS, NEGLIGIBLE_WORK_FRACTION * keySeconds);
   }
 
   private static boolean isReduced(Estimate reduced, Estimate current) {
