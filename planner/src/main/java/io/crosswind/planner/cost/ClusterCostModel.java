@@ -44,10 +44,6 @@ public final class ClusterCostModel implements CostModel {
     }
   }
 
-  public ClusterCostModel withState(ClusterState newState) {
-    return new ClusterCostModel(coordinatorNode, newState, workModel);
-  }
-
   public ClusterState getState() {
     return state;
   }

@@ -1,4 +1,5 @@
 package io.crosswind.planner.cost;
+import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,6 +35,7 @@ public final class WorkModel {
   public record Sample(Quantity quantity, long constantsHash, double logRatio, double weight) {}
 
   private final Cache<Long, Correction> corrections;
+  private @Nullable WorkModel parent;
 
   /** Creates a model whose corrections do not age. */
   public WorkModel() {
@@ -50,7 +52,21 @@ public final class WorkModel {
             .build();
   }
 
+  /**
+   * Returns a model for the runs of one query text. It takes each sample as exact, reads this model
+   * for other quantities, and changes nothing in it.
+   */
+  public WorkModel createOverlay() {
+    var overlay = new WorkModel();
+    overlay.parent = this;
+    return overlay;
+  }
+
   public Correction getCorrection(Quantity quantity, long constantsHash) {
+    if (parent != null) {
+      Correction own = corrections.getIfPresent(quantity.key());
+      return own == null ? parent.getCorrection(quantity, constantsHash) : own;
+    }
     Correction correction =
         quantity.kind().dependsOnConstants
             ? corrections.getIfPresent(Fingerprints.mix(quantity.key(), constantsHash))
@@ -67,6 +83,9 @@ public final class WorkModel {
       return List.of();
     }
     Quantity quantity = sample.quantity();
+    if (parent != null) {
+ return List.of(updateCorrection(quantity.key(), old -> old.replaceMean(sample.logRatio())));
+ }
     List<Correction> changed = new ArrayList<>(2);
     changed.add(
         updateCorrection(

@@ -54,7 +54,7 @@ public final class DeliverySampler {
   public void recordDelivery(
       double nowSeconds, double byteCount, double elapsedSeconds, double unackedByteCount) {
     link.setUnackedByteCount(unackedByteCount);
-    link.setStalledRate(Double.POSITIVE_INFINITY);
+    link.setStalledRate(nowSeconds, Double.POSITIVE_INFINITY);
     double earliestAckSeconds = nowSeconds - elapsedSeconds + getRoundTripSeconds();
     double seconds = nowSeconds - earliestAckSeconds;
     if (byteCount < MIN_BULK_BYTE_COUNT && windowByteCount == 0) {
@@ -90,11 +90,12 @@ public final class DeliverySampler {
   /**
    * Records the sender's state; to be called several times a second while bytes are unacknowledged.
    *
+   * @param oldestByteCount the size of the oldest unacknowledged message
    * @param stalledSeconds how long those bytes have seen no acknowledgement
    * @param tcpBytesPerSecond the rate that TCP's window and pacing allow now
    */
   public void recordSenderState(
-      double nowSeconds, double unackedByteCount, double stalledSeconds, double tcpBytesPerSecond) {
+      double nowSeconds, double unackedByteCount, double oldestByteCount, double stalledSeconds, double tcpBytesPerSecond) {
     // The state is a poll behind the probes and acknowledgements.
     if (nowSeconds - Math.max(lastAckSeconds, probeSeconds) > link.getLossRepairSeconds()) {
       link.setUnackedByteCount(unackedByteCount);
@@ -105,12 +106,12 @@ public final class DeliverySampler {
     double excessSeconds =
         Math.min(stalledSeconds, nowSeconds - lastAckSeconds)
             - link.getLossRepairSeconds()
-            - link.predictRampUpSeconds(nowSeconds, senderBytesPerSecond, unackedByteCount);
+            - link.predictRampUpSeconds(nowSeconds, senderBytesPerSecond, oldestByteCount);
     // A small message that is overdue has more likely been lost twice.
     boolean isOverdue =
         unackedByteCount >= MIN_BULK_BYTE_COUNT
-            && excessSeconds > 2 * unackedByteCount / link.getRate(nowSeconds);
-    link.setStalledRate(isOverdue ? unackedByteCount / stalledSeconds : Double.POSITIVE_INFINITY);
+            && excessSeconds > 2 * oldestByteCount / link.getRate(nowSeconds);
+    link.setStalledRate(nowSeconds, isOverdue ? Math.max(oldestByteCount, MIN_BULK_BYTE_COUNT) / stalledSeconds : Double.POSITIVE_INFINITY);
   }
 
   /**

@@ -22,7 +22,10 @@ public final class DiskEstimator {
   /** Volumes with a rate limit serve bursts, so reads are summed over this long. */
   private static final double RATE_WINDOW_SECONDS = 0.4;
 
-  private static final double MAX_CURRENT_RATE_AGE_SECONDS = 3;
+  private static final double MEAN_EPISODE_SECONDS = 4;
+  private static final double MAX_SLOWDOWN = 100;
+  private static final double WINDOW_LOG_DEVIATION = 0.15;
+  private static final double OUTLIER_LIKELIHOOD = 0.02;
   private static final int SAMPLE_COUNT = 9;
 
   /** Enough that the partly cached stretches of a table remain a minority. */
@@ -33,11 +36,10 @@ public final class DiskEstimator {
   private final Map<TableName, Table> tables = new HashMap<>();
   private final SampleWindow randomPageSeconds = new SampleWindow(SAMPLE_COUNT);
   private final SampleWindow idlePageSeconds = new SampleWindow(IDLE_WINDOW_COUNT);
-  private final SampleWindow currentPageSeconds = new SampleWindow(SAMPLE_COUNT);
+  private final StateFilter slowdown = new StateFilter(1 / StateFilter.STEP_RATIO, 1, MAX_SLOWDOWN, MEAN_EPISODE_SECONDS);
   private double windowSeconds;
   private double windowPageCount;
   private boolean isWindowIdle = true;
-  private double windowEndSeconds = Double.NEGATIVE_INFINITY;
   private DiskState state = DiskState.UNMEASURED;
 
   /**
@@ -114,12 +116,11 @@ public final class DiskEstimator {
         state.getCache(table, Long.MAX_VALUE).cachedShare() < 0.5
             || pageSeconds > state.sequentialPageSeconds() / 2;
     if (windowPageCount > 0 && isFromDevice) {
-      currentPageSeconds.addSample(pageSeconds);
-      windowEndSeconds = nowSeconds;
       if (isWindowIdle || !hasSequentialRate()) {
         idlePageSeconds.addSample(pageSeconds);
       }
       updateState();
+      slowdown.addSample(nowSeconds, Math.clamp(pageSeconds / state.sequentialPageSeconds(), 1, MAX_SLOWDOWN), WINDOW_LOG_DEVIATION, OUTLIER_LIKELIHOOD);
     }
     windowSeconds = 0;
     windowPageCount = 0;
@@ -138,9 +139,7 @@ public final class DiskEstimator {
 
   /** Returns how much slower than on the idle device pages have just been read; at least 1. */
   public double getSlowdown(double nowSeconds) {
-    return nowSeconds - windowEndSeconds > MAX_CURRENT_RATE_AGE_SECONDS
-        ? 1
-        : Math.max(1, currentPageSeconds.computeQuantile(0.5, 0) / state.sequentialPageSeconds());
+    return Math.max(1, slowdown.getValue(nowSeconds));
   }
 
   /** Returns the state without scans. */

@@ -26,6 +26,9 @@ public final class LinkEstimator {
   /** The probability that the bandwidth has changed when the round trip or its noise has. */
   private static final double DELAY_HINT_PROBABILITY = 0.7;
 
+  /** The same when a transfer has stalled, which a pause of the receiver also causes. */
+  private static final double STALL_HINT_PROBABILITY = 0.3;
+
   /** The error of a transfer's time, relative to that time, apart from the timing noise. */
   private static final double RELATIVE_DEVIATION = 0.12;
 
@@ -158,8 +161,11 @@ public final class LinkEstimator {
   }
 
   /** Bounds the bandwidth while a transfer is overdue. Infinity removes the bound. */
-  void setStalledRate(double bytesPerSecond) {
+  void setStalledRate(double nowSeconds, double bytesPerSecond) {
     double bound = isCpuSaturated ? Double.POSITIVE_INFINITY : bytesPerSecond;
+    if (Double.isFinite(bound) && Double.isInfinite(stalledBytesPerSecond)) {
+ secondsPerByte.addStepHint(nowSeconds, STALL_HINT_PROBABILITY);
+ }
     changeCount += Double.isInfinite(bound) == Double.isInfinite(stalledBytesPerSecond) ? 0 : 1;
     stalledBytesPerSecond = bound;
   }

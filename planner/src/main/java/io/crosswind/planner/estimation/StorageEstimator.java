@@ -31,7 +31,8 @@ final class StorageEstimator {
   /** Smaller residuals are more likely errors of the work model than contention. */
   private static final double MIN_RESIDUAL = 0.6;
 
-  private static final double RESIDUAL_HALF_LIFE_SECONDS = 15;
+  private static final double RESIDUAL_EPISODE_SECONDS = 20;
+  private static final double OUTLIER_LIKELIHOOD = 0.02;
 
   /** The work over which the typical share of I/O is averaged. */
   private static final double MAX_TYPICAL_SECONDS = 10;
@@ -59,14 +60,16 @@ final class StorageEstimator {
   private record MissKey(TableName table, int readClass) {}
 
   private final SequencedMap<MissKey, MissSample> missesByKey = new LinkedHashMap<>();
+
+  /** Estimates {@code 1 + r}. */
+  private final StateFilter outsideSlowdown = new StateFilter(1 / StateFilter.STEP_RATIO, 1, 1 + MAX_RESIDUAL, RESIDUAL_EPISODE_SECONDS);
+
   private DiskState measuredDisk = DiskState.UNMEASURED;
   private DiskState disk = measuredDisk;
   private double typicalFraction;
   private double typicalSeconds;
   private double slowdownPerStage = 0.7;
   private double slowdownPerSession = 0.7;
-  private double residual;
-  private double residualSeconds;
   private double sessionCount;
   private double baselineSessionCount = Double.POSITIVE_INFINITY;
   private double activitySampleSeconds;
@@ -172,16 +175,15 @@ final class StorageEstimator {
       double otherStageCount,
       double meanSessionCount,
       double logDeviation) {
-    residual = decayResidual(nowSeconds);
-    residualSeconds = nowSeconds;
+    double residual = getResidual(nowSeconds);
     double predicted =
         1 + slowdownPerStage * otherStageCount + slowdownPerSession * meanSessionCount + residual;
-    double step =
-        (Math.clamp(slowdown, predicted / 4, predicted * 4) - predicted)
-            / (STAGE_COEFFICIENT_VARIANCE * otherStageCount * otherStageCount
-                + SESSION_COEFFICIENT_VARIANCE * meanSessionCount * meanSessionCount
-                + RESIDUAL_VARIANCE
-                + Math.pow(logDeviation * predicted, 2));
+    double error = Math.clamp(slowdown, predicted / 4, predicted * 4) - predicted;
+    double otherVariance =
+        STAGE_COEFFICIENT_VARIANCE * otherStageCount * otherStageCount
+            + SESSION_COEFFICIENT_VARIANCE * meanSessionCount * meanSessionCount
+            + Math.pow(logDeviation * predicted, 2);
+    double step = error / (otherVariance + RESIDUAL_VARIANCE);
     slowdownPerStage =
         Math.clamp(
             slowdownPerStage + step * STAGE_COEFFICIENT_VARIANCE * otherStageCount,
@@ -192,12 +194,12 @@ final class StorageEstimator {
             slowdownPerSession + step * SESSION_COEFFICIENT_VARIANCE * meanSessionCount,
             0,
             MAX_COEFFICIENT);
-    residual = Math.clamp(residual + step * RESIDUAL_VARIANCE, 0, MAX_RESIDUAL);
+    outsideSlowdown.addSample(nowSeconds, Math.clamp(1 + residual + error, 1, 1 + MAX_RESIDUAL), Math.sqrt(otherVariance) / (1 + residual), OUTLIER_LIKELIHOOD);
     detectChange(nowSeconds);
   }
 
   StorageState getState(double nowSeconds) {
-    double currentResidual = decayResidual(nowSeconds);
+    double currentResidual = getResidual(nowSeconds);
     return new StorageState(
         typicalFraction,
         1
@@ -223,10 +225,7 @@ final class StorageEstimator {
     }
   }
 
-  private double decayResidual(double nowSeconds) {
-    return residual == 0
-        ? 0
-        : residual
-            * Math.pow(0.5, Math.max(0, nowSeconds - residualSeconds) / RESIDUAL_HALF_LIFE_SECONDS);
+  private double getResidual(double nowSeconds) {
+    return Math.max(0, outsideSlowdown.getValue(nowSeconds) - 1);
   }
 }

@@ -161,7 +161,7 @@ class LinkEstimatorTest {
     for (int index = 0; index < 10; index++) {
       link.deliverMessage(100_000, 1);
     }
-    link.sampler.recordSenderState(link.nowSeconds + 2, 200_000, 2, 1e7);
+    link.sampler.recordSenderState(link.nowSeconds + 2, 200_000, 200_000, 2, 1e7);
     assertThat(link.getEstimate()).isGreaterThan(9e6);
   }
 
@@ -173,7 +173,7 @@ class LinkEstimatorTest {
   @Test
   void keepsBandwidthWhenRampUpExplainsSlowTransfers() {
     TestLink link = TestLink.createMeasured();
-    link.sampler.recordSenderState(link.nowSeconds, 0, 0, 1.4e5);
+    link.sampler.recordSenderState(link.nowSeconds, 0, 0, 0, 1.4e5);
     for (int index = 0; index < 3; index++) {
       link.nowSeconds++;
       link.deliverMessage(100_000, 0.3);
@@ -198,12 +198,13 @@ class LinkEstimatorTest {
   }
 
   @Test
-  void lowersBandwidthOnlyWhileATransferIsStalled() {
+  void lowersBandwidthDuringAStallAndRetestsItAfterwards() {
     TestLink link = TestLink.createMeasured();
     link.nowSeconds += 2;
-    link.sampler.recordSenderState(link.nowSeconds, 200_000, 1, 1e7);
+    link.sampler.recordSenderState(link.nowSeconds, 2e6, 200_000, 1, 1e7);
     assertThat(link.getEstimate()).isCloseTo(200_000, withinPercentage(1));
     link.sampler.recordDelivery(link.nowSeconds, 200_000, 1, 0);
+    link.runProbes(1);
     assertThat(link.getEstimate()).isGreaterThan(7e6);
   }
 

@@ -1,4 +1,5 @@
 package io.crosswind.planner.simulation;
+import io.crosswind.planner.cost.AssumedConditions;
 
 import io.crosswind.planner.cost.EventQueue;
 import io.crosswind.planner.cost.LinkState;
@@ -48,6 +49,9 @@ final class SimulatedCluster {
   private final Map<String, String> regionsByNode = new LinkedHashMap<>();
   private final Map<String, Map<String, SimulatedLink>> links = new HashMap<>();
   private final List<ClusterView.ServerPlacement> placements = new ArrayList<>();
+  private boolean isOracle;
+  private long trueChangeCount;
+  private AssumedConditions trueConditions = AssumedConditions.NONE;
 
   SimulatedCluster(long seed, Policy policy) {
     random = new SplittableRandom(seed);
@@ -78,6 +82,49 @@ final class SimulatedCluster {
     getNode(node).addSite(site, coreCount);
     placements.add(new ClusterView.ServerPlacement(site, node));
     return site;
+  }
+
+  void setOracle(boolean value) {
+    isOracle = value;
+  }
+
+  boolean isOracle() {
+    return isOracle;
+  }
+
+  /** Schedules a change of a server's load or of a link, of which an oracle learns at once. */
+  void scheduleChange(double delaySeconds, Runnable change) {
+    events.scheduleAfter(
+        delaySeconds,
+        () -> {
+          change.run();
+          trueChangeCount++;
+          trueConditions = readTrueConditions();
+        });
+  }
+
+  long getTrueChangeCount() {
+    return trueChangeCount;
+  }
+
+  AssumedConditions getTrueConditions() {
+    return trueConditions;
+  }
+
+  private AssumedConditions readTrueConditions() {
+    List<AssumedConditions.LinkCondition> linkConditions = new ArrayList<>();
+    links.forEach((from, outgoingLinks) ->
+        outgoingLinks.forEach((to, link) ->
+            linkConditions.add(
+                new AssumedConditions.LinkCondition(
+                    0, from, to, 2e3 * link.getMeanDelaySeconds(), link.getBytesPerSecond() * 8 / 1e6, 0))));
+    return new AssumedConditions(
+        placements.stream()
+            .map(each ->
+                new AssumedConditions.ServerCondition(
+                    0, each.site().server(), getSite(each.site()).computeSlowdown(1)))
+            .toList(),
+        linkConditions);
   }
 
   void runFor(double seconds) {

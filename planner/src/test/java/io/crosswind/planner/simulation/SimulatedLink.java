@@ -35,6 +35,14 @@ final class SimulatedLink {
     return delaySeconds + random.nextDouble(JITTER_SECONDS);
   }
 
+  double getMeanDelaySeconds() {
+    return delaySeconds + JITTER_SECONDS / 2;
+  }
+
+  double getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
   void setBytesPerSecond(double newBytesPerSecond) {
     double queuedSeconds = Math.max(0, freeSeconds - events.getNowSeconds());
     freeSeconds = events.getNowSeconds() + queuedSeconds * bytesPerSecond / newBytesPerSecond;

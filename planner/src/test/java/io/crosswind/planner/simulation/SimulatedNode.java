@@ -84,7 +84,7 @@ final class SimulatedNode {
 
   /** Returns the change points of this node's models plus those that the others have reported. */
   long getChangeCount() {
-    return countLocalChanges() + peers.values().stream().mapToLong(peer -> peer.changeCount).sum();
+    return cluster.isOracle() ? cluster.getTrueChangeCount() : countLocalChanges() + peers.values().stream().mapToLong(peer -> peer.changeCount).sum();
   }
 
   ClusterView getView() {
@@ -106,7 +106,7 @@ final class SimulatedNode {
                 cluster.listPlacements(),
                 !cluster.getPolicy().hasLiveCosts())
             .build();
-    return new ClusterCostModel(name, state, workModel);
+    return new ClusterCostModel(name, cluster.isOracle() ? cluster.getTrueConditions().applyTo(state, 0) : state, workModel);
   }
 
   /** Sends bytes in acknowledged messages, which the link estimator sees. */
@@ -182,6 +182,7 @@ final class SimulatedNode {
       peer.sampler.recordSenderState(
           nowSeconds,
           peer.unackedByteCount,
+          Math.min(peer.unackedByteCount, MESSAGE_BYTE_COUNT),
           nowSeconds - peer.progressSeconds,
           Double.POSITIVE_INFINITY);
     }

@@ -6,6 +6,7 @@ package io.crosswind.server.exchange;
  *
  * @param silentNanos the time since anything arrived on the link
  * @param unackedByteCount bulk bytes that are queued or in flight
+ * @param oldestUnackedByteCount the size of the first message of those bytes
  * @param stalledNanos the time since the last acknowledgement, or 0 if no bulk byte awaits one
  * @param congestionWindowByteCount summed over the bulk connections in use
  * @param pacingBytesPerSecond summed over the bulk connections in use
@@ -17,6 +18,7 @@ public record LinkCounters(
     boolean usesBbr,
     long silentNanos,
     long unackedByteCount,
+    long oldestUnackedByteCount,
     long stalledNanos,
     long segmentCount,
     long retransmittedSegmentCount,
@@ -25,5 +27,5 @@ public record LinkCounters(
     long controlByteCount,
     long bulkByteCount) {
   static final LinkCounters DISCONNECTED =
-      new LinkCounters(false, false, Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0, 0);
+      new LinkCounters(false, false, Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 }

@@ -1,6 +1,6 @@
 package io.crosswind.server.exchange;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ final class LinkMeter {
   private record PendingAck(long byteCount, long sendNanos, Transmission transmission) {}
 
   private final String node;
-  private final Map<Long, PendingAck> pendingAcks = new HashMap<>();
+  private final Map<Long, PendingAck> pendingAcks = new LinkedHashMap<>();
   private long lastAckId;
   private long unackedByteCount;
   private long progressNanos;
@@ -115,6 +115,7 @@ final class LinkMeter {
         control != null && control.usesBbr(),
         silentNanos,
         unackedByteCount,
+        pendingAcks.values().stream().mapToLong(PendingAck::byteCount).findFirst().orElse(0),
         pendingAcks.isEmpty() ? 0 : System.nanoTime() - progressNanos,
         segmentCount,
         retransmittedSegmentCount,

@@ -1,4 +1,6 @@
 package io.crosswind.server.telemetry;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
 
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
@@ -55,6 +57,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private final Supplier<ClusterConfig> config;
   private final Membership membership;
   private final WorkModel workModel = new WorkModel(System::nanoTime);
+  private final Cache<Integer, WorkModel> privateWorkModels = Caffeine.newBuilder().maximumSize(MAX_PRIVATE_WORK_MODEL_COUNT).build();
   private final WorkModelFile workModelFile;
   private final Gossip gossip;
   private final LinkMonitor links;
@@ -129,6 +132,11 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   @Override
   public ClusterCostModel getCostModel() {
     return recentCostModel.get();
+  }
+
+  @Override
+  public WorkModel getPrivateWorkModel(int key) {
+    return privateWorkModels.get(key, _ -> workModel.createOverlay());
   }
 
   @Override

@@ -187,6 +187,7 @@ final class LinkMonitor implements LinkObserver {
     sampler.recordSenderState(
         nowSeconds,
         (double) counters.unackedByteCount(),
+        (double) counters.oldestUnackedByteCount(),
         MonotonicClock.toSeconds(counters.stalledNanos()),
         Math.min(windowBytesPerSecond, (double) counters.pacingBytesPerSecond()));
   }

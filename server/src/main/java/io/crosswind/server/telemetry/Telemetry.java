@@ -14,6 +14,9 @@ public interface Telemetry {
   /** Returns a view that is at most 10 ms old, with the work that this node has reserved. */
   ClusterCostModel getCostModel();
 
+  /** Returns the overlay of the work model that has {@code key}. Few are kept. */
+  WorkModel getPrivateWorkModel(int key);
+
   /** Returns a number that increases at each change point of a load or link model. */
   long getChangeCount();
 

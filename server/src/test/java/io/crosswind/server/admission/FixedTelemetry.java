@@ -70,6 +70,11 @@ final class FixedTelemetry implements Telemetry {
   }
 
   @Override
+  public WorkModel getPrivateWorkModel(int key) {
+    return new WorkModel();
+  }
+
+  @Override
   public long getChangeCount() {
     throw new UnsupportedOperationException();
   }

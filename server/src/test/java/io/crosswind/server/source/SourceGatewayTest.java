@@ -309,6 +309,23 @@ class SourceGatewayTest {
   }
 
   @Test
+  void answersOnASecondConnectionWhenTheFirstIsStalled() throws IOException {
+    gateway.close();
+    try (var proxy = new TestProxy(server.getPort(), Duration.ofMillis(50))) {
+      gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 12), 2);
+      TableVersion table = gateway.readVersion("t");
+      waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND query = 'COMMIT'") >= 8);
+      proxy.holdConnection("stalled7");
+
+      try (SnapshotLease lease = gateway.openSnapshot()) {
+        String sql = "SELECT 'stalled' || a FROM public.t WHERE a = 7";
+        assertThat(executeStatement(lease, createStatement(sql, List.of(table)), new CancellationToken()))
+            .containsExactly(List.of("stalled7"));
+      }
+    }
+  }
+
+  @Test
   void splitsKeysOverConnectionsWithoutRepeatingARow() throws IOException {
     gateway.close();
     try (var proxy = new TestProxy(server.getPort(), Duration.ofMillis(25))) {

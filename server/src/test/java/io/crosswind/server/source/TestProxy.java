@@ -1,4 +1,6 @@
 package io.crosswind.server.source;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.concurrent.atomic.AtomicReference;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -18,6 +20,8 @@ final class TestProxy implements AutoCloseable {
       CompletableFuture.completedFuture(true);
 
   private final Duration responseDelay;
+  private final AtomicReference<String> heldText = new AtomicReference<>("");
+  private final CompletableFuture<Boolean> closing = new CompletableFuture<>();
 
   TestProxy(int serverPort, Duration responseDelay) throws IOException {
     this.responseDelay = responseDelay;
@@ -32,6 +36,11 @@ final class TestProxy implements AutoCloseable {
     responsesAllowed = new CompletableFuture<>();
   }
 
+  /** Holds back one connection, from its next response that contains {@code text} on. */
+  void holdConnection(String text) {
+    heldText.set(text);
+  }
+
   void releaseResponses() {
     responsesAllowed.complete(true);
   }
@@ -39,6 +48,7 @@ final class TestProxy implements AutoCloseable {
   @Override
   public void close() throws IOException {
     releaseResponses();
+    closing.complete(true);
     listener.close();
   }
 
@@ -65,6 +75,10 @@ final class TestProxy implements AutoCloseable {
         if (isResponse) {
           Uninterruptibles.sleepUninterruptibly(responseDelay);
           responsesAllowed.join();
+ String text = heldText.get();
+ if (!text.isEmpty() && new String(buffer, 0, count, ISO_8859_1).contains(text) && heldText.compareAndSet(text, "")) {
+ closing.join();
+ }
         }
         to.getOutputStream().write(buffer, 0, count);
       }

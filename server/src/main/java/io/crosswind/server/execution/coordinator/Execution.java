@@ -157,15 +157,13 @@ final class Execution {
         isStopped);
   }
 
-  /** To be called once, after the last reports. A forced plan teaches nothing. */
+  /** To be called once, after the last reports. */
   void recordWork() {
     Runnable learning;
     synchronized (this) {
       learning = reviewer.prepareLearning();
     }
-    if (!query.request().options().isPlanForced()) {
-      learning.run();
-    }
+    learning.run();
   }
 
   /** Simulates the rest of the current plan. */

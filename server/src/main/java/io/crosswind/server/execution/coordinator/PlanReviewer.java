@@ -1,4 +1,5 @@
 package io.crosswind.server.execution.coordinator;
+import io.crosswind.planner.request.PlannerOptions;
 
 import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.adaptive.Replanner;
@@ -64,13 +65,21 @@ final class PlanReviewer {
 
   /**
    * Returns a task that teaches the work model what the stages have shown, unless planning needs
-   * the cores.
+   * the cores or the plan was forced.
    */
   Runnable prepareLearning() {
     Plan plan = runningPlan.getPlan();
     ExecutionProgress progress = graph.getProgress(System.nanoTime());
+    PlannerOptions options = query.request().options();
     return () -> {
       try {
+        if (!options.assumedConditions().isEmpty()) {
+          query.planSpace().measureWork(plan, services.telemetry().getCostModel(), progress, () -> 0)
+              .forEach(PlannedQuery.getPrivateWorkModel(query.request(), services)::recordSample);
+        }
+        if (options.isPlanForced()) {
+          return;
+        }
         PlanningGate.tryRunReview(() ->
                 Optional.of(
                     query

@@ -1,4 +1,6 @@
 package io.crosswind.server.execution.coordinator;
+import io.crosswind.planner.cost.WorkModel;
+import java.util.Objects;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Types;
@@ -171,7 +173,7 @@ record PlannedQuery(
       return services.admission().getPlanningModel(services.config().get().planner());
     }
     ClusterCostModel measured = services.telemetry().getCostModel();
-    return measured.withState(assumed.applyTo(measured.getState(), getAgeSeconds(request)));
+    return new ClusterCostModel(measured.getCoordinatorNode(), assumed.applyTo(measured.getState(), getAgeSeconds(request)), getPrivateWorkModel(request, services));
   }
 
   /** Returns a number that increases at each change point of {@link #getCostModel}. */
@@ -180,6 +182,11 @@ record PlannedQuery(
     return assumed.isEmpty()
         ? services.telemetry().getChangeCount()
         : assumed.countChanges(getAgeSeconds(request));
+  }
+
+  /** A query with assumed conditions knows the rows of its user's earlier runs with that setting. */
+  static WorkModel getPrivateWorkModel(QueryRequest request, CoordinatorServices services) {
+    return services.telemetry().getPrivateWorkModel(Objects.hash(request.user(), request.query().sql(), request.parameterValues()));
   }
 
   private static double getAgeSeconds(QueryRequest request) {

@@ -231,6 +231,10 @@ final class PostgresSession implements ServerSession {
         && statement.countInputBytes() + statement.sql().length() < MAX_SHARING_BYTE_COUNT;
   }
 
+  boolean hasSpareWorker() {
+    return workers.hasSpareWorker();
+  }
+
   WorkerLease leaseWorker(boolean canShare, CancellationToken cancellation) {
     Worker worker = workers.acquireWorker(canShare, cancellation);
     return createLease(worker, () -> workers.releaseWorker(worker));

@@ -35,6 +35,15 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   /** The role's {@code transaction_timeout}, which ends the session and would end a retry too. */
   private static final String TRANSACTION_TIMEOUT_STATE = "25P04";
 
+  /** TCP repairs one loss in about this time, so a hedge would not be faster. */
+  private static final double HEDGE_ROUND_TRIP_COUNT = 1.5;
+
+  private static final double MIN_HEDGE_SECONDS = 0.04;
+  private static final double MAX_HEDGED_BYTE_COUNT = 25_000;
+
+  /** The slower run of a hedged statement is waiting for TCP, and its connection is worth keeping. */
+  private static final double LOST_RACE_GRACE_SECONDS = 2;
+
   private static final double CANCEL_GRACE_SECONDS = 0.05;
   private static final double MAX_CANCEL_GRACE_SECONDS = 0.5;
 
@@ -77,15 +86,39 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
     return failure;
   }
 
+  @Override
+  public SourceTiming executeStatement(
+      SourceStatement statement,
+      StatementListener listener,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
+    // A second run would read a foreign table in another transaction, and a view may hide one.
+    if (!session.canShareWorker(statement)
+        || statement.expectedByteCount() > MAX_HEDGED_BYTE_COUNT
+        || session.readsForeignTable(statement)
+        || statement.tables().stream().anyMatch(table -> table.traits().isView())) {
+      return executeWithRetries(statement, listener, report::set, output, cancellation);
+    }
+    StatementHedge.Runner runner =
+        (isHedge, reportListener, runOutput, token) ->
+            executeWithRetries(
+                statement, isHedge ? () -> {} : listener, reportListener, runOutput, token);
+    return new StatementHedge(runner, report::set, output)
+        .executeStatement(
+            HEDGE_ROUND_TRIP_COUNT * session.getRoundTripSeconds() + MIN_HEDGE_SECONDS,
+            session::hasSpareWorker,
+            cancellation);
+  }
+
   /**
    * Repeats the pipeline if it failed before it had its snapshot: the pooled connection was dead,
    * an earlier statement on it failed or stalled, or the identifier was mispredicted. Nothing has
    * been read then.
    */
-  @Override
-  public SourceTiming executeStatement(
+  private SourceTiming executeWithRetries(
       SourceStatement statement,
       StatementListener listener,
+      Consumer<SnapshotReport> reportListener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
     long startNanos = System.nanoTime();
@@ -109,7 +142,7 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
         worker.setListener(listener);
         var pipeline =
             new StatementPipeline(
-                session, statement, parameters, export, cancellation, report::set, output);
+                session, statement, parameters, export, cancellation, reportListener, output);
 
         try {
           executePipeline(pipeline, worker, foreignWorker != null);
@@ -194,8 +227,9 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
               session.getRoundTripSeconds() - worker.getAgeNanos() / 1e9,
               0,
               MAX_CANCEL_GRACE_SECONDS);
-      Uninterruptibles.sleepUninterruptibly(
-          Duration.ofNanos((long) ((inFlightSeconds + CANCEL_GRACE_SECONDS) * 1e9)));
+      double graceSeconds =
+ StatementHedge.LOST_RACE.equals(cancellation.getReason()) ? LOST_RACE_GRACE_SECONDS : inFlightSeconds + CANCEL_GRACE_SECONDS;
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos((long) (graceSeconds * 1e9)));
       worker.abortStatement(cancellation.findReason().orElseThrow());
     });
   }

@@ -56,6 +56,11 @@ final class WorkerPool {
     sessionToken.onCancel(this::closeConnections);
   }
 
+  /** Returns whether a worker could be taken and still leave the spares idle. */
+  synchronized boolean hasSpareWorker() {
+    return idleWorkers.size() > SPARE_COUNT;
+  }
+
   int getMaxSize() {
     return maxSize;
   }
