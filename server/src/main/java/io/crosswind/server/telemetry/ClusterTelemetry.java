@@ -47,6 +47,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
   private static final Duration COST_MODEL_REFRESH_AGE = Duration.ofMillis(10);
   private static final Duration MAX_COST_MODEL_AGE = Duration.ofMillis(250);
+  private static final int MAX_PRIVATE_WORK_MODEL_COUNT = 2_000;
   private static final int MAX_QUEUED_UPDATE_COUNT = 4_096;
   private static final double ENCODER_BYTES_PER_SECOND = 250e6;
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(30);
