@@ -1,5 +1,4 @@
 package io.crosswind.planner.cost;
-import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The corrections that earlier queries have measured for each {@link Quantity}. Rows that one set
@@ -84,8 +84,8 @@ public final class WorkModel {
     }
     Quantity quantity = sample.quantity();
     if (parent != null) {
- return List.of(updateCorrection(quantity.key(), old -> old.replaceMean(sample.logRatio())));
- }
+      return List.of(updateCorrection(quantity.key(), old -> old.replaceMean(sample.logRatio())));
+    }
     List<Correction> changed = new ArrayList<>(2);
     changed.add(
         updateCorrection(

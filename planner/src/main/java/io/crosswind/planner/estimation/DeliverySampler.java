@@ -95,7 +95,11 @@ public final class DeliverySampler {
    * @param tcpBytesPerSecond the rate that TCP's window and pacing allow now
    */
   public void recordSenderState(
-      double nowSeconds, double unackedByteCount, double oldestByteCount, double stalledSeconds, double tcpBytesPerSecond) {
+      double nowSeconds,
+      double unackedByteCount,
+      double oldestByteCount,
+      double stalledSeconds,
+      double tcpBytesPerSecond) {
     // The state is a poll behind the probes and acknowledgements.
     if (nowSeconds - Math.max(lastAckSeconds, probeSeconds) > link.getLossRepairSeconds()) {
       link.setUnackedByteCount(unackedByteCount);
@@ -111,7 +115,11 @@ public final class DeliverySampler {
     boolean isOverdue =
         unackedByteCount >= MIN_BULK_BYTE_COUNT
             && excessSeconds > 2 * oldestByteCount / link.getRate(nowSeconds);
-    link.setStalledRate(nowSeconds, isOverdue ? Math.max(oldestByteCount, MIN_BULK_BYTE_COUNT) / stalledSeconds : Double.POSITIVE_INFINITY);
+    link.setStalledRate(
+        nowSeconds,
+        isOverdue
+            ? Math.max(oldestByteCount, MIN_BULK_BYTE_COUNT) / stalledSeconds
+            : Double.POSITIVE_INFINITY);
   }
 
   /**

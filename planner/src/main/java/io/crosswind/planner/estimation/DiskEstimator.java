@@ -36,7 +36,8 @@ public final class DiskEstimator {
   private final Map<TableName, Table> tables = new HashMap<>();
   private final SampleWindow randomPageSeconds = new SampleWindow(SAMPLE_COUNT);
   private final SampleWindow idlePageSeconds = new SampleWindow(IDLE_WINDOW_COUNT);
-  private final StateFilter slowdown = new StateFilter(1 / StateFilter.STEP_RATIO, 1, MAX_SLOWDOWN, MEAN_EPISODE_SECONDS);
+  private final StateFilter slowdown =
+      new StateFilter(1 / StateFilter.STEP_RATIO, 1, MAX_SLOWDOWN, MEAN_EPISODE_SECONDS);
   private double windowSeconds;
   private double windowPageCount;
   private boolean isWindowIdle = true;
@@ -120,7 +121,11 @@ public final class DiskEstimator {
         idlePageSeconds.addSample(pageSeconds);
       }
       updateState();
-      slowdown.addSample(nowSeconds, Math.clamp(pageSeconds / state.sequentialPageSeconds(), 1, MAX_SLOWDOWN), WINDOW_LOG_DEVIATION, OUTLIER_LIKELIHOOD);
+      slowdown.addSample(
+          nowSeconds,
+          Math.clamp(pageSeconds / state.sequentialPageSeconds(), 1, MAX_SLOWDOWN),
+          WINDOW_LOG_DEVIATION,
+          OUTLIER_LIKELIHOOD);
     }
     windowSeconds = 0;
     windowPageCount = 0;

@@ -164,8 +164,8 @@ public final class LinkEstimator {
   void setStalledRate(double nowSeconds, double bytesPerSecond) {
     double bound = isCpuSaturated ? Double.POSITIVE_INFINITY : bytesPerSecond;
     if (Double.isFinite(bound) && Double.isInfinite(stalledBytesPerSecond)) {
- secondsPerByte.addStepHint(nowSeconds, STALL_HINT_PROBABILITY);
- }
+      secondsPerByte.addStepHint(nowSeconds, STALL_HINT_PROBABILITY);
+    }
     changeCount += Double.isInfinite(bound) == Double.isInfinite(stalledBytesPerSecond) ? 0 : 1;
     stalledBytesPerSecond = bound;
   }

@@ -62,7 +62,8 @@ final class StorageEstimator {
   private final SequencedMap<MissKey, MissSample> missesByKey = new LinkedHashMap<>();
 
   /** Estimates {@code 1 + r}. */
-  private final StateFilter outsideSlowdown = new StateFilter(1 / StateFilter.STEP_RATIO, 1, 1 + MAX_RESIDUAL, RESIDUAL_EPISODE_SECONDS);
+  private final StateFilter outsideSlowdown =
+      new StateFilter(1 / StateFilter.STEP_RATIO, 1, 1 + MAX_RESIDUAL, RESIDUAL_EPISODE_SECONDS);
 
   private DiskState measuredDisk = DiskState.UNMEASURED;
   private DiskState disk = measuredDisk;
@@ -194,7 +195,11 @@ final class StorageEstimator {
             slowdownPerSession + step * SESSION_COEFFICIENT_VARIANCE * meanSessionCount,
             0,
             MAX_COEFFICIENT);
-    outsideSlowdown.addSample(nowSeconds, Math.clamp(1 + residual + error, 1, 1 + MAX_RESIDUAL), Math.sqrt(otherVariance) / (1 + residual), OUTLIER_LIKELIHOOD);
+    outsideSlowdown.addSample(
+        nowSeconds,
+        Math.clamp(1 + residual + error, 1, 1 + MAX_RESIDUAL),
+        Math.sqrt(otherVariance) / (1 + residual),
+        OUTLIER_LIKELIHOOD);
     detectChange(nowSeconds);
   }
 

@@ -1,18 +1,11 @@
 package io.crosswind.planner.simulation;
-import io.crosswind.planner.simulation.SimulatedWorkload.Adaptivity;
-import static io.crosswind.planner.simulation.SimulatedWorkload.computePercentile;
 
+import static io.crosswind.planner.simulation.SimulatedWorkload.computePercentile;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.math.Quantiles;
-import io.crosswind.planner.plan.Site;
-import io.crosswind.planner.simulation.SimulatedCluster.Policy;
 import io.crosswind.planner.simulation.SimulatedQuery.Outcome;
-import java.util.ArrayList;
+import io.crosswind.planner.simulation.SimulatedWorkload.Adaptivity;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.ToDoubleFunction;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** Compares estimates with simulated times. Each source has a replica. */
@@ -66,7 +59,8 @@ class PredictionSimulationTest {
   }
 
   private static List<Outcome> simulate(Adaptivity adaptivity, boolean isShifting, double seconds) {
-    return new SimulatedWorkload(1, isShifting, /* hasReplicas= */ true, seconds).simulate(adaptivity);
+    return new SimulatedWorkload(1, isShifting, /* hasReplicas= */ true, seconds)
+        .simulate(adaptivity);
   }
 
   private static double computeCoverage(List<Outcome> outcomes) {

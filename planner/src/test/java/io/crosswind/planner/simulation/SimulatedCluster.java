@@ -1,6 +1,6 @@
 package io.crosswind.planner.simulation;
-import io.crosswind.planner.cost.AssumedConditions;
 
+import io.crosswind.planner.cost.AssumedConditions;
 import io.crosswind.planner.cost.EventQueue;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.estimation.ClusterView;
@@ -117,7 +117,12 @@ final class SimulatedCluster {
         outgoingLinks.forEach((to, link) ->
             linkConditions.add(
                 new AssumedConditions.LinkCondition(
-                    0, from, to, 2e3 * link.getMeanDelaySeconds(), link.getBytesPerSecond() * 8 / 1e6, 0))));
+                    0,
+                    from,
+                    to,
+                    2e3 * link.getMeanDelaySeconds(),
+                    link.getBytesPerSecond() * 8 / 1e6,
+                    0))));
     return new AssumedConditions(
         placements.stream()
             .map(each ->

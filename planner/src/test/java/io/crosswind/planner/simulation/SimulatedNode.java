@@ -84,7 +84,9 @@ final class SimulatedNode {
 
   /** Returns the change points of this node's models plus those that the others have reported. */
   long getChangeCount() {
-    return cluster.isOracle() ? cluster.getTrueChangeCount() : countLocalChanges() + peers.values().stream().mapToLong(peer -> peer.changeCount).sum();
+    return cluster.isOracle()
+        ? cluster.getTrueChangeCount()
+        : countLocalChanges() + peers.values().stream().mapToLong(peer -> peer.changeCount).sum();
   }
 
   ClusterView getView() {
@@ -106,7 +108,10 @@ final class SimulatedNode {
                 cluster.listPlacements(),
                 !cluster.getPolicy().hasLiveCosts())
             .build();
-    return new ClusterCostModel(name, cluster.isOracle() ? cluster.getTrueConditions().applyTo(state, 0) : state, workModel);
+    return new ClusterCostModel(
+        name,
+        cluster.isOracle() ? cluster.getTrueConditions().applyTo(state, 0) : state,
+        workModel);
   }
 
   /** Sends bytes in acknowledged messages, which the link estimator sees. */

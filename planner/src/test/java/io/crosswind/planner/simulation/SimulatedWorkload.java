@@ -1,6 +1,4 @@
 package io.crosswind.planner.simulation;
-import java.util.function.Consumer;
-import java.util.TreeMap;
 
 import com.google.common.math.Quantiles;
 import io.crosswind.planner.plan.Site;
@@ -9,6 +7,8 @@ import io.crosswind.planner.simulation.SimulatedQuery.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
@@ -78,7 +78,10 @@ record SimulatedWorkload(long seed, boolean isShifting, boolean hasReplicas, dou
   }
 
   private static void startQuery(
-      SimulatedCluster cluster, Adaptivity adaptivity, long querySeed, Consumer<Outcome> onOutcome) {
+      SimulatedCluster cluster,
+      Adaptivity adaptivity,
+      long querySeed,
+      Consumer<Outcome> onOutcome) {
     var random = new SplittableRandom(querySeed);
     var query =
         new SimulatedQuery(

@@ -1,7 +1,7 @@
 package io.crosswind.server.telemetry;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Cache;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.Prediction;
@@ -58,7 +58,8 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   private final Supplier<ClusterConfig> config;
   private final Membership membership;
   private final WorkModel workModel = new WorkModel(System::nanoTime);
-  private final Cache<Integer, WorkModel> privateWorkModels = Caffeine.newBuilder().maximumSize(MAX_PRIVATE_WORK_MODEL_COUNT).build();
+  private final Cache<Integer, WorkModel> privateWorkModels =
+      Caffeine.newBuilder().maximumSize(MAX_PRIVATE_WORK_MODEL_COUNT).build();
   private final WorkModelFile workModelFile;
   private final Gossip gossip;
   private final LinkMonitor links;

@@ -319,7 +319,9 @@ class SourceGatewayTest {
 
       try (SnapshotLease lease = gateway.openSnapshot()) {
         String sql = "SELECT 'stalled' || a FROM public.t WHERE a = 7";
-        assertThat(executeStatement(lease, createStatement(sql, List.of(table)), new CancellationToken()))
+        assertThat(
+                executeStatement(
+                    lease, createStatement(sql, List.of(table)), new CancellationToken()))
             .containsExactly(List.of("stalled7"));
       }
     }

@@ -1,6 +1,6 @@
 package io.crosswind.server.source;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.concurrent.atomic.AtomicReference;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Forwards loopback connections to a port, and can delay or hold back everything that the server
@@ -75,10 +76,12 @@ final class TestProxy implements AutoCloseable {
         if (isResponse) {
           Uninterruptibles.sleepUninterruptibly(responseDelay);
           responsesAllowed.join();
- String text = heldText.get();
- if (!text.isEmpty() && new String(buffer, 0, count, ISO_8859_1).contains(text) && heldText.compareAndSet(text, "")) {
- closing.join();
- }
+          String text = heldText.get();
+          if (!text.isEmpty()
+              && new String(buffer, 0, count, ISO_8859_1).contains(text)
+              && heldText.compareAndSet(text, "")) {
+            closing.join();
+          }
         }
         to.getOutputStream().write(buffer, 0, count);
       }

@@ -1,5 +1,4 @@
 package io.crosswind.server.execution.coordinator;
-import io.crosswind.planner.request.PlannerOptions;
 
 import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.adaptive.Replanner;
@@ -10,6 +9,7 @@ import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.request.PlannerOptions;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
 import java.util.Optional;
@@ -74,7 +74,9 @@ final class PlanReviewer {
     return () -> {
       try {
         if (!options.assumedConditions().isEmpty()) {
-          query.planSpace().measureWork(plan, services.telemetry().getCostModel(), progress, () -> 0)
+          query
+              .planSpace()
+              .measureWork(plan, services.telemetry().getCostModel(), progress, () -> 0)
               .forEach(PlannedQuery.getPrivateWorkModel(query.request(), services)::recordSample);
         }
         if (options.isPlanForced()) {

@@ -1,6 +1,4 @@
 package io.crosswind.server.execution.coordinator;
-import io.crosswind.planner.cost.WorkModel;
-import java.util.Objects;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Types;
@@ -8,6 +6,7 @@ import io.crosswind.planner.cost.AssumedConditions;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -29,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -173,7 +173,10 @@ record PlannedQuery(
       return services.admission().getPlanningModel(services.config().get().planner());
     }
     ClusterCostModel measured = services.telemetry().getCostModel();
-    return new ClusterCostModel(measured.getCoordinatorNode(), assumed.applyTo(measured.getState(), getAgeSeconds(request)), getPrivateWorkModel(request, services));
+    return new ClusterCostModel(
+        measured.getCoordinatorNode(),
+        assumed.applyTo(measured.getState(), getAgeSeconds(request)),
+        getPrivateWorkModel(request, services));
   }
 
   /** Returns a number that increases at each change point of {@link #getCostModel}. */
@@ -184,9 +187,14 @@ record PlannedQuery(
         : assumed.countChanges(getAgeSeconds(request));
   }
 
-  /** A query with assumed conditions knows the rows of its user's earlier runs with that setting. */
+  /**
+   * A query with assumed conditions knows the rows of its user's earlier runs with that setting.
+   */
   static WorkModel getPrivateWorkModel(QueryRequest request, CoordinatorServices services) {
-    return services.telemetry().getPrivateWorkModel(Objects.hash(request.user(), request.query().sql(), request.parameterValues()));
+    return services
+        .telemetry()
+        .getPrivateWorkModel(
+            Objects.hash(request.user(), request.query().sql(), request.parameterValues()));
   }
 
   private static double getAgeSeconds(QueryRequest request) {

@@ -41,7 +41,9 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   private static final double MIN_HEDGE_SECONDS = 0.04;
   private static final double MAX_HEDGED_BYTE_COUNT = 25_000;
 
-  /** The slower run of a hedged statement is waiting for TCP, and its connection is worth keeping. */
+  /**
+   * The slower run of a hedged statement is waiting for TCP, and its connection is worth keeping.
+   */
   private static final double LOST_RACE_GRACE_SECONDS = 2;
 
   private static final double CANCEL_GRACE_SECONDS = 0.05;
@@ -228,7 +230,9 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
               0,
               MAX_CANCEL_GRACE_SECONDS);
       double graceSeconds =
- StatementHedge.LOST_RACE.equals(cancellation.getReason()) ? LOST_RACE_GRACE_SECONDS : inFlightSeconds + CANCEL_GRACE_SECONDS;
+          StatementHedge.LOST_RACE.equals(cancellation.getReason())
+              ? LOST_RACE_GRACE_SECONDS
+              : inFlightSeconds + CANCEL_GRACE_SECONDS;
       Uninterruptibles.sleepUninterruptibly(Duration.ofNanos((long) (graceSeconds * 1e9)));
       worker.abortStatement(cancellation.findReason().orElseThrow());
     });
