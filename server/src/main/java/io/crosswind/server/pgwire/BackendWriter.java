@@ -1,6 +1,7 @@
 package io.crosswind.server.pgwire;
 
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.session.Notice;
@@ -14,23 +15,63 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the server's messages. I/O failures are thrown as UncheckedIOException. */
 final class BackendWriter {
   private static final int FLUSH_BYTE_COUNT = 64 * 1024;
 
+  /** Wider rows are written one at a time, so that the pipeline holds little memory. */
+  private static final int MAX_PIPELINED_BATCH_BYTE_COUNT = 4 << 20;
+
   private final MessageWriter output;
+  private final RowPipeline pipeline;
   private final Map<String, String> reportedParameters = new HashMap<>();
   private SessionParameters lastParameters = new SessionParameters(Map.of());
 
   BackendWriter(OutputStream stream) {
     output = new MessageWriter(stream);
+    pipeline = new RowPipeline(stream);
   }
 
   /** Starts a message whose fields the caller writes, before {@link #finishMessage}. */
   MessageWriter startMessage(char type) {
+    pipeline.awaitParts();
     return output.startMessage(type);
+  }
+
+  /**
+   * Sends a message for each row of {@code batch} from {@code startRow} up to {@code endRow},
+   * perhaps after returning. {@code formatter} starts the message of a row and writes its fields,
+   * on any thread.
+   */
+  void sendRows(Batch batch, int startRow, int endRow, ObjIntConsumer<MessageWriter> formatter) {
+    long byteCount = batch.getByteCount();
+    long rowByteCount = 1 + byteCount / Math.max(1, batch.rowCount());
+    if (rowByteCount * (endRow - startRow) < FLUSH_BYTE_COUNT
+        || byteCount > MAX_PIPELINED_BATCH_BYTE_COUNT) {
+      pipeline.awaitParts();
+      for (int row = startRow; row < endRow; row++) {
+        formatter.accept(output, row);
+        finishMessage();
+      }
+      flush();
+      return;
+    }
+    flush();
+    long partCount = Math.ceilDiv(rowByteCount * (endRow - startRow), RowPipeline.PART_BYTE_COUNT);
+    int partRowCount = (int) Math.ceilDiv(endRow - startRow, partCount);
+    for (int row = startRow; row < endRow; row += partRowCount) {
+      int firstRow = row;
+      int partEndRow = Math.min(endRow, row + partRowCount);
+      pipeline.addPart(buffer -> {
+        for (int partRow = firstRow; partRow < partEndRow; partRow++) {
+          formatter.accept(buffer, partRow);
+          buffer.finishMessage();
+        }
+      });
+    }
   }
 
   void finishMessage() {

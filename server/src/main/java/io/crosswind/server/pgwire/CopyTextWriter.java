@@ -68,32 +68,36 @@ final class CopyTextWriter implements RowSink {
         writeDelimiter(message, index);
         writeValue(message, name, 0, name.length, false);
       }
-      finishRow(message);
+      message.writeByte('\n');
+      writer.finishMessage();
     }
   }
 
   @Override
   public void writeRows(Batch batch, int startRow, int endRow) {
     TextColumn[] values = batch.columns().toArray(TextColumn[]::new);
-    for (int row = startRow; row < endRow; row++) {
-      MessageWriter message = writer.startMessage('d');
-      for (int index = 0; index < isQuoteForced.length; index++) {
-        TextColumn column = values[index];
-        writeDelimiter(message, index);
-        if (column.isNull(row)) {
-          message.writeBytes(nullText);
-        } else {
-          writeValue(
-              message,
-              column.getBytes(),
-              column.getOffset(row),
-              column.getOffset(row + 1),
-              isQuoteForced[index]);
-        }
-      }
-      finishRow(message);
-    }
-    writer.flush();
+    writer.sendRows(
+        batch,
+        startRow,
+        endRow,
+        (message, row) -> {
+          message.startMessage('d');
+          for (int index = 0; index < isQuoteForced.length; index++) {
+            TextColumn column = values[index];
+            writeDelimiter(message, index);
+            if (column.isNull(row)) {
+              message.writeBytes(nullText);
+            } else {
+              writeValue(
+                  message,
+                  column.getBytes(),
+                  column.getOffset(row),
+                  column.getOffset(row + 1),
+                  isQuoteForced[index]);
+            }
+          }
+          message.writeByte('\n');
+        });
   }
 
   @Override
@@ -105,11 +109,6 @@ final class CopyTextWriter implements RowSink {
     if (columnIndex > 0) {
       message.writeByte(options.delimiter());
     }
-  }
-
-  private void finishRow(MessageWriter message) {
-    message.writeByte('\n');
-    writer.finishMessage();
   }
 
   private void writeValue(

@@ -42,44 +42,51 @@ final class DataRowWriter implements RowSink {
   public void writeRows(Batch batch, int startRow, int endRow) {
     int columnCount = portal.getColumns().size();
     TextColumn[] columns = new TextColumn[columnCount];
-    int[] firstRows = new int[columnCount];
+    int[] skippedRowCounts = new int[columnCount];
     for (int index = 0; index < columnCount; index++) {
       ColumnVector column = batch.vectors().get(index);
       ResultColumn definition = portal.getColumns().get(index);
       if (portal.isBinary(index) && !BinaryFormat.isText(definition.typeOid())) {
         columns[index] =
             binaryFormat.encodeColumn(definition, column, startRow, endRow, portal.getSettings());
+        skippedRowCounts[index] = startRow;
       } else {
         columns[index] = column.toText();
-        firstRows[index] = startRow;
       }
     }
-    for (int rowOffset = 0; rowOffset < endRow - startRow; rowOffset++) {
-      MessageWriter message = startRow().writeShort(columnCount);
-      for (int index = 0; index < columnCount; index++) {
-        message.writeValue(columns[index], firstRows[index] + rowOffset);
-      }
-      writer.finishMessage();
-    }
-    writer.flush();
+    int signatureRow = needsCopySignature ? startRow : -1;
+    needsCopySignature &= startRow == endRow;
+    writer.sendRows(
+        batch,
+        startRow,
+        endRow,
+        (message, row) -> {
+          message.startMessage(isCopy ? 'd' : 'D');
+          if (row == signatureRow) {
+            writeCopySignature(message);
+          }
+          message.writeShort(columnCount);
+          for (int index = 0; index < columnCount; index++) {
+            message.writeValue(columns[index], row - skippedRowCounts[index]);
+          }
+        });
   }
 
   @Override
   public void finishRows() {
     if (isCopy) {
-      startRow().writeShort(-1);
+      MessageWriter message = writer.startMessage('d');
+      if (needsCopySignature) {
+        writeCopySignature(message);
+      }
+      message.writeShort(-1);
       writer.finishMessage();
       writer.writeEmptyMessage('c');
     }
   }
 
-  private MessageWriter startRow() {
-    MessageWriter message = writer.startMessage(isCopy ? 'd' : 'D');
-    if (needsCopySignature) {
-      // Clients expect the signature, flags and extension length in the first row's message.
-      needsCopySignature = false;
-      message.writeBytes(COPY_SIGNATURE).writeInt(0).writeInt(0);
-    }
-    return message;
+  /** Clients expect the signature, flags and extension length in the first row's message. */
+  private static void writeCopySignature(MessageWriter message) {
+    message.writeBytes(COPY_SIGNATURE).writeInt(0).writeInt(0);
   }
 }

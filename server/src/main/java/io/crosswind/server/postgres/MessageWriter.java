@@ -9,15 +9,20 @@ import io.crosswind.server.batch.ShortCopies;
 import io.crosswind.server.batch.TextColumn;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Buffers protocol messages of either direction until {@link #flush}. */
 public final class MessageWriter {
+  private static final VarHandle INTEGERS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final int INITIAL_CAPACITY = 8 * 1024;
-  private static final int MAX_RETAINED_CAPACITY = 256 * 1024;
+  private static final int MAX_RETAINED_CAPACITY = 512 * 1024;
 
   private final OutputStream output;
-  private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY);
+  private byte[] buffer = new byte[INITIAL_CAPACITY];
+  private int end;
   private int lengthOffset;
 
   /** Where the latest message starts in the buffer. */
@@ -28,31 +33,33 @@ public final class MessageWriter {
   }
 
   public MessageWriter startMessage(char type) {
-    messageOffset = buffer.position();
+    messageOffset = end;
     return writeByte(type).startUntypedMessage();
   }
 
   MessageWriter startUntypedMessage() {
-    lengthOffset = buffer.position();
+    lengthOffset = end;
     return writeInt(0);
   }
 
   public void finishMessage() {
-    buffer.putInt(lengthOffset, buffer.position() - lengthOffset);
+    INTEGERS.set(buffer, lengthOffset, end - lengthOffset);
   }
 
   public MessageWriter writeByte(int value) {
-    reserveBytes(1).put((byte) value);
+    reserveBytes(1);
+    buffer[end++] = (byte) value;
     return this;
   }
 
   public MessageWriter writeShort(int value) {
-    reserveBytes(2).putShort((short) value);
-    return this;
+    return writeByte(value >> Byte.SIZE).writeByte(value);
   }
 
   public MessageWriter writeInt(int value) {
-    reserveBytes(4).putInt(value);
+    reserveBytes(Integer.BYTES);
+    INTEGERS.set(buffer, end, value);
+    end += Integer.BYTES;
     return this;
   }
 
@@ -61,8 +68,8 @@ public final class MessageWriter {
   }
 
   public MessageWriter writeBytes(byte[] bytes, int offset, int length) {
-    int start = reserveBytes(length).position();
-    buffer.position(ShortCopies.appendBytes(bytes, offset, length, buffer.array(), start));
+    reserveBytes(length);
+    end = ShortCopies.appendBytes(bytes, offset, length, buffer, end);
     return this;
   }
 
@@ -77,48 +84,47 @@ public final class MessageWriter {
   /** Writes a field of a DataRow: the value's length, or -1 for NULL, and its bytes. */
   public void writeValue(TextColumn column, int row) {
     int length = column.getLength(row);
-    int start = reserveBytes(Integer.BYTES + length).position();
-    buffer.putInt(start, length == 0 && column.isNull(row) ? -1 : length);
-    buffer.position(
+    reserveBytes(Integer.BYTES + length);
+    INTEGERS.set(buffer, end, length == 0 && column.isNull(row) ? -1 : length);
+    end =
         ShortCopies.appendBytes(
-            column.getBytes(),
-            column.getOffset(row),
-            length,
-            buffer.array(),
-            start + Integer.BYTES));
+            column.getBytes(), column.getOffset(row), length, buffer, end + Integer.BYTES);
   }
 
   public int getBufferedByteCount() {
-    return buffer.position();
+    return end;
   }
 
   public void flush() throws IOException {
-    output.write(buffer.array(), 0, buffer.position());
+    output.write(buffer, 0, end);
     messageOffset = 0;
-    buffer =
-        buffer.capacity() > MAX_RETAINED_CAPACITY
-            ? ByteBuffer.allocate(INITIAL_CAPACITY)
-            : buffer.clear();
+    end = 0;
+    if (buffer.length > MAX_RETAINED_CAPACITY) {
+      shrinkBuffer();
+    }
   }
 
   /** Frees a flushed buffer that has grown, for a connection that may stay idle. */
   public void shrinkBuffer() {
-    if (buffer.position() == 0 && buffer.capacity() > INITIAL_CAPACITY) {
-      buffer = ByteBuffer.allocate(INITIAL_CAPACITY);
+    if (end == 0 && buffer.length > INITIAL_CAPACITY) {
+      buffer = new byte[INITIAL_CAPACITY];
     }
   }
 
-  private ByteBuffer reserveBytes(int byteCount) {
-    if (buffer.remaining() < byteCount) {
-      int capacity = Math.max(2 * buffer.capacity(), buffer.position() + byteCount + 1024);
-      try {
-        buffer = ByteBuffer.wrap(LargeArrays.allocateBytes(capacity)).put(buffer.flip());
-      } catch (QueryException refusal) {
-        // The error that follows must start at a message boundary.
-        buffer.position(messageOffset);
-        throw refusal;
-      }
+  private void reserveBytes(int byteCount) {
+    if (buffer.length - end < byteCount) {
+      growBuffer(byteCount);
     }
-    return buffer;
+  }
+
+  private void growBuffer(int byteCount) {
+    try {
+      buffer =
+          LargeArrays.copyBytes(buffer, Math.max(buffer.length / 2 * 3, end + byteCount + 1024));
+    } catch (QueryException refusal) {
+      // The error that follows must start at a message boundary.
+      end = messageOffset;
+      throw refusal;
+    }
   }
 }

@@ -80,13 +80,15 @@ public final class DateTimeText {
   /** Prints the magnitude of {@code micros} as hours, minutes and seconds. */
   static int printTime(long micros, byte[] target, int offset) {
     long seconds = Math.abs(micros / DateTimes.MICROS_PER_SECOND);
-    int end = offset;
-    if (seconds < 10 * 3600) {
-      target[end++] = '0';
+    int end = offset + 2;
+    if (seconds < 100 * 3600) {
+      Decimals.printTwoDigits((int) seconds / 3600, target, offset);
+    } else {
+      end = Decimals.print(seconds / 3600, 0, target, offset);
     }
-    end = Decimals.print(seconds / 3600, 0, target, end);
-    end = printField(':', (int) (seconds / 60 % 60), target, end);
-    end = printField(':', (int) (seconds % 60), target, end);
+    int secondOfHour = (int) (seconds % 3600);
+    end =
+        printField(':', secondOfHour % 60, target, printField(':', secondOfHour / 60, target, end));
     int fraction = Math.abs((int) (micros % DateTimes.MICROS_PER_SECOND));
     if (fraction != 0) {
       end = printField('.', fraction / 10_000, target, end);

@@ -99,6 +99,20 @@ class ProtocolEquivalenceTest {
     assertSameResponses(Splitter.on('\n').splitToList(script).stream().toList());
   }
 
+  /** Results of this size are formatted on several threads. */
+  @Test
+  void sendsLargeResultsInOrder() throws IOException {
+    String sql =
+        "SELECT i, nullif(i % 7, 0) * 1.5, repeat('a,', i % 40) FROM generate_series(1, 30000) i";
+    assertSameResponses(
+        List.of(
+            sql + "; SELECT missing",
+            "COPY (%s) TO STDOUT CSV".formatted(sql),
+            "COPY (%s) TO STDOUT BINARY".formatted(sql),
+            "BEGIN; DECLARE c BINARY CURSOR FOR %s; FETCH 3 c; FETCH 2000 c; FETCH ALL c; END"
+                .formatted(sql)));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3, 7, 8})
   void suspendsPortalsAtRowLimit(int rowLimit) throws IOException {
