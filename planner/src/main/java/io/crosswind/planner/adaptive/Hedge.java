@@ -1,5 +1,7 @@
 package io.crosswind.planner.adaptive;
 
+import io.crosswind.planner.cost.LoadState;
+
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.RemainingWork;
@@ -121,8 +123,17 @@ public record Hedge(Plan running, ServerMove move, String reason) {
               .mapToDouble(producer -> (double) producer.progress().byteCount())
               .sum();
       Work work = stage.work().expected();
-      double expectedSeconds = costModel.predictStageSeconds(stage.site(), work, inputByteCount);
-      double logDeviation = stage.work().logDeviation();
+      LoadState load = costModel.getLoad(stage.site());
+      // The server's load includes this very statement.
+      LoadState others =
+          load.findScheduledScan(work)
+              .map(scan -> load.removeScan(scan.table(), work.idleSeconds()))
+              .orElseGet(() -> load.withBacklog(load.backlog().removeStage(work.idleSeconds())));
+      double expectedSeconds =
+          others.predictSeconds(work)
+              + costModel.predictStageSeconds(stage.site(), new Work(work.rowCount(), work.byteCount(), 0), inputByteCount);
+
+double logDeviation = stage.work().logDeviation();
       double fraction = RemainingWork.getFinishedFraction(dispatched.progress());
       if (fraction > 0) {
         expectedSeconds *=

@@ -83,6 +83,9 @@ public final class Replanner {
     reestimatedPlan = planSpace.reestimatePlan(plan, costModel, progress);
     Prediction remainder = costModel.predictPlan(reestimatedPlan, progress);
     schedule.recordSearch(remainder, elapsedSeconds);
+    if (remainder.seconds() < 2 * Comparison.REPORT_AGE_SECONDS && !forceSwitches) {
+      return Optional.empty();
+    }
     Optional<PlanSwitch> planSwitch =
         findSwitch(
             reestimatedPlan,

@@ -1,5 +1,10 @@
 package io.crosswind.planner.cost;
 
+import static java.util.Comparator.comparingDouble;
+import java.util.ArrayList;
+import java.util.List;
+import io.crosswind.planner.schema.TableName;
+
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.WorkEstimate;
@@ -120,24 +125,33 @@ public record LoadState(
    */
   public double predictScanDelaySeconds(WorkEstimate.Work work, double startSeconds) {
     return findScheduledScan(work)
-        .map(scan -> ScanCost.estimate(this, work, scan, false).predictDelaySeconds(startSeconds))
+        .map(scan -> ScanCost.estimate(this, work, scan).predictDelaySeconds(startSeconds))
         .orElse(0.0);
   }
 
   LoadState withoutScans() {
-    DiskState disk = storage.disk();
-    return disk.scans().runningChunkCount() == 0
-        ? this
-        : withStorageAndForecast(
-            new StorageState(
-                storage.typicalFraction(),
-                storage.slowdown(),
-                storage.slowdownPerStage(),
-                disk.withScans(DiskState.Scans.NONE)),
-            forecast);
+    return storage.disk().scans().runningChunkCount() == 0 ? this : withScans(DiskState.Scans.NONE);
   }
 
-  /** Returns the time of {@code work} on the idle site, without the reading of a chunked scan. */
+  /** Removes the scan of {@code table} whose remaining CPU time is closest to {@code cpuSeconds}. */
+  public LoadState removeScan(TableName table, double cpuSeconds) {
+    DiskState.Scans scans = storage.disk().scans();
+    List<DiskState.RunningScan> others = new ArrayList<>(scans.running());
+    others.stream()
+        .filter(scan -> scan.table().equals(table))
+        .min(comparingDouble(scan -> Math.abs(scan.cpuSeconds() - cpuSeconds)))
+        .ifPresent(others::remove);
+    return withScans(
+        new DiskState.Scans(others, scans.slowdown(), scans.maxChunkCount(), others.isEmpty() ? 0 : scans.runningChunkCount()));
+  }
+
+  private LoadState withScans(DiskState.Scans scans) {
+    return withStorageAndForecast(
+        new StorageState(storage.typicalFraction(), storage.slowdown(), storage.slowdownPerStage(), storage.disk().withScans(scans)),
+        forecast);
+  }
+
+/** Returns the time of {@code work} on the idle site, without the reading of a chunked scan. */
   public double computeIdleSeconds(WorkEstimate.Work work) {
     return work.idleSeconds() + storage.disk().predictWaitSeconds(work);
   }
@@ -168,7 +182,7 @@ public record LoadState(
   /** Returns the time of a stage that is ready now and shares the site with all other work. */
   public double predictSeconds(WorkEstimate.Work work) {
     return findScheduledScan(work)
-        .map(scan -> ScanCost.estimate(this, work, scan, false).predictSeconds())
+        .map(scan -> ScanCost.estimate(this, work, scan).predictSeconds())
         .orElseGet(() -> predictSeconds(computeTypicalSeconds(work)));
   }
 

@@ -276,7 +276,6 @@ final class PlanSimulator {
     resources.runStage(
         stage.site(),
         simulated.work,
-        simulated.progress.state() == StageProgress.State.RUNNING,
         () -> {
           double seconds = events.getNowSeconds() - executionStartSeconds;
           if (load.findScheduledScan(simulated.work).isEmpty()) {

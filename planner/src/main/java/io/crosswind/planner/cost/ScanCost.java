@@ -22,15 +22,13 @@ record ScanCost(
     double cpuSeconds,
     List<Double> competingReadSeconds,
     List<Double> competingCpuSeconds) {
-  /** {@code isRunning} tells whether the server's state already lists this scan. */
-  static ScanCost estimate(
-      LoadState load, WorkEstimate.Work work, PageReads scan, boolean isRunning) {
-    DiskState disk = load.storage().disk();
+  /** {@code load} does not list this scan. */
+ static ScanCost estimate(LoadState load, WorkEstimate.Work work, PageReads scan) {
+
+DiskState disk = load.storage().disk();
     DiskState.Scans scans = disk.scans();
     double readSlowdown =
-        scans.running().isEmpty()
-            ? Math.max(scans.slowdown(), load.storage().slowdown())
-            : scans.slowdown();
+        scans.running().isEmpty() ? Math.max(scans.slowdown(), load.storage().slowdown()) : scans.slowdown();
     double idleSeconds = load.computeIdleSeconds(work);
     double chunkCount =
         Math.clamp(idleSeconds / Operation.Chunking.MIN_CHUNK_SECONDS, 1, scans.maxChunkCount());
@@ -51,13 +49,9 @@ record ScanCost(
       competingCpuSeconds.add(other.cpuSeconds() * cpuSlowdown);
     }
     double cpuSeconds = idleSeconds * cpuSlowdown;
-    if (isRunning && !competingCpuSeconds.isEmpty()) {
-      competingCpuSeconds.remove(
-          Collections.min(
-              competingCpuSeconds,
-              Comparator.comparingDouble(seconds -> Math.abs(seconds - cpuSeconds))));
-    }
-    return new ScanCost(
+    
+
+return new ScanCost(
         forecastReadSeconds(load, disk.predictReadSeconds(scan), readSlowdown),
         cpuSeconds,
         disk.listCompetingReadSeconds(scan.table()).stream()

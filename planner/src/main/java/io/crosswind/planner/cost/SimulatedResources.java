@@ -37,7 +37,7 @@ final class SimulatedResources {
 
   SimulatedResources(ClusterCostModel model, ExecutionProgress progress, EventQueue events) {
     this.model = model;
-    dispatchedBySite = Multimaps.index(progress.stages().values(), each -> each.stage().site());
+    dispatchedBySite = Multimaps.index(progress.stages().values(), each -> each.stage().site().withGeneration(0));
     this.events = events;
   }
 
@@ -46,12 +46,12 @@ final class SimulatedResources {
   }
 
   /** Starts a stage on its site and charges the delay that it imposes on other queries. */
-  void runStage(Site site, WorkEstimate.Work work, boolean isRunning, Runnable onFinish) {
+  void runStage(Site site, WorkEstimate.Work work, Runnable onFinish) {
     SiteResource resource = getSite(site);
     LoadState load = resource.load();
     PageReads scan = load.findScheduledScan(work).orElse(null);
     if (scan != null) {
-      runScan(site, ScanCost.estimate(load, work, scan, isRunning), onFinish);
+      runScan(site, ScanCost.estimate(load, work, scan), onFinish);
       imposedDelaySeconds +=
           SOURCE_SECOND_PRICE
               * Math.max(work.idleSeconds(), load.storage().disk().predictReadSeconds(scan));
@@ -154,7 +154,7 @@ final class SimulatedResources {
     double waitedSeconds = 0;
     boolean hasRunningStage = false;
     boolean hasUnstartedStage = false;
-    for (ExecutionProgress.DispatchedStage dispatched : dispatchedBySite.get(site)) {
+    for (ExecutionProgress.DispatchedStage dispatched : dispatchedBySite.get(site.withGeneration(0))) {
       StageProgress stage = dispatched.progress();
       WorkEstimate.Work work = dispatched.stage().work().expected();
       if (!stage.state().isFinal() && load.findScheduledScan(work).isEmpty()) {
@@ -179,8 +179,24 @@ final class SimulatedResources {
             .toList());
   }
 
+  /** The query's own scans are either part of the simulated plan, or cancelled by it. */
+  private LoadState removeOwnScans(Site site, LoadState load) {
+    LoadState others = load;
+    for (ExecutionProgress.DispatchedStage dispatched : dispatchedBySite.get(site.withGeneration(0))) {
+      WorkEstimate.Work work = dispatched.stage().work().expected();
+      PageReads scan = work.findChunkedScan().orElse(null);
+      if (scan != null
+          
+          && !dispatched.progress().state().isFinal()) {
+        others = others.removeScan(
+            scan.table(), work.idleSeconds() * (1 - RemainingWork.getFinishedFraction(dispatched.progress())));
+      }
+    }
+    return others;
+  }
+
   private SiteResource createSite(Site site) {
-    LoadState load = model.getLoad(site);
+    LoadState load = removeOwnScans(site, model.getLoad(site));
     Backlog backlog = findBacklogAhead(site, load);
     var processor = new SharedResource(events, load::computeSlowdown);
     if (Double.isFinite(load.forecast().persistenceSeconds())) {

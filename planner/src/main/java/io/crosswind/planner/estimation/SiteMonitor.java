@@ -66,6 +66,14 @@ public final class SiteMonitor {
 
     private boolean isReportedOverdue;
 
+    /** The idle seconds of a scan's finished chunks, and their elapsed seconds. */
+    private double chunkService;
+
+    private double chunkSeconds;
+
+    /** The stage's exposure when {@link #chunkService} last grew. */
+    private Exposure chunkExposure = Exposure.ZERO;
+
     /** The stages that share its statement, including itself. */
     private int memberCount = 1;
 
@@ -368,13 +376,23 @@ public final class SiteMonitor {
     if (stage.isMerged()) {
       return getAttainedService(stage);
     }
-    double storageFraction = estimateStorageFraction(stage, progress);
-    return scan == null
-        ? attained.seconds() / attained.computeSlowdown(storageFraction) * (1 - storageFraction)
-        : scan.busySeconds() / attained.computeSlowdown(0);
+    if (scan == null) {
+      double storageFraction = estimateStorageFraction(stage, progress);
+      return attained.seconds() / attained.computeSlowdown(storageFraction) * (1 - storageFraction);
+    }
+    // Load that came after a chunk has not delayed it.
+    if (scan.busySeconds() > stage.chunkSeconds) {
+      Exposure recent = attained.addScaled(stage.chunkExposure, -1);
+      stage.chunkService +=
+          (scan.busySeconds() - stage.chunkSeconds)
+              / (recent.seconds() > TIMING_NOISE_SECONDS ? recent : attained).computeSlowdown(0);
+      stage.chunkSeconds = scan.busySeconds();
+      stage.chunkExposure = attained;
+    }
+    return stage.chunkService;
   }
 
-  /** Returns the idle seconds of work that the stage has received, as of the last update. */
+/** Returns the idle seconds of work that the stage has received, as of the last update. */
   public double getAttainedService(TrackedStage stage) {
     Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
     return stage.isMerged()

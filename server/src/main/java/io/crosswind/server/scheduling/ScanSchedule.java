@@ -213,6 +213,9 @@ public final class ScanSchedule {
       List<ScanLayout.Heap> partitions,
       String user,
       double expectedSeconds) {
+    if (scans.isEmpty()) {
+ meanChunkCount.restart(clockSeconds.getAsDouble());
+ }
     TableName table = chunking.table();
     long pageCount =
         Math.max(
