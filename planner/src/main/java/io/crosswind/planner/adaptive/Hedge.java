@@ -1,8 +1,7 @@
 package io.crosswind.planner.adaptive;
 
-import io.crosswind.planner.cost.LoadState;
-
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.plan.ExecutionProgress;
@@ -131,9 +130,10 @@ public record Hedge(Plan running, ServerMove move, String reason) {
               .orElseGet(() -> load.withBacklog(load.backlog().removeStage(work.idleSeconds())));
       double expectedSeconds =
           others.predictSeconds(work)
-              + costModel.predictStageSeconds(stage.site(), new Work(work.rowCount(), work.byteCount(), 0), inputByteCount);
+              + costModel.predictStageSeconds(
+                  stage.site(), new Work(work.rowCount(), work.byteCount(), 0), inputByteCount);
 
-double logDeviation = stage.work().logDeviation();
+      double logDeviation = stage.work().logDeviation();
       double fraction = RemainingWork.getFinishedFraction(dispatched.progress());
       if (fraction > 0) {
         expectedSeconds *=

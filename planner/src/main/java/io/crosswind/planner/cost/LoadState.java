@@ -1,13 +1,13 @@
 package io.crosswind.planner.cost;
 
 import static java.util.Comparator.comparingDouble;
-import java.util.ArrayList;
-import java.util.List;
-import io.crosswind.planner.schema.TableName;
 
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.TableName;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -133,7 +133,9 @@ public record LoadState(
     return storage.disk().scans().runningChunkCount() == 0 ? this : withScans(DiskState.Scans.NONE);
   }
 
-  /** Removes the scan of {@code table} whose remaining CPU time is closest to {@code cpuSeconds}. */
+  /**
+   * Removes the scan of {@code table} whose remaining CPU time is closest to {@code cpuSeconds}.
+   */
   public LoadState removeScan(TableName table, double cpuSeconds) {
     DiskState.Scans scans = storage.disk().scans();
     List<DiskState.RunningScan> others = new ArrayList<>(scans.running());
@@ -142,16 +144,24 @@ public record LoadState(
         .min(comparingDouble(scan -> Math.abs(scan.cpuSeconds() - cpuSeconds)))
         .ifPresent(others::remove);
     return withScans(
-        new DiskState.Scans(others, scans.slowdown(), scans.maxChunkCount(), others.isEmpty() ? 0 : scans.runningChunkCount()));
+        new DiskState.Scans(
+            others,
+            scans.slowdown(),
+            scans.maxChunkCount(),
+            others.isEmpty() ? 0 : scans.runningChunkCount()));
   }
 
   private LoadState withScans(DiskState.Scans scans) {
     return withStorageAndForecast(
-        new StorageState(storage.typicalFraction(), storage.slowdown(), storage.slowdownPerStage(), storage.disk().withScans(scans)),
+        new StorageState(
+            storage.typicalFraction(),
+            storage.slowdown(),
+            storage.slowdownPerStage(),
+            storage.disk().withScans(scans)),
         forecast);
   }
 
-/** Returns the time of {@code work} on the idle site, without the reading of a chunked scan. */
+  /** Returns the time of {@code work} on the idle site, without the reading of a chunked scan. */
   public double computeIdleSeconds(WorkEstimate.Work work) {
     return work.idleSeconds() + storage.disk().predictWaitSeconds(work);
   }

@@ -4,8 +4,6 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.WorkEstimate;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -23,12 +21,14 @@ record ScanCost(
     List<Double> competingReadSeconds,
     List<Double> competingCpuSeconds) {
   /** {@code load} does not list this scan. */
- static ScanCost estimate(LoadState load, WorkEstimate.Work work, PageReads scan) {
+  static ScanCost estimate(LoadState load, WorkEstimate.Work work, PageReads scan) {
 
-DiskState disk = load.storage().disk();
+    DiskState disk = load.storage().disk();
     DiskState.Scans scans = disk.scans();
     double readSlowdown =
-        scans.running().isEmpty() ? Math.max(scans.slowdown(), load.storage().slowdown()) : scans.slowdown();
+        scans.running().isEmpty()
+            ? Math.max(scans.slowdown(), load.storage().slowdown())
+            : scans.slowdown();
     double idleSeconds = load.computeIdleSeconds(work);
     double chunkCount =
         Math.clamp(idleSeconds / Operation.Chunking.MIN_CHUNK_SECONDS, 1, scans.maxChunkCount());
@@ -49,9 +49,8 @@ DiskState disk = load.storage().disk();
       competingCpuSeconds.add(other.cpuSeconds() * cpuSlowdown);
     }
     double cpuSeconds = idleSeconds * cpuSlowdown;
-    
 
-return new ScanCost(
+    return new ScanCost(
         forecastReadSeconds(load, disk.predictReadSeconds(scan), readSlowdown),
         cpuSeconds,
         disk.listCompetingReadSeconds(scan.table()).stream()

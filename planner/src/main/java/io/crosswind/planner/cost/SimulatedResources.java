@@ -37,7 +37,8 @@ final class SimulatedResources {
 
   SimulatedResources(ClusterCostModel model, ExecutionProgress progress, EventQueue events) {
     this.model = model;
-    dispatchedBySite = Multimaps.index(progress.stages().values(), each -> each.stage().site().withGeneration(0));
+    dispatchedBySite =
+        Multimaps.index(progress.stages().values(), each -> each.stage().site().withGeneration(0));
     this.events = events;
   }
 
@@ -154,7 +155,8 @@ final class SimulatedResources {
     double waitedSeconds = 0;
     boolean hasRunningStage = false;
     boolean hasUnstartedStage = false;
-    for (ExecutionProgress.DispatchedStage dispatched : dispatchedBySite.get(site.withGeneration(0))) {
+    for (ExecutionProgress.DispatchedStage dispatched :
+        dispatchedBySite.get(site.withGeneration(0))) {
       StageProgress stage = dispatched.progress();
       WorkEstimate.Work work = dispatched.stage().work().expected();
       if (!stage.state().isFinal() && load.findScheduledScan(work).isEmpty()) {
@@ -182,14 +184,17 @@ final class SimulatedResources {
   /** The query's own scans are either part of the simulated plan, or cancelled by it. */
   private LoadState removeOwnScans(Site site, LoadState load) {
     LoadState others = load;
-    for (ExecutionProgress.DispatchedStage dispatched : dispatchedBySite.get(site.withGeneration(0))) {
+    for (ExecutionProgress.DispatchedStage dispatched :
+        dispatchedBySite.get(site.withGeneration(0))) {
       WorkEstimate.Work work = dispatched.stage().work().expected();
       PageReads scan = work.findChunkedScan().orElse(null);
-      if (scan != null
-          
-          && !dispatched.progress().state().isFinal()) {
-        others = others.removeScan(
-            scan.table(), work.idleSeconds() * (1 - RemainingWork.getFinishedFraction(dispatched.progress())));
+      if (scan != null && !dispatched.progress().state().isFinal()) {
+
+        others =
+            others.removeScan(
+                scan.table(),
+                work.idleSeconds()
+                    * (1 - RemainingWork.getFinishedFraction(dispatched.progress())));
       }
     }
     return others;

@@ -123,6 +123,11 @@ public final class LoadProber {
     return hasActivityChanged;
   }
 
+  /** Returns the busy sessions at the last gap probe. */
+  double getExplainedBusyCount() {
+    return explainedBusyCount;
+  }
+
   /** Counts the probes whose number of busy sessions differed from that at the last gap probe. */
   long getActivityChangeCount() {
     return activityChangeCount;

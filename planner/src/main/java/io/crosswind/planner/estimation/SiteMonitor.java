@@ -241,6 +241,14 @@ public final class SiteMonitor {
   public void recordBusyCount(double nowSeconds, LoadProber.ProbeKind kind, int busyCount) {
     advanceClock(nowSeconds);
     prober.recordBusyCount(kind, busyCount);
+    // Sessions that have ended use no core. A gap probe confirms that once its budget allows.
+    LoadState state = getCurrentLoad(nowSeconds, 1);
+    if (prober.hasActivityChanged()
+        && 2 * busyCount < state.backgroundProcessCount()
+        && 2 * prober.getExplainedBusyCount() > state.backgroundProcessCount()
+        && state.backgroundProcessCount() > state.coreCount()) {
+      recordProbe(nowSeconds, (1 + busyCount) / state.coreCount(), 0);
+    }
     // Until the requested gap probe has run, it is unknown whether new sessions use the CPU.
     if (!prober.hasActivityChanged() || busyCount < storage.getSessionCount()) {
       storage.recordSessionCount(
@@ -392,7 +400,7 @@ public final class SiteMonitor {
     return stage.chunkService;
   }
 
-/** Returns the idle seconds of work that the stage has received, as of the last update. */
+  /** Returns the idle seconds of work that the stage has received, as of the last update. */
   public double getAttainedService(TrackedStage stage) {
     Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
     return stage.isMerged()

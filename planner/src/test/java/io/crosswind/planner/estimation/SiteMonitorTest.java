@@ -78,6 +78,16 @@ class SiteMonitorTest {
   }
 
   @Test
+  void believesThatLoadEndedWithItsSessionsBeforeTheNextGapProbe() {
+    recordProbes(12, 0, 1);
+    site.recordBusyCount(nowSeconds, LoadProber.ProbeKind.GAP, 11);
+    nowSeconds += 0.5;
+    site.recordBusyCount(nowSeconds, LoadProber.ProbeKind.ACTIVITY, 0);
+
+    assertThat(getLoad().computeSlowdown(1)).isLessThan(1.5);
+  }
+
+  @Test
   void doesNotCountOwnStagesAsBackground() {
     recordProbes(4, 3, 5);
     assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(5));

@@ -4,7 +4,7 @@ package io.crosswind.server.scheduling;
 final class MovingAverage {
   private final double memorySeconds;
   private double weightedSum;
- private double weight;
+  private double weight;
   private double updateSeconds = Double.NEGATIVE_INFINITY;
 
   MovingAverage(double memorySeconds) {
@@ -17,7 +17,7 @@ final class MovingAverage {
     weightedSum = value + (weightedSum - value) * decay;
     weight = 1 + (weight - 1) * decay;
 
-updateSeconds = nowSeconds;
+    updateSeconds = nowSeconds;
     return weight > 0 ? weightedSum / weight : value;
   }
 

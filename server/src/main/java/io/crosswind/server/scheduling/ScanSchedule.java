@@ -214,8 +214,8 @@ public final class ScanSchedule {
       String user,
       double expectedSeconds) {
     if (scans.isEmpty()) {
- meanChunkCount.restart(clockSeconds.getAsDouble());
- }
+      meanChunkCount.restart(clockSeconds.getAsDouble());
+    }
     TableName table = chunking.table();
     long pageCount =
         Math.max(

@@ -119,7 +119,8 @@ final class StageEntry {
         progress.executionSeconds() + (state == State.RUNNING ? ageSeconds : 0),
         progress.networkSeconds(),
         progress.storageSeconds(),
-        progress.attainedSeconds() + (state == State.RUNNING && progress.scan() == null ? ageSeconds * serviceRate : 0),
+        progress.attainedSeconds()
+            + (state == State.RUNNING && progress.scan() == null ? ageSeconds * serviceRate : 0),
         progress.scan());
   }
 
