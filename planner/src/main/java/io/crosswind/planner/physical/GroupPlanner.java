@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Sort;
 import io.crosswind.planner.algebra.Relation.Window;
@@ -16,9 +17,11 @@ import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.Engine;
 import io.crosswind.planner.dataflow.PartitionKey;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -142,24 +145,25 @@ final class GroupPlanner {
         input.getFragments().stream()
             .flatMap(each -> each.estimate().cost().reads().stream())
             .anyMatch(Cost.TableRead::isLongScan);
+    boolean reducesJoin = steps != null && reducesJoinInPlace(steps, input);
     List<Supplier<@Nullable Dataset>> options = new ArrayList<>();
     options.add(() -> {
       if (isComplete) {
         return applyStep(input, operator, false);
       }
-      boolean isReduced = steps != null && dataflow.canApplyAtSources(input, steps.partial());
-      return reduceAndMove(
-          operator,
-          steps,
-          input,
-          isReduced ? Reduction.IN_EACH_STAGE : Reduction.NONE,
-          Destination.COORDINATOR);
+      Reduction reduction = reducesJoin ? Reduction.IN_EACH_NODE : Reduction.NONE;
+      if (steps != null && dataflow.canApplyAtSources(input, steps.partial())) {
+        reduction = Reduction.IN_EACH_STAGE;
+      }
+      return reduceAndMove(operator, steps, input, reduction, Destination.COORDINATOR);
     });
     BitSet uncostedOptions = new BitSet();
     for (Reduction reduction : Reduction.values()) {
       for (Destination destination : Destination.values()) {
         uncostedOptions.set(
-            options.size(), !isWorthCosting(operator, steps, input, reduction, destination));
+            options.size(),
+            (reducesJoin && reduction == Reduction.NONE)
+                || !isWorthCosting(operator, steps, input, reduction, destination));
         options.add(() -> reduceAndMove(operator, steps, input, reduction, destination));
       }
     }
@@ -171,6 +175,25 @@ final class GroupPlanner {
             dataflow
                 .getTimeline()
                 .scoreDataset(dataset, outputFraction, input.getSequenceNumber()));
+  }
+
+  /**
+   * Such a step costs little, and keeps a join with far more rows than expected from being spooled
+   * and sent.
+   */
+  private static boolean reducesJoinInPlace(PartialSteps steps, Dataset input) {
+    Relation partial = steps.partial();
+    return !input.isShared()
+        && input.getFragments().size() == 1
+        && input.getFragments().getFirst().task()
+            instanceof Task.Evaluation(var engine, var relation, _)
+        && engine != Engine.SOURCE
+        && Relations.contains(relation, Join.class::isInstance)
+        && ((partial instanceof Aggregate aggregate && aggregate.keys().isEmpty())
+            || partial instanceof Limit
+            || OperatorEstimator.estimatePartial(partial, input.getEstimate(), input.countParts())
+                    .rowCount()
+                <= MAX_KEPT_FRACTION * input.rowCount());
   }
 
   /** Few rows do not repay a further hop to all nodes, and many groups need no splitting. */

@@ -136,6 +136,25 @@ final class SourcePlanner {
       reductions.removeIf(other -> other.getFirst().target().equals(chosen.getFirst().target()));
     }
     applied.forEach(filter -> ((Dataset) filter.source()).share());
+    for (KeyFilter filter : filters) {
+      boolean isOnlyReduction =
+          !applied.isEmpty()
+              && applied.stream()
+                  .allMatch(each ->
+                      each.source().equals(filter.source())
+                          && each.target().equals(filter.target())
+                          && each.key().equals(filter.key()));
+      KeyRangePrediction prediction =
+          isOnlyReduction ? KeyRangePrediction.find(builder, relation, filter).orElse(null) : null;
+      if (prediction != null) {
+        Dataset reduced = best;
+        return builder.chooseDataset(
+            query.getKey(relation, "prediction"),
+            List.of(() -> reduced, () -> prediction.planStatements(relation, location)),
+            _ -> filter.source().rowCount() >= MIN_RANGE_KEY_COUNT && prediction.isPromising(),
+            scorer);
+      }
+    }
     return best;
   }
 
@@ -212,7 +231,7 @@ final class SourcePlanner {
         && sources.stream().allMatch(source -> query.dialect.canEvaluate(condition, source));
   }
 
-  private Dataset createStatement(Relation relation, Location location, List<KeyFilter> filters) {
+  Dataset createStatement(Relation relation, Location location, List<KeyFilter> filters) {
     var predicates = new KeyPredicates(builder);
     Relation reduced = predicates.insertFilters(relation, filters);
     long shape = query.getShape(relation);

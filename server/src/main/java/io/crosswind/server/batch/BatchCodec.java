@@ -61,9 +61,9 @@ public final class BatchCodec {
       writer.writeLong(batch.columns().size());
       for (ColumnVector vector : batch.vectors()) {
         switch (vector) {
-          case TextColumn text -> {
+          case TextColumn _, DictionaryVector _ -> {
             writer.writeLong(COLUMN_TYPES.indexOf(VectorType.TEXT));
-            encodeColumn(text, batch.rowCount(), level, writer);
+            encodeColumn(vector.toText(), batch.rowCount(), level, writer);
           }
           case LongVector words -> {
             writer.writeLong(COLUMN_TYPES.indexOf(words.getType()));
@@ -131,22 +131,11 @@ public final class BatchCodec {
     }
   }
 
-  private static TextColumn decodeColumn(SectionReader reader, int rowCount, BitSet nulls) {
-    int[] offsets = new int[rowCount + 1];
-    int[] ends = new int[rowCount - nulls.cardinality()];
-    if (ends.length == 0) {
-      return new TextColumn(new byte[0], offsets, nulls);
+  private static ColumnVector decodeColumn(SectionReader reader, int rowCount, BitSet nulls) {
+    if (nulls.cardinality() == rowCount) {
+      return Vectors.createNulls(VectorType.TEXT, rowCount);
     }
-    byte[] bytes = LargeArrays.allocateBytes(reader.readInt());
-    ENCODINGS.get(reader.readInt()).decodeValues(reader, bytes, ends);
-    if (ends.length == rowCount) {
-      System.arraycopy(ends, 0, offsets, 1, rowCount);
-    } else {
-      int index = 0;
-      for (int row = 0; row < rowCount; row++) {
-        offsets[row + 1] = nulls.get(row) ? offsets[row] : ends[index++];
-      }
-    }
-    return new TextColumn(bytes, offsets, nulls);
+    int byteCount = reader.readInt();
+    return ENCODINGS.get(reader.readInt()).decodeColumn(reader, rowCount, nulls, byteCount);
   }
 }

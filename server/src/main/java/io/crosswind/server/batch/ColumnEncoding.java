@@ -1,5 +1,6 @@
 package io.crosswind.server.batch;
 
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,6 @@ interface ColumnEncoding {
    */
   @Nullable Consumer<SectionWriter> tryEncode(TextColumn column, int[] rows);
 
-  /** Fills {@code bytes} with the values, and {@code ends} with the offset after each. */
-  void decodeValues(SectionReader reader, byte[] bytes, int[] ends);
+  /** Reads a column that has a value, and whose values take {@code byteCount} bytes as text. */
+  ColumnVector decodeColumn(SectionReader reader, int rowCount, BitSet nulls, int byteCount);
 }

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Integers and decimals, as unscaled values and scales. */
-final class DecimalEncoding implements ColumnEncoding {
+final class DecimalEncoding implements TextEncoding {
   @Override
   public @Nullable Consumer<SectionWriter> tryEncode(TextColumn column, int[] rows) {
     var text = new DecimalText();

@@ -1,82 +1,51 @@
 package io.crosswind.server.batch;
 
-import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Repeated values, as the distinct values and an index for each row. */
 final class DictionaryEncoding implements ColumnEncoding {
-  private static final int MAX_ENTRY_COUNT = 1024;
-
   @Override
   public @Nullable Consumer<SectionWriter> tryEncode(TextColumn column, int[] rows) {
-    int[] entryRows = new int[Math.min(MAX_ENTRY_COUNT, rows.length / 4)];
-    int[] slots = new int[Integer.highestOneBit(4 * entryRows.length + 1)];
-    int entryCount = 0;
-    long[] indexes = new long[rows.length];
-    for (int index = 0; index < rows.length; index++) {
-      int slot = findSlot(column, rows[index], slots, entryRows);
-      if (slots[slot] == 0) {
-        if (entryCount == entryRows.length) {
-          return null;
-        }
-        entryRows[entryCount++] = rows[index];
-        slots[slot] = entryCount;
-      }
-      indexes[index] = slots[slot] - 1L;
-    }
-    long[] lengths = new long[entryCount];
-    var entries = new ByteArrayOutputStream();
-    for (int entry = 0; entry < entryCount; entry++) {
-      int row = entryRows[entry];
-      lengths[entry] = column.getLength(row);
-      entries.write(column.getBytes(), column.getOffset(row), column.getLength(row));
-    }
-    return writer -> {
-      writer.writeLong(lengths.length);
-      writer.writeLongs(lengths);
-      writer.writeSection(entries.toByteArray(), 0, entries.size());
-      writer.writeLongs(indexes);
-    };
+    DictionaryVector dictionary =
+        DictionaryVector.tryCreate(
+            column,
+            Math.min(
+                DictionaryVector.MAX_ENTRY_COUNT,
+                rows.length / DictionaryVector.MIN_ROWS_PER_ENTRY));
+    return dictionary == null
+        ? null
+        : writer -> {
+          TextColumn entries = dictionary.getEntries();
+          writer.writeLong(entries.getRowCount());
+          new PlainEncoding()
+              .tryEncode(entries, Vectors.listRows(0, entries.getRowCount()))
+              .accept(writer);
+          long[] indexes = new long[rows.length];
+          Arrays.setAll(indexes, index -> dictionary.getCodes()[rows[index]]);
+          writer.writeLongs(indexes);
+        };
   }
 
   @Override
-  public void decodeValues(SectionReader reader, byte[] bytes, int[] ends) {
+  public ColumnVector decodeColumn(
+      SectionReader reader, int rowCount, BitSet nulls, int byteCount) {
     long[] lengths = reader.readLongs(reader.readInt());
-    int[] starts = new int[lengths.length + 1];
+    int[] offsets = new int[lengths.length + 1];
     for (int entry = 0; entry < lengths.length; entry++) {
-      starts[entry + 1] = starts[entry] + (int) lengths[entry];
+      offsets[entry + 1] = offsets[entry] + (int) lengths[entry];
     }
-    byte[] entries = new byte[starts[lengths.length]];
+    byte[] entries = LargeArrays.allocateBytes(offsets[lengths.length]);
     reader.readSection(entries);
-    long[] indexes = reader.readLongs(ends.length);
-    int end = 0;
-    for (int index = 0; index < ends.length; index++) {
-      int entry = (int) indexes[index];
-      end = ShortCopies.appendBytes(entries, starts[entry], (int) lengths[entry], bytes, end);
-      ends[index] = end;
+    long[] indexes = reader.readLongs(rowCount - nulls.cardinality());
+    int[] codes = new int[rowCount];
+    for (int row = 0, index = 0; row < rowCount; row++) {
+      codes[row] = nulls.get(row) ? -1 : (int) indexes[index++];
     }
-  }
-
-  /** A slot holds an entry's index + 1, or 0. */
-  private static int findSlot(TextColumn column, int row, int[] slots, int[] entryRows) {
-    byte[] bytes = column.getBytes();
-    int start = column.getOffset(row);
-    int end = column.getOffset(row + 1);
-    int hash = 0;
-    for (int index = start; index < end; index++) {
-      hash = 31 * hash + bytes[index];
-    }
-    int mask = slots.length - 1;
-    int slot = ((hash * 0x9E3779B9) >>> 16) & mask;
-    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-      int entryRow = entryRows[slots[slot] - 1];
-      if (Arrays.equals(
-          bytes, start, end, bytes, column.getOffset(entryRow), column.getOffset(entryRow + 1))) {
-        break;
-      }
-    }
-    return slot;
+    var dictionary =
+        new DictionaryVector(new TextColumn(entries, offsets, new BitSet()), codes, nulls);
+    return dictionary.isCheapToShare() ? dictionary : dictionary.toText();
   }
 }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Any values, as their lengths and their bytes. */
-final class PlainEncoding implements ColumnEncoding {
+final class PlainEncoding implements TextEncoding {
   @Override
   public Consumer<SectionWriter> tryEncode(TextColumn column, int[] rows) {
     long[] lengths = new long[rows.length];

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * ISO dates and timestamps of the form {@code 2027-01-31[ 23:59:59[.ffffff][+HH]]}, as a
  * mixed-radix number, a fraction and a zone offset. The number needs no calendar.
  */
-final class TimestampEncoding implements ColumnEncoding {
+final class TimestampEncoding implements TextEncoding {
   private static final byte[] TEMPLATE = "0000-00-00 00:00:00".getBytes(US_ASCII);
   private static final int DATE_LENGTH = 10;
   private static final int[] FIELD_OFFSETS = {0, 2, 5, 8, 11, 14, 17};

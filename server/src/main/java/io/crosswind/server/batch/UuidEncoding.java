@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** UUIDs, as their 16 bytes. Compressing their text takes about 19. */
-final class UuidEncoding implements ColumnEncoding {
+final class UuidEncoding implements TextEncoding {
 
   @Override
   public @Nullable Consumer<SectionWriter> tryEncode(TextColumn column, int[] rows) {

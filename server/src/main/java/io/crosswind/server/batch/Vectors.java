@@ -66,6 +66,13 @@ public final class Vectors {
         type = words.getType();
       }
     }
+    DictionaryVector dictionary =
+        type == VectorType.TEXT && vectors.stream().anyMatch(DictionaryVector.class::isInstance)
+            ? DictionaryVector.tryConcatenate(vectors, rowCount, nulls)
+            : null;
+    if (dictionary != null) {
+      return dictionary;
+    }
     long[] values = new long[type == VectorType.TEXT ? 0 : rowCount];
     int end = 0;
     for (ColumnVector vector : vectors) {

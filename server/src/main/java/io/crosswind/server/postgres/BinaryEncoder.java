@@ -35,7 +35,7 @@ public final class BinaryEncoder {
       if (!source.isNull(row)) {
         switch (source) {
           case LongVector words -> encodeWord(type, words.getValues()[row], output);
-          case TextColumn text -> encodeText(type, text, row, output);
+          default -> encodeText(type, source.toText(), row, output);
         }
       }
       offsets[row + 1] = output.position();

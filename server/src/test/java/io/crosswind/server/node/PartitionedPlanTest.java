@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans that divide a sort, a window or a group among nodes return PostgreSQL's rows. */
 class PartitionedPlanTest {
-  private static final int MAX_SEED = 200;
+  private static final int MAX_SEED = 400;
   private static final int MATCHING_PLAN_COUNT = 2;
   private static final String ROWS =
       "(SELECT o.id, o.customer_id k, nullif(c.id % 3, 2) g, nullif(o.id % 97, 5) * 0.5 v FROM orders o JOIN customers c ON c.id = o.customer_id WHERE o.id <= 3000) t";
@@ -67,6 +67,13 @@ class PartitionedPlanTest {
   void dividesTheDistinctValuesOfOneGroup() throws SQLException {
     checkRandomPlans(
         "SELECT count(DISTINCT k), count(*) FROM " + ROWS, "(?s)^(?=(.*Aggregate \\[\\]){3})");
+  }
+
+  @Test
+  void readsKeysInsideAndOutsideAPredictedRangeOnce() throws SQLException {
+    checkRandomPlans(
+        "SELECT c.id, o.id FROM customers c JOIN orders o ON o.customer_id = c.id WHERE o.amount BETWEEN 4 AND 6.25 ORDER BY 1, 2",
+        "LIMIT");
   }
 
   /** Checks the first random plans whose description contains {@code planPattern}. */

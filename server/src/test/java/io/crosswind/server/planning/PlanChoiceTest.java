@@ -97,6 +97,17 @@ class PlanChoiceTest {
   }
 
   @Test
+  void aggregatesAJoinInTheStageThatComputesIt() {
+    String sql =
+        "SELECT count(*), sum(s.id + l.sale_id) FROM sales s JOIN lines l ON l.quantity = s.item % 9 WHERE s.id < 9 AND l.sale_id < 9";
+
+    assertThat(createPlan(sql).stages())
+        .filteredOn(stage -> evaluates(stage, Relation.Join.class))
+        .isNotEmpty()
+        .allMatch(stage -> evaluates(stage, Relation.Aggregate.class));
+  }
+
+  @Test
   void givesEachVolatileBranchItsOwnStages() {
     Plan plan = createPlan("SELECT random() FROM users UNION ALL SELECT random() FROM users");
     assertThat(plan.result().producerIds()).hasSize(2).doesNotHaveDuplicates();

@@ -62,7 +62,8 @@ final class ExtremumAccumulator implements Accumulator {
           }
         }
       }
-      case TextColumn text -> {
+      case ColumnVector other -> {
+        TextColumn text = other.toText();
         Keys keys = Keys.encodeValues(text, type);
         for (int row = 0; row < groups.length; row++) {
           if (!text.isNull(row) && improvesText(groups[row], keys, row)) {

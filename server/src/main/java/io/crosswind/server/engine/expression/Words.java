@@ -6,7 +6,6 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.LongVector;
-import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.batch.TextColumnBuilder;
 import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.value.Decimals;
@@ -39,7 +38,7 @@ public final class Words {
   public static Number readNumeric(ColumnVector decimals, int row) {
     return switch (decimals) {
       case LongVector words -> Decimals.toBigDecimal(words.getValues()[row]);
-      case TextColumn text -> Numerics.parse(Objects.requireNonNull(text.getString(row)));
+      default -> Numerics.parse(Objects.requireNonNull(decimals.toText().getString(row)));
     };
   }
 
@@ -47,8 +46,8 @@ public final class Words {
   public static Interval readInterval(ColumnVector intervals, int row) {
     return switch (intervals) {
       case LongVector words -> Interval.unpack(words.getValues()[row]);
-      case TextColumn text ->
-          Interval.parse(Objects.requireNonNull(text.getString(row))).checkFinite();
+      default ->
+          Interval.parse(Objects.requireNonNull(intervals.toText().getString(row))).checkFinite();
     };
   }
 

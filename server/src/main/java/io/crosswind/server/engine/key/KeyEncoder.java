@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.ColumnVector;
+import io.crosswind.server.batch.DictionaryVector;
 import io.crosswind.server.batch.LargeArrays;
 import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.batch.TextColumn;
@@ -48,6 +49,12 @@ final class KeyEncoder {
   }
 
   static Keys encodeColumn(ColumnVector vector, KeyColumn column) {
+    if (vector instanceof DictionaryVector dictionary && dictionary.hasFewEntries()) {
+      int firstCode = dictionary.getNulls().isEmpty() ? 0 : -1;
+      int[] codes = Vectors.listRows(firstCode, dictionary.getEntries().getRowCount());
+      return encodeColumn(dictionary.getEntries().gather(codes, codes.length), column)
+          .gather(dictionary.getCodes(), -firstCode);
+    }
     VectorType type = column.type();
     ColumnVector values = Vectors.convert(vector, type);
     long nullWord =
@@ -60,7 +67,7 @@ final class KeyEncoder {
     var encoder = new KeyEncoder(values.getRowCount(), nullWord);
     switch (values) {
       case LongVector longs -> encoder.addWords(longs);
-      case TextColumn text -> encoder.addTexts(text, type);
+      default -> encoder.addTexts(values.toText(), type);
     }
     if (column.isDescending()) {
       for (int index = 0; index < encoder.wordCount; index++) {

@@ -3,6 +3,7 @@ package io.crosswind.server.engine.key;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ColumnVector;
+import io.crosswind.server.batch.LargeArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -170,6 +171,33 @@ public final class Keys {
   public Keys copyRow(int row) {
     long[] copy = Arrays.copyOfRange(words, getStart(row), getStart(row + 1));
     return new Keys(copy, new int[] {0, copy.length});
+  }
+
+  /** Returns the key of row {@code shift + index} for each of {@code indexes}. */
+  Keys gather(int[] indexes, int shift) {
+    if (offsets == null) {
+      long[] gathered = new long[indexes.length];
+      for (int row = 0; row < indexes.length; row++) {
+        gathered[row] = words[indexes[row] + shift];
+      }
+      return new Keys(gathered, null);
+    }
+    int[] starts = new int[indexes.length + 1];
+    for (int row = 0; row < indexes.length; row++) {
+      starts[row + 1] =
+          starts[row] + offsets[indexes[row] + shift + 1] - offsets[indexes[row] + shift];
+    }
+    long[] gathered =
+        LargeArrays.allocateForValues(
+            (long) Long.BYTES * starts[indexes.length],
+            indexes.length,
+            () -> new long[starts[indexes.length]]);
+    for (int row = 0; row < indexes.length; row++) {
+      for (int from = offsets[indexes[row] + shift], to = starts[row]; to < starts[row + 1]; to++) {
+        gathered[to] = words[from++];
+      }
+    }
+    return new Keys(gathered, starts);
   }
 
   int compareWords(int row, long[] otherWords, int otherStart) {

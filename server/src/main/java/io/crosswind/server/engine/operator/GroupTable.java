@@ -1,7 +1,9 @@
 package io.crosswind.server.engine.operator;
 
+import com.google.common.math.LongMath;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ColumnVector;
+import io.crosswind.server.batch.DictionaryVector;
 import io.crosswind.server.engine.aggregate.Accumulator;
 import io.crosswind.server.engine.aggregate.AggregateInput;
 import io.crosswind.server.engine.expression.RowFilter;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The keys and the aggregate states of some groups. One thread changes it. */
 final class GroupTable implements AutoCloseable {
@@ -141,6 +144,10 @@ final class GroupTable implements AutoCloseable {
     if (keys.isEmpty() && previousCount == 1) {
       return new int[batch.rowCount()];
     }
+    int[] combinations = combineCodes(batch);
+    if (combinations != null) {
+      return findGroupsOfCombinations(batch, combinations, mayInsert);
+    }
     int[] groups = keyTable.findIds(Keys.encodeRows(batch, keys), mayInsert);
     if (getGroupCount() > previousCount) {
       int[] newRows = keyTable.listInsertedRows(groups, previousCount);
@@ -152,6 +159,58 @@ final class GroupTable implements AutoCloseable {
       accumulators.forEach(accumulator -> accumulator.ensureCapacity(getGroupCount()));
     }
     return groups;
+  }
+
+  /**
+   * Returns a number below the row count that determines each row's keys, or null unless all are
+   * small dictionaries.
+   */
+  private int @Nullable [] combineCodes(Batch batch) {
+    List<DictionaryVector> dictionaries = new ArrayList<>();
+    long combinationCount = 1;
+    for (KeyColumn key : keys) {
+      if (!(batch.vectors().get(key.index()) instanceof DictionaryVector dictionary)
+          || !dictionary.hasFewEntries()) {
+        return null;
+      }
+      dictionaries.add(dictionary);
+      combinationCount =
+          LongMath.saturatedMultiply(combinationCount, dictionary.getEntries().getRowCount() + 1L);
+    }
+    if (keys.isEmpty() || combinationCount >= batch.rowCount()) {
+      return null;
+    }
+    int[] combinations = new int[batch.rowCount()];
+    for (DictionaryVector dictionary : dictionaries) {
+      int[] codes = dictionary.getCodes();
+      int radix = dictionary.getEntries().getRowCount() + 1;
+      for (int row = 0; row < codes.length; row++) {
+        combinations[row] = combinations[row] * radix + codes[row] + 1;
+      }
+    }
+    return combinations;
+  }
+
+  /** Looks up only the first row of each combination. Overwrites {@code combinations}. */
+  private int[] findGroupsOfCombinations(Batch batch, int[] combinations, boolean mayInsert) {
+    int[] numbers = new int[combinations.length];
+    int[] firstRows = new int[combinations.length];
+    int count = 0;
+    for (int row = 0; row < combinations.length; row++) {
+      if (numbers[combinations[row]] == 0) {
+        firstRows[count++] = row;
+        numbers[combinations[row]] = count;
+      }
+    }
+    int[] groups =
+        findGroups(
+            new Batch(batch.rowCount(), batch.vectors().subList(0, keys.size()))
+                .gather(firstRows, count),
+            mayInsert);
+    for (int row = 0; row < combinations.length; row++) {
+      combinations[row] = groups[numbers[combinations[row]] - 1];
+    }
+    return combinations;
   }
 
   /** A full table takes no new groups, so only states that keep their values can grow further. */

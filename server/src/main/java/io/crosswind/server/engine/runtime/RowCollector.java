@@ -1,6 +1,7 @@
 package io.crosswind.server.engine.runtime;
 
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.DictionaryVector;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.engine.key.KeyColumn;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ public final class RowCollector implements AutoCloseable {
   private static final int WORKING_SET_FACTOR = 3;
 
   private static final int INDEX_BYTES_PER_ROW = 32;
+  private static final int MIN_COMPRESSED_ROW_COUNT = 1_024;
 
   private final StageContext context;
   private final List<KeyColumn> keys;
@@ -40,7 +42,13 @@ public final class RowCollector implements AutoCloseable {
     return WORKING_SET_FACTOR * byteCount + INDEX_BYTES_PER_ROW * rowCount;
   }
 
-  public void addBatch(Batch batch) {
+  public void addBatch(Batch input) {
+    Batch batch =
+        input.rowCount() < context.scaleThreshold(MIN_COMPRESSED_ROW_COUNT)
+            ? input
+            : new Batch(
+                input.rowCount(),
+                input.vectors().stream().map(DictionaryVector::compressText).toList());
     List<Batch> displaced;
     PartitionedRows target;
     synchronized (this) {

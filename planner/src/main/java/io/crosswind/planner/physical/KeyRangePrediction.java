@@ -1,0 +1,251 @@
+package io.crosswind.planner.physical;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.AggregateCall;
+import io.crosswind.planner.algebra.Fingerprints;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.SetOperator;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.dataflow.Dataflow;
+import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.Engine;
+import io.crosswind.planner.dataflow.Placement;
+import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.dataflow.Task;
+import io.crosswind.planner.locality.Location;
+import io.crosswind.planner.locality.Locator;
+import io.crosswind.planner.schema.ColumnStatistics;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.transfer.KeyFilter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Overlaps a statement with the long range scan that supplies its keys. If that table is stored in
+ * the order of both its filter and its key, the first and last rows of the filter predict the keys'
+ * range. One statement reads that range at once, and a second one later looks up the keys outside
+ * it. The two are disjoint and complete for any prediction.
+ */
+final class KeyRangePrediction {
+  private static final double MIN_CORRELATION = 0.99;
+  private static final double MISSED_KEY_FRACTION = 0.002;
+
+  private final PlanBuilder builder;
+  private final LogicalQuery query;
+  private final Dataflow dataflow;
+  private final KeyFilter filter;
+  private final Dataset source;
+  private final Scan scan;
+  private final Variable key;
+
+  /** The column of {@code scan} whose {@code bounds} select the rows. */
+  private final Variable orderColumn;
+
+  private final List<Scalar> bounds;
+
+  private KeyRangePrediction(
+      PlanBuilder builder, KeyFilter filter, Scan scan, Variable orderColumn, List<Scalar> bounds) {
+    this.builder = builder;
+    this.filter = filter;
+    this.scan = scan;
+    this.orderColumn = orderColumn;
+    this.bounds = bounds;
+    query = builder.query;
+    dataflow = builder.dataflow;
+    source = (Dataset) filter.source();
+    key = (Variable) filter.key();
+  }
+
+  /**
+   * Returns empty unless {@code filter} equates integer columns of two plain scans, and its source
+   * has a bounded column.
+   */
+  static Optional<KeyRangePrediction> find(
+      PlanBuilder builder, Relation relation, KeyFilter filter) {
+    Dataset source = (Dataset) filter.source();
+    if (!filter.isEquality()
+        || filter.keepsNulls()
+        || source.getFragments().size() > 1
+        || !builder.query.allowsNodeStages()
+        || !(source.getFragments().getFirst().task()
+            instanceof Task.Evaluation(var engine, var keyRelation, _))
+        || engine != Engine.SOURCE
+        || !isScannedInteger(relation, filter.target())
+        || !isScannedInteger(keyRelation, filter.key())
+        || !(skipProjections(keyRelation) instanceof Filter(Scan scan, var condition))) {
+      return Optional.empty();
+    }
+    Map<Variable, List<Scalar>> boundsByColumn = new LinkedHashMap<>();
+    for (Scalar conjunct : Scalars.listConjuncts(condition)) {
+      if (conjunct instanceof Comparison(var comparator, Variable column, Constant _)
+          && comparator != Comparator.NOT_EQUAL
+          && KeyPredicates.hasExtremes(column.type())) {
+        boundsByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(conjunct);
+      }
+    }
+    return boundsByColumn.entrySet().stream()
+        .max(comparingDouble(entry -> getCorrelation(source, entry.getKey())))
+        .map(entry ->
+            new KeyRangePrediction(builder, filter, scan, entry.getKey(), entry.getValue()));
+  }
+
+  /** Returns whether the prediction is likely to be right, and an index finds it. */
+  boolean isPromising() {
+    List<String> name = List.of(scan.columnNames().get(scan.columns().indexOf(orderColumn)));
+    SourceTable table =
+        requireNonNull(query.request.catalog().tables().get(scan.table()))
+            .partitions()
+            .get(scan.partitionIndexes().getFirst())
+            .table();
+    return Math.min(getCorrelation(source, orderColumn), getCorrelation(source, key))
+            >= MIN_CORRELATION
+        && !source.getEstimate().isPartitionedByRange(List.of(key))
+        && table.indexes().stream().anyMatch(index -> index.columns().subList(0, 1).equals(name));
+  }
+
+  /** Returns the rows of {@code relation} that the filter passes, and possibly others. */
+  Dataset planStatements(Relation relation, Location location) {
+    Dataset range = predictRange(relation).share();
+    List<KeyFilter> predicted =
+        createBounds(range.columns().getFirst(), range.columns().getLast(), range);
+    var predicates = new KeyPredicates(builder);
+    Dataset inside =
+        builder.sourcePlanner.createStatement(
+            predicates.insertFilters(relation, predicted),
+            location,
+            predicates.listFeeds(),
+            builder.estimator.estimateRows(relation, createBounds(key, key, source)),
+            Fingerprints.mix(query.getKey(relation, "predicted"), source.getLogicalKey()));
+
+    Scalar isInside =
+        Scalars.conjoin(
+            predicted.stream()
+                .map(bound -> new Comparison(bound.comparator(), key, bound.key()))
+                .toList());
+    Dataset missedKeys =
+        dataflow.reviseEstimate(
+            dataflow.evaluate(
+                new Join(
+                    JoinKind.ANTI,
+                    Dataflow.createPlaceholder(source),
+                    Dataflow.createPlaceholder(range),
+                    isInside),
+                List.of(
+                    new Dataflow.Read(source, Routing.SAME_NODE),
+                    new Dataflow.Read(range, Routing.ALL)),
+                source.listNodePlacements(),
+                false),
+            each -> each.withRowCount(MISSED_KEY_FRACTION * source.rowCount()));
+    Dataset outside =
+        builder.sourcePlanner.createStatement(
+            relation,
+            location,
+            List.of(new KeyFilter(filter.target(), Comparator.EQUAL, key, missedKeys, false)));
+    return dataflow.createDataset(
+        List.of(inside.getFragments().getFirst(), outside.getFragments().getFirst()),
+        inside.getEstimate(),
+        Dataset.Properties.NONE);
+  }
+
+  /**
+   * Returns one row, with the smallest and the largest key of each partition's first and last row.
+   */
+  private Dataset predictRange(Relation relation) {
+    Aggregate extremes = query.derive(relation, List.of(scan, key, bounds), this::createExtremes);
+    Location location = query.locator.findLocation(scan).orElseThrow();
+    Dataset ends =
+        builder.sourcePlanner.createStatement(
+            extremes.input(),
+            location,
+            List.of(),
+            builder.estimator.createEstimate(extremes.input(), 2.0 * location.sources().size()),
+            query.getKey(extremes, "statement"));
+    return dataflow.evaluate(
+        extremes,
+        List.of(new Dataflow.Read(ends, Routing.ALL)),
+        List.of(Placement.ofNode(source.findMainNode(), 1)),
+        false);
+  }
+
+  private Aggregate createExtremes() {
+    List<Relation> ends =
+        Stream.of(false, true)
+            .map(isLast ->
+                new Limit(
+                    Relations.filter(scan, bounds),
+                    List.of(new SortKey(orderColumn, isLast, isLast)),
+                    Limit.NO_OFFSET,
+                    Constant.ofBigint(1),
+                    false))
+            .map(row ->
+                Relations.copyWithNewVariables(
+                    Relations.project(row, List.of(key)), query.allocator))
+            .toList();
+    Variable end = query.allocator.createVariable(key.type());
+    return new Aggregate(
+        new SetOperation(SetOperator.UNION_ALL, ends, List.of(end)),
+        List.of(),
+        List.of(),
+        Stream.of("min", "max")
+            .map(name ->
+                AggregateCall.of(
+                    query.allocator.createVariable(key.type()),
+                    Routine.ofFunction(name, key.type().name()),
+                    end))
+            .toList());
+  }
+
+  private List<KeyFilter> createBounds(Variable lower, Variable upper, Dataset rows) {
+    return List.of(
+        new KeyFilter(filter.target(), Comparator.GREATER_OR_EQUAL, lower, rows, false),
+        new KeyFilter(filter.target(), Comparator.LESS_OR_EQUAL, upper, rows, false));
+  }
+
+  /**
+   * Key filters on such a column always reach the scan, which makes the two statements disjoint.
+   */
+  private static boolean isScannedInteger(Relation relation, Scalar column) {
+    Relation rows = skipProjections(relation);
+    return (rows instanceof Filter filter ? filter.input() : rows) instanceof Scan scan
+        && scan.columns().contains(column)
+        && Types.isInteger(column.type())
+        && Locator.isRepeatable(relation)
+        && !Relations.hasSubquery(rows);
+  }
+
+  /** Skips projections that only select columns. */
+  private static Relation skipProjections(Relation relation) {
+    return relation instanceof Project project
+            && project.assignments().stream().allMatch(each -> each.value().equals(each.variable()))
+        ? skipProjections(project.input())
+        : relation;
+  }
+
+  private static double getCorrelation(Dataset rows, Variable column) {
+    ColumnStatistics statistics = rows.getEstimate().findColumnStatistics(column);
+    return statistics == null ? 0 : Math.abs(statistics.correlation());
+  }
+}
