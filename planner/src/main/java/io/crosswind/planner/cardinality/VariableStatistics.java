@@ -146,6 +146,14 @@ public final class VariableStatistics {
             .max(comparingDouble(ValueCounts::distinctCount))
             .orElse(ValueCounts.of(1, estimateWidth(scalar)));
     double maxCount = scalar instanceof Call call ? countPeriods(call) : Double.NaN;
+    if (scalar instanceof Call call
+        && Types.isInteger(call.type())
+        && Set.of("%", "mod").contains(call.routine().name())
+        && removeCasts(call.arguments().getLast()) instanceof Constant(String divisor, _)
+        && divisor != null
+        && divisor.matches("[1-9]\\d*")) {
+      maxCount = Double.parseDouble(divisor);
+    }
     return maxCount < most.domainSize()
         ? ValueCounts.of(maxCount, estimateWidth(scalar)).limitDistinctCount(most.distinctCount())
         : most;

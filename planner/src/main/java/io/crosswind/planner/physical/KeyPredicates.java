@@ -48,7 +48,7 @@ final class KeyPredicates {
   private static final double MAX_SEPARATE_KEY_COUNT = 30;
 
   /** A dataset with more stages supplies one range for each node instead of for each stage. */
-  private static final int MAX_RANGE_COUNT = 32;
+  static final int MAX_RANGE_COUNT = 32;
 
   private static final Set<String> TYPES_WITH_EXTREMES =
       Set.of(
@@ -74,6 +74,15 @@ final class KeyPredicates {
 
   static boolean hasExtremes(ValueType type) {
     return Types.isInteger(type) || TYPES_WITH_EXTREMES.contains(Types.getBaseName(type));
+  }
+
+  /** Returns one row for each stage of {@code source}, or for each node if there are many. */
+  static Dataset computeExtremes(Dataflow dataflow, Dataset source, List<AggregateCall> calls) {
+    Dataset copy =
+        dataflow.openCopy(
+            source, source.countParts() > MAX_RANGE_COUNT ? Routing.SAME_NODE : Routing.SAME_INDEX);
+    return dataflow.applyAtNodes(
+        copy, new Aggregate(Dataflow.createPlaceholder(copy), List.of(), List.of(), calls));
   }
 
   List<Feed> listFeeds() {
@@ -245,12 +254,7 @@ final class KeyPredicates {
               Routine.ofFunction(isUpper ? "max" : "min", type.name()),
               bound.key()));
     }
-    Dataset copy =
-        dataflow.openCopy(
-            source, source.countParts() > MAX_RANGE_COUNT ? Routing.SAME_NODE : Routing.SAME_INDEX);
-    Dataset extremes =
-        dataflow.applyAtNodes(
-            copy, new Aggregate(Dataflow.createPlaceholder(copy), List.of(), List.of(), calls));
+    Dataset extremes = computeExtremes(dataflow, source, calls);
     Feed feed = dataflow.createKeyFeed(extremes, extremes.columns());
     feeds.add(feed);
     List<Scalar> ranges = new ArrayList<>();

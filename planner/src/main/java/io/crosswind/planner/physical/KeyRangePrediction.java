@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.AggregateCall;
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
@@ -28,11 +29,9 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Engine;
-import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.locality.Location;
-import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.transfer.KeyFilter;
@@ -50,7 +49,7 @@ import java.util.stream.Stream;
  * it. The two are disjoint and complete for any prediction.
  */
 final class KeyRangePrediction {
-  private static final double MIN_CORRELATION = 0.99;
+  private static final double MIN_CORRELATION = 0.9;
   private static final double MISSED_KEY_FRACTION = 0.002;
 
   private final PlanBuilder builder;
@@ -90,6 +89,7 @@ final class KeyRangePrediction {
         || filter.keepsNulls()
         || source.getFragments().size() > 1
         || !builder.query.allowsNodeStages()
+        || source.getNodeShares().size() > KeyPredicates.MAX_RANGE_COUNT
         || !(source.getFragments().getFirst().task()
             instanceof Task.Evaluation(var engine, var keyRelation, _))
         || engine != Engine.SOURCE
@@ -122,7 +122,6 @@ final class KeyRangePrediction {
             .table();
     return Math.min(getCorrelation(source, orderColumn), getCorrelation(source, key))
             >= MIN_CORRELATION
-        && !source.getEstimate().isPartitionedByRange(List.of(key))
         && table.indexes().stream().anyMatch(index -> index.columns().subList(0, 1).equals(name));
   }
 
@@ -171,7 +170,8 @@ final class KeyRangePrediction {
   }
 
   /**
-   * Returns one row, with the smallest and the largest key of each partition's first and last row.
+   * Returns ranges around the keys of each partition's first and last row. Each is in a stage of
+   * its own, so a key filter keeps them apart.
    */
   private Dataset predictRange(Relation relation) {
     Aggregate extremes = query.derive(relation, List.of(scan, key, bounds), this::createExtremes);
@@ -183,11 +183,7 @@ final class KeyRangePrediction {
             List.of(),
             builder.estimator.createEstimate(extremes.input(), 2.0 * location.sources().size()),
             query.getKey(extremes, "statement"));
-    return dataflow.evaluate(
-        extremes,
-        List.of(new Dataflow.Read(ends, Routing.ALL)),
-        List.of(Placement.ofNode(source.findMainNode(), 1)),
-        false);
+    return KeyPredicates.computeExtremes(dataflow, ends, extremes.calls());
   }
 
   private Aggregate createExtremes() {
@@ -232,7 +228,7 @@ final class KeyRangePrediction {
     return (rows instanceof Filter filter ? filter.input() : rows) instanceof Scan scan
         && scan.columns().contains(column)
         && Types.isInteger(column.type())
-        && Locator.isRepeatable(relation)
+        && Determinism.isDeterministic(relation)
         && !Relations.hasSubquery(rows);
   }
 
