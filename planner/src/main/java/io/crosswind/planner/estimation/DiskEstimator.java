@@ -1,5 +1,7 @@
 package io.crosswind.planner.estimation;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.schema.TableName;
 import java.util.Collection;
@@ -38,7 +40,8 @@ public final class DiskEstimator {
   private final SampleWindow idlePageSeconds = new SampleWindow(IDLE_WINDOW_COUNT);
   private final StateFilter slowdown =
       new StateFilter(1 / StateFilter.STEP_RATIO, 1, MAX_SLOWDOWN, MEAN_EPISODE_SECONDS);
-  private double windowSeconds;
+  private Map<TableName, TableName> rootsByPartition = Map.of();
+private double windowSeconds;
   private double windowPageCount;
   private boolean isWindowIdle = true;
   private DiskState state = DiskState.UNMEASURED;
@@ -88,11 +91,11 @@ public final class DiskEstimator {
     return (bestStart + Math.min(1, bestLength / 4.0)) / pageSeconds.size();
   }
 
-  /** Forgets every table but {@code names}. */
-  public void retainTables(Collection<TableName> names) {
-    if (tables.keySet().retainAll(names)) {
-      updateState();
-    }
+  /** Forgets every table but {@code names}. A root is cached like its sampled partitions together. */
+  public void retainTables(Collection<TableName> names, Map<TableName, TableName> newRootsByPartition) {
+    tables.keySet().retainAll(names);
+    rootsByPartition = newRootsByPartition;
+    updateState();
   }
 
   /**
@@ -154,21 +157,28 @@ public final class DiskEstimator {
 
   private void updateState() {
     Map<TableName, DiskState.TableCache> caches = new HashMap<>();
-    double totalPageCount = 0;
-    double cachedPageCount = 0;
-    for (Map.Entry<TableName, Table> entry : tables.entrySet()) {
-      Table table = entry.getValue();
-      caches.put(entry.getKey(), new DiskState.TableCache((float) table.cachedShare()));
-      totalPageCount += (double) table.pageCount();
-      cachedPageCount += (double) table.pageCount() * table.cachedShare();
-    }
-    state =
-        new DiskState(
+    Multimap<TableName, Table> partitionsByRoot = ArrayListMultimap.create();
+    tables.forEach((name, table) -> {
+      caches.put(name, new DiskState.TableCache((float) table.cachedShare()));
+      TableName root = rootsByPartition.get(name);
+      if (root != null) {
+        partitionsByRoot.put(root, table);
+      }
+    });
+    partitionsByRoot.asMap().forEach((root, partitions) -> caches.put(root, averageCaches(partitions)));
+    state = new DiskState(
             idlePageSeconds.computeQuantile(0.5, DiskState.UNMEASURED.sequentialPageSeconds()),
             randomPageSeconds.computeQuantile(0.5, DiskState.UNMEASURED.randomPageSeconds()),
             Map.copyOf(caches),
-            new DiskState.TableCache(
-                totalPageCount == 0 ? 1 : (float) (cachedPageCount / totalPageCount)),
-            DiskState.Scans.NONE);
+            averageCaches(tables.values()), DiskState.Scans.NONE); }
+
+  private static DiskState.TableCache averageCaches(Collection<Table> sampled) {
+    double totalPageCount = 0;
+    double cachedPageCount = 0;
+    for (Table table : sampled) {
+      totalPageCount += (double) table.pageCount();
+      cachedPageCount += (double) table.pageCount() * table.cachedShare();
+    }
+    return new DiskState.TableCache(totalPageCount == 0 ? 1 : (float) (cachedPageCount / totalPageCount));
   }
 }

@@ -188,7 +188,7 @@ final class ServerDisk {
       return false;
     }
     schedule.setBufferPageCount(overview.bufferPageCount());
-    schedule.updateDisk(disk -> disk.retainTables(overview.largestTables()));
+    schedule.updateDisk(disk -> disk.retainTables(overview.largestTables(), overview.rootsByPartition()));
     for (TableName table : overview.largestTables()) {
       try {
         sampleTable(table);

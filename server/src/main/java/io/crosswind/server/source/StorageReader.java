@@ -1,13 +1,18 @@
 package io.crosswind.server.source;
 
+import java.util.Map;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.scheduling.ReadSample;
 import java.util.List;
 
 /** Times reads of a server's pages, without returning any row. Each method is one round trip. */
 public interface StorageReader {
-  /** The size of the server's own cache, and its largest tables in descending order. */
-  record Overview(long bufferPageCount, List<TableName> largestTables) {}
+  /**
+   * The size of the server's own cache, and its largest tables in descending order.
+   *
+   * @param rootsByPartition the partitioned table to which each partition among them belongs
+   */
+  record Overview(long bufferPageCount, List<TableName> largestTables, Map<TableName, TableName> rootsByPartition) {}
 
   /** A table's current size, and the time of each of some uniformly drawn pages. */
   record CacheSample(long pageCount, List<Double> pageSeconds) {}

@@ -137,12 +137,17 @@ class ChunkedScanTest {
   void samplesTheCacheOfLargeTables(@TempDir Path directory) throws IOException {
     server.executeScript(
         "postgres",
-        "CREATE TABLE large AS TABLE t WITH NO DATA; ALTER TABLE large SET (fillfactor = 10); INSERT INTO large SELECT * FROM t LIMIT 3000; ANALYZE large");
+        """
+        CREATE TABLE root (LIKE t) PARTITION BY RANGE (id);
+        CREATE TABLE large PARTITION OF root DEFAULT WITH (fillfactor = 10);
+        INSERT INTO large SELECT * FROM t LIMIT 3000;
+        ANALYZE large\
+        """);
     try (var other =
         new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1)) {
       waitUntil(() -> !other.gateway.listOwnedServers().getFirst().disk().tables().isEmpty());
       assertThat(other.gateway.listOwnedServers().getFirst().disk().tables())
-          .containsOnlyKeys(new TableName("public", "large"));
+          .containsOnlyKeys(new TableName("public", "large"), new TableName("public", "root"));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crosswind.server.source.postgresql;
 
+import java.util.stream.Collectors;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -22,14 +23,16 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
   private static final String OVERVIEW_SQL =
       """
       SELECT pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int,
-             nspname, relname
+             largest.nspname, largest.relname, root_schema.nspname, root.relname
       FROM (VALUES (1)) AS one LEFT JOIN (
-        SELECT n.nspname, c.relname, c.relpages FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        SELECT c.oid, n.nspname, c.relname, c.relpages FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
         WHERE c.relpages >= $1::bigint AND c.relkind IN ('r', 'm') AND c.relam = 2 AND c.oid >= 16384
           AND c.relpersistence = 'p'
           AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')
         ORDER BY c.relpages DESC LIMIT $2::int) AS largest ON true
-      ORDER BY relpages DESC\
+      LEFT JOIN pg_class root ON root.oid = pg_partition_root(largest.oid)
+      LEFT JOIN pg_namespace root_schema ON root_schema.oid = root.relnamespace
+      ORDER BY largest.relpages DESC\
       """;
 
   /** One page is drawn from each of equal parts of the table. The first two only open its files. */
@@ -80,8 +83,9 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
         rows.getFirst().getLong(0),
         rows.stream()
             .filter(row -> row.getNullableString(1) != null)
-            .map(row -> new TableName(row.getString(1), row.getString(2)))
-            .toList());
+            .map(row -> new TableName(row.getString(1), row.getString(2))).toList(),
+        rows.stream().filter(row -> row.getNullableString(3) != null)
+            .collect(Collectors.toMap(row -> new TableName(row.getString(1), row.getString(2)), row -> new TableName(row.getString(3), row.getString(4)))));
   }
 
   @Override
