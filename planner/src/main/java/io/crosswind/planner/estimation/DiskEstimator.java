@@ -41,7 +41,7 @@ public final class DiskEstimator {
   private final StateFilter slowdown =
       new StateFilter(1 / StateFilter.STEP_RATIO, 1, MAX_SLOWDOWN, MEAN_EPISODE_SECONDS);
   private Map<TableName, TableName> rootsByPartition = Map.of();
-private double windowSeconds;
+  private double windowSeconds;
   private double windowPageCount;
   private boolean isWindowIdle = true;
   private DiskState state = DiskState.UNMEASURED;
@@ -91,8 +91,11 @@ private double windowSeconds;
     return (bestStart + Math.min(1, bestLength / 4.0)) / pageSeconds.size();
   }
 
-  /** Forgets every table but {@code names}. A root is cached like its sampled partitions together. */
-  public void retainTables(Collection<TableName> names, Map<TableName, TableName> newRootsByPartition) {
+  /**
+   * Forgets every table but {@code names}. A root is cached like its sampled partitions together.
+   */
+  public void retainTables(
+      Collection<TableName> names, Map<TableName, TableName> newRootsByPartition) {
     tables.keySet().retainAll(names);
     rootsByPartition = newRootsByPartition;
     updateState();
@@ -165,12 +168,17 @@ private double windowSeconds;
         partitionsByRoot.put(root, table);
       }
     });
-    partitionsByRoot.asMap().forEach((root, partitions) -> caches.put(root, averageCaches(partitions)));
-    state = new DiskState(
+    partitionsByRoot
+        .asMap()
+        .forEach((root, partitions) -> caches.put(root, averageCaches(partitions)));
+    state =
+        new DiskState(
             idlePageSeconds.computeQuantile(0.5, DiskState.UNMEASURED.sequentialPageSeconds()),
             randomPageSeconds.computeQuantile(0.5, DiskState.UNMEASURED.randomPageSeconds()),
             Map.copyOf(caches),
-            averageCaches(tables.values()), DiskState.Scans.NONE); }
+            averageCaches(tables.values()),
+            DiskState.Scans.NONE);
+  }
 
   private static DiskState.TableCache averageCaches(Collection<Table> sampled) {
     double totalPageCount = 0;
@@ -179,6 +187,7 @@ private double windowSeconds;
       totalPageCount += (double) table.pageCount();
       cachedPageCount += (double) table.pageCount() * table.cachedShare();
     }
-    return new DiskState.TableCache(totalPageCount == 0 ? 1 : (float) (cachedPageCount / totalPageCount));
+    return new DiskState.TableCache(
+        totalPageCount == 0 ? 1 : (float) (cachedPageCount / totalPageCount));
   }
 }

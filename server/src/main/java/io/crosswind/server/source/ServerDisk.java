@@ -188,7 +188,8 @@ final class ServerDisk {
       return false;
     }
     schedule.setBufferPageCount(overview.bufferPageCount());
-    schedule.updateDisk(disk -> disk.retainTables(overview.largestTables(), overview.rootsByPartition()));
+    schedule.updateDisk(
+        disk -> disk.retainTables(overview.largestTables(), overview.rootsByPartition()));
     for (TableName table : overview.largestTables()) {
       try {
         sampleTable(table);

@@ -1,9 +1,9 @@
 package io.crosswind.server.source;
 
-import java.util.Map;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.scheduling.ReadSample;
 import java.util.List;
+import java.util.Map;
 
 /** Times reads of a server's pages, without returning any row. Each method is one round trip. */
 public interface StorageReader {
@@ -12,7 +12,10 @@ public interface StorageReader {
    *
    * @param rootsByPartition the partitioned table to which each partition among them belongs
    */
-  record Overview(long bufferPageCount, List<TableName> largestTables, Map<TableName, TableName> rootsByPartition) {}
+  record Overview(
+      long bufferPageCount,
+      List<TableName> largestTables,
+      Map<TableName, TableName> rootsByPartition) {}
 
   /** A table's current size, and the time of each of some uniformly drawn pages. */
   record CacheSample(long pageCount, List<Double> pageSeconds) {}

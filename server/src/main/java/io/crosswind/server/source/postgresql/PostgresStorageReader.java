@@ -1,6 +1,5 @@
 package io.crosswind.server.source.postgresql;
 
-import java.util.stream.Collectors;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -12,6 +11,7 @@ import io.crosswind.server.source.StorageReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -83,9 +83,14 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
         rows.getFirst().getLong(0),
         rows.stream()
             .filter(row -> row.getNullableString(1) != null)
-            .map(row -> new TableName(row.getString(1), row.getString(2))).toList(),
-        rows.stream().filter(row -> row.getNullableString(3) != null)
-            .collect(Collectors.toMap(row -> new TableName(row.getString(1), row.getString(2)), row -> new TableName(row.getString(3), row.getString(4)))));
+            .map(row -> new TableName(row.getString(1), row.getString(2)))
+            .toList(),
+        rows.stream()
+            .filter(row -> row.getNullableString(3) != null)
+            .collect(
+                Collectors.toMap(
+                    row -> new TableName(row.getString(1), row.getString(2)),
+                    row -> new TableName(row.getString(3), row.getString(4)))));
   }
 
   @Override
