@@ -2,6 +2,7 @@ package io.crosswind.planner.cardinality;
 
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.cost.Quantity;
+import io.crosswind.planner.plan.PageReads.IndexUse;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,6 +25,7 @@ public record Cost(double cpuSeconds, List<TableRead> reads) {
   public record TableRead(
       Scan scan,
       boolean isFullScan,
+      IndexUse indexUse,
       double sequentialPageCount,
       double randomPageCount,
       double seconds,
@@ -70,6 +72,7 @@ public record Cost(double cpuSeconds, List<TableRead> reads) {
                     new TableRead(
                         read.scan(),
                         false,
+ factor < 1 && read.indexUse() == IndexUse.SEARCH ? IndexUse.FIRST_ROWS : read.indexUse(),
                         read.sequentialPageCount() * factor,
                         read.randomPageCount() * factor,
                         read.seconds() * factor,

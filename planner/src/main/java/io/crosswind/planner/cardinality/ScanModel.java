@@ -18,6 +18,7 @@ import io.crosswind.planner.cost.Quantity.Term;
 import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.PageReads.IndexUse;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.transfer.KeyFilter;
@@ -203,7 +204,9 @@ final class ScanModel {
     Cost cost =
         Cost.ZERO.addSeconds(WorkFormulas.estimateInputSeconds(keyCount * partitionCount, 1));
     for (Path path : paths) {
-      cost = cost.add(createCost(path, new Term(rowCount, rowQuantities), prices));
+      IndexUse indexUse = path.index() != null ? IndexUse.SEARCH
+          : findIndexScan(assumedConditions).isPresent() ? IndexUse.REJECTED : IndexUse.NONE;
+      cost = cost.add(createCost(path, indexUse, new Term(rowCount, rowQuantities), prices));
     }
     return new Estimate(scan.columns(), rowCount, restricted, sourceShares, cost, statistics);
   }
@@ -216,7 +219,7 @@ final class ScanModel {
     Map<String, IndexCondition> ordered = new HashMap<>(conditions);
     ordered.merge(getName(column), new IndexCondition(fraction, 0), IndexCondition::intersect);
     var rows = new Term(matchedRowCount * fraction, List.of());
-    return findIndexScan(ordered).map(path -> createCost(path, rows, prices));
+    return findIndexScan(ordered).map(path -> createCost(path, requireNonNull(path.index()).contains(getName(column)) ? IndexUse.FIRST_ROWS : IndexUse.SEARCH, rows, prices));
   }
 
   /** Such conditions hold in one evaluation, and say nothing of a variable's values in all. */
@@ -313,7 +316,7 @@ final class ScanModel {
     return new Path(index, cpuSeconds, totalRowCount * selectivity, reads, sizeFactor);
   }
 
-  private Cost createCost(Path path, Term rows, PagePrices prices) {
+  private Cost createCost(Path path, IndexUse indexUse, Term rows, PagePrices prices) {
     boolean isFullScan = path.index() == null;
     List<Term> cpuSeconds =
         List.of(
@@ -327,6 +330,7 @@ final class ScanModel {
             new Cost.TableRead(
                 scan,
                 isFullScan,
+ indexUse,
                 path.reads().sequentialPageCount() * path.sizeFactor(),
                 path.reads().randomPageCount() * path.sizeFactor(),
                 prices.predictReadSeconds(largest, path.reads()) * path.sizeFactor(),

@@ -257,12 +257,7 @@ public final class PlanEmitter {
         work.pageReads().stream()
             .map(reads ->
                 reads.access() == PageReads.Access.SCAN && reads.table().equals(chunked)
-                    ? new PageReads(
-                        chunked,
-                        reads.tablePageCount(),
-                        PageReads.Access.CHUNKED_SCAN,
-                        reads.sequentialPageCount(),
-                        0)
+                    ? reads.withAccess(PageReads.Access.CHUNKED_SCAN, reads.indexUse())
                     : reads)
             .toList());
   }

@@ -14,7 +14,9 @@ import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.Quantity.Term;
 import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
+import com.google.common.collect.Iterables;
 import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.PageReads.IndexUse;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.Catalog;
@@ -95,11 +97,13 @@ final class StageWork {
 
     List<PageReads> pageReads = new ArrayList<>(cost.reads().size());
     double workShare = placement.share();
+    boolean needsPlanHints = needsPlanHints(cost, server.source());
     for (Cost.TableRead read : cost.reads()) {
+      IndexUse indexUse = needsPlanHints ? read.indexUse() : IndexUse.NONE;
       scanSeconds += Term.sumAmounts(read.cpuSeconds());
       for (SourceTable table : listTables(read.scan(), server.source())) {
         if (read.isFullScan()) {
-          pageReads.add(PageReads.ofScan(table, false));
+          pageReads.add(PageReads.ofScan(table, false).withAccess(PageReads.Access.SCAN, indexUse));
           workShare = 1.0 / fragment.placements().size();
         } else {
           pageReads.add(
@@ -108,7 +112,7 @@ final class StageWork {
                   table.pageCount(),
                   PageReads.Access.INDEX,
                   read.sequentialPageCount() * placement.share(),
-                  read.randomPageCount() * placement.share()));
+                  read.randomPageCount() * placement.share(), indexUse));
         }
       }
     }
@@ -137,6 +141,15 @@ final class StageWork {
                   Quantity.Kind.ENGINE_SECONDS.of(fragment.engine().name().hashCode()),
                   Quantity.Kind.OPERATOR_SECONDS.of(fragment.shape())));
         });
+  }
+
+  private boolean needsPlanHints(Cost cost, String source) {
+    for (Cost.TableRead read : cost.reads()) {
+      if (Iterables.any(listTables(read.scan(), source), SourceTable::needsPlanHints)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the tables of {@code scan} at {@code source}. */

@@ -8,13 +8,15 @@ import io.crosswind.planner.schema.TableName;
  *
  * @param table the name at the source
  * @param tablePageCount the size of the whole table
+ * @param indexUse what the source must be held to because its statistics are stale; otherwise {@code NONE}
  */
 public record PageReads(
     TableName table,
     long tablePageCount,
     Access access,
     double sequentialPageCount,
-    double randomPageCount) {
+    double randomPageCount,
+    IndexUse indexUse) {
   private static final double INDEX_ENTRIES_PER_PAGE = 300;
 
   /** How the pages are found. */
@@ -26,6 +28,23 @@ public record PageReads(
 
     /** The gateway reads the whole table in ranges; see {@link Operation.Chunking}. */
     CHUNKED_SCAN
+  }
+
+  /** What an index does for the reads. */
+  public enum IndexUse {
+    /** Nothing: a sequential scan, which may stop early or repeat. */
+    NONE,
+    /** It could apply a condition, but that matches too many rows, so the table is scanned. */
+    REJECTED,
+    /** It finds all rows that match a condition. */
+    SEARCH,
+    /** It supplies rows in its order, until the statement has enough. */
+    FIRST_ROWS
+  }
+
+  public PageReads(
+      TableName table, long tablePageCount, Access access, double sequentialPageCount, double randomPageCount) {
+    this(table, tablePageCount, access, sequentialPageCount, randomPageCount, IndexUse.NONE);
   }
 
   public static PageReads ofScan(SourceTable table, boolean isChunked) {
@@ -74,10 +93,15 @@ public record PageReads(
             + (1 - clusteredWeight) * scattered.randomCount());
   }
 
+  /** Returns this scan of the whole table with another kind of access. */
+  public PageReads withAccess(Access newAccess, IndexUse newIndexUse) {
+    return new PageReads(table, tablePageCount, newAccess, sequentialPageCount, randomPageCount, newIndexUse);
+  }
+
   /** Returns the reads of {@code factor} times as many rows, as under a LIMIT or in a part. */
   public PageReads scalePages(double factor) {
     return new PageReads(
-        table, tablePageCount, access, sequentialPageCount * factor, randomPageCount * factor);
+        table, tablePageCount, access, sequentialPageCount * factor, randomPageCount * factor, indexUse);
   }
 
   private record Extent(double sequentialCount, double randomCount) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param definitionHash see {@link TableVersion}
  * @param allVisibleFraction the share of pages that an index-only scan need not read
  * @param comments by column name; the table's own comment has the empty name
+ * @param needsPlanHints whether the source's own planner knows less than this record: the statistics are from a sample, and {@code indexes} is complete
  */
 public record SourceTable(
     String source,
@@ -35,7 +36,8 @@ public record SourceTable(
     double allVisibleFraction,
     TableTraits traits,
     TableMapping mapping,
-    Map<String, String> comments) {
+    Map<String, String> comments,
+    boolean needsPlanHints) {
 
   /** Contains NUL, which no SQL text can contain. */
   public static final TableName PARTITION_PLACEHOLDER = new TableName("\0", "\0");
@@ -65,7 +67,7 @@ public record SourceTable(
         0,
         TableTraits.STORED,
         TableMapping.IDENTITY,
-        Map.of());
+        Map.of(), false);
   }
 
   /** A valid, non-partial index on plain columns. */
@@ -127,8 +129,8 @@ public record SourceTable(
         : Optional.empty();
   }
 
-  public SourceTable withStatistics(
-      double newRowCount, Map<String, ColumnStatistics> newColumnStatistics) {
+  public SourceTable withSampledStatistics(
+      double newRowCount, Map<String, ColumnStatistics> newColumnStatistics, boolean newNeedsPlanHints) {
     return new SourceTable(
         source,
         name,
@@ -141,9 +143,7 @@ public record SourceTable(
         newColumnStatistics,
         definitionHash,
         allVisibleFraction,
-        traits,
-        mapping,
-        comments);
+traits, mapping, comments, newNeedsPlanHints);
   }
 
   /** Returns this heap, or the placeholder for one partition of this parent. */
@@ -163,7 +163,7 @@ public record SourceTable(
             allVisibleFraction,
             traits,
             mapping,
-            comments)
+comments, needsPlanHints)
         : this;
   }
 
@@ -183,6 +183,6 @@ public record SourceTable(
         allVisibleFraction,
         traits.withClockDefinition(definition),
         mapping,
-        comments);
+comments, needsPlanHints);
   }
 }

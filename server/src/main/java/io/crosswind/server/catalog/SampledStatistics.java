@@ -26,7 +26,7 @@ public record SampledStatistics(
     }
     Map<String, ColumnStatistics> merged = new HashMap<>(table.columnStatistics());
     merged.putAll(columnStatistics);
-    return table.withStatistics(
-        Math.rint(rowCount * (double) table.pageCount() / (double) changes.pageCount()), merged);
+    return table.withSampledStatistics(
+        Math.rint(rowCount * (double) table.pageCount() / (double) changes.pageCount()), merged, changes.indexCount() <= table.indexes().size());
   }
 }

@@ -137,6 +137,7 @@ final class StatisticsSampler {
     double resizedRowCount =
         sample.rowCount() * (double) changes.pageCount() / (double) earlier.pageCount();
     return sample.definitionHash() == table.definitionHash()
+        && changes.indexCount() == earlier.indexCount()
         && changes.analyzeTimeMillis() <= earlier.analyzeTimeMillis()
         && (sample.replacesStatistics() || changes.recordedRowCount() == earlier.recordedRowCount())
         && !differs(resizedRowCount, sample.rowCount())

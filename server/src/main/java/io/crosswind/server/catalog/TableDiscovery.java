@@ -213,8 +213,7 @@ public final class TableDiscovery {
                 table.definitionHash(),
                 0,
                 table.traits(),
-                TableMapping.IDENTITY,
-                Map.of()))
+                TableMapping.IDENTITY, Map.of(), false))
         .toList();
   }
 

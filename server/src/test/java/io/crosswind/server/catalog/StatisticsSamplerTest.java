@@ -183,6 +183,23 @@ class StatisticsSamplerTest {
     }
   }
 
+  @Test
+  void sourceWithoutStatisticsSearchesByKey(@TempDir Path directory) throws IOException {
+    insertRows(1, ROW_COUNT);
+    executeSql("CREATE INDEX by_id ON t (id); CREATE INDEX by_parent ON t (parent_id)");
+    try (var node =
+        new TestNode(TestNode.openDirectory(directory), server, List.of("postgres"), "")) {
+      TestPostgres.waitUntil(() ->
+          node.query("EXPLAIN SELECT id FROM postgres.t WHERE status = 'x'").contains("rows=1 "));
+      assertThat(node.query("SELECT id FROM postgres.t WHERE parent_id = 7 ORDER BY id DESC LIMIT 1"))
+          .isEqualTo("39");
+    }
+    // By itself, the source would walk all of by_id from its end.
+    String readCountSql = "SELECT pg_stat_get_tuples_returned('%s'::regclass)";
+    TestPostgres.waitUntil(() -> server.queryLong(readCountSql.formatted("by_parent")) >= 5);
+    assertThat(server.queryLong(readCountSql.formatted("by_id"))).isLessThan(ROW_COUNT / 2);
+  }
+
   private static void assertEstimates(SourceTable table) {
     assertThat(table.rowCount()).isCloseTo(ROW_COUNT, withinPercentage(40));
     ColumnStatistics id = getStatistics(table, "id");

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Runs plans that assume a batch size or an iteration count, on data that does and does not fit.
  */
 class SpeculativePlanTest {
+  private static final Pattern GUARD_SWITCH = Pattern.compile("\\(plan\\): [^;]*assumption failed");
   private static final Pattern SOURCE_ROWS = Pattern.compile("at server.*?actual: +rows=(\\d+)");
   private static TestPostgres server;
   private static TestNode node;
@@ -61,7 +62,7 @@ class SpeculativePlanTest {
   void enlargesABatchWithoutMatches() {
     String sql =
         "SELECT id FROM a.orders JOIN b.shipments ON order_id = id + 0 ORDER BY id DESC LIMIT 2";
-    assertThat(checkQuery(sql, "599000; 598999", Long.MAX_VALUE)).contains("assumption failed");
+    assertThat(checkQuery(sql, "599000; 598999", Long.MAX_VALUE)).containsPattern(GUARD_SWITCH);
   }
 
   @Test
@@ -81,7 +82,7 @@ class SpeculativePlanTest {
 
   @Test
   void addsIterationsUntilARecursionEnds() {
-    assertThat(checkQuery(formatWalk(12), "12", Long.MAX_VALUE)).contains("assumption failed");
+    assertThat(checkQuery(formatWalk(12), "12", Long.MAX_VALUE)).containsPattern(GUARD_SWITCH);
     assertThat(node.query(formatWalk(150))).isEqualTo("150");
   }
 

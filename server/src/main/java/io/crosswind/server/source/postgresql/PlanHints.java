@@ -6,6 +6,10 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.source.SourceStatement;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.List;
+import static java.util.stream.Collectors.toSet;
+import java.util.Set;
+import io.crosswind.planner.plan.PageReads.IndexUse;
 
 /**
  * Steers a source toward the reads that a stage was priced with. The settings never change a
@@ -60,6 +64,26 @@ final class PlanHints {
         settings.put("seq_page_cost", Integer.toString(SEQUENTIAL_PAGE_COST));
       }
     }
+    listUnplannedMethods(statement).forEach(method -> settings.put("enable_" + method, "off"));
     return settings;
+  }
+
+  /**
+   * Returns the methods that only stale statistics would make the source choose. See
+   * journal/catalog-statistics.md.
+   */
+  private static List<String> listUnplannedMethods(SourceStatement statement) {
+    Set<IndexUse> uses = statement.pageReads().stream().map(PageReads::indexUse).collect(toSet());
+    if (uses.equals(Set.of(IndexUse.REJECTED)) && statement.pageReads().size() == 1) {
+      // A condition that only seems selective would be searched in full, even for each chunk.
+      return List.of("indexscan", "bitmapscan");
+    }
+    if (uses.isEmpty() || uses.contains(IndexUse.NONE) || uses.contains(IndexUse.REJECTED)) {
+      return List.of();
+    }
+    // Without statistics each key seems to match 0.5% of the rows. Then 200 keys seem to need a
+    // scan, and the latest rows of one key seem to be near the end of an index on the time. Bitmap
+    // scans remain, which supply no order.
+    return uses.contains(IndexUse.FIRST_ROWS) ? List.of("seqscan") : List.of("seqscan", "indexscan");
   }
 }

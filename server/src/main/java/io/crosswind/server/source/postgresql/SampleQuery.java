@@ -27,6 +27,9 @@ final class SampleQuery {
   /** The frequency of a value that is on fewer pages of a sample is mostly noise. */
   private static final int MIN_COMMON_PAGE_COUNT = 10;
 
+  /** A bucket of a column in storage order needs several pages, or its width is mostly noise. */
+  private static final int SAMPLED_BUCKET_COUNT = 25;
+
   /**
    * A {@link PageSample.ColumnSample} from the values {@code v{n}} and widths {@code w{n}} of
    * {@code sample}.
@@ -46,7 +49,7 @@ final class SampleQuery {
         'singlePageCount', single_page_count + wide_count,
         'pageOccurrenceCount', occurrence_count + wide_count,
         'histogramBounds', (
-          SELECT coalesce((percentile_disc(ARRAY(SELECT generate_series(0, 100) / 100::float8))
+          SELECT coalesce((percentile_disc(ARRAY(SELECT generate_series(0, {bucket_count}) / {bucket_count}::float8))
             WITHIN GROUP (ORDER BY v{n}))::text[], '{}')
           FROM sample WHERE v{n} NOT IN (SELECT value FROM common)),
         'correlation', (
@@ -81,6 +84,7 @@ final class SampleQuery {
       results.add(
           COLUMN_SQL
               .replace("{n}", Integer.toString(index))
+              .replace("{bucket_count}", Integer.toString(pageFraction < 1 ? SAMPLED_BUCKET_COUNT : 100))
               .replace(
                   "{min_page_count}",
                   Integer.toString(pageFraction < 1 ? MIN_COMMON_PAGE_COUNT : 1)));

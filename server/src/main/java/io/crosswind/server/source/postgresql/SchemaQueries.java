@@ -320,6 +320,7 @@ final class SchemaQueries {
           WHEN c.relkind = 'r' AND c.relhassubclass THEN (%s SELECT coalesce(sum(greatest(reltuples, 0)), 0)
             FROM member JOIN pg_class m ON m.oid = id WHERE id <> c.oid) ELSE 0 END,
         'changedRowCount', size.changed_row_count,
+        'indexCount', (SELECT count(*) FROM pg_index WHERE indrelid = c.oid AND indisvalid),
         'analyzeTimeMillis', coalesce(1000 * extract(epoch FROM greatest(
           pg_stat_get_last_analyze_time(c.oid), pg_stat_get_last_autoanalyze_time(c.oid))), 0)::bigint)
       %s
