@@ -72,7 +72,9 @@ public record Cost(double cpuSeconds, List<TableRead> reads) {
                     new TableRead(
                         read.scan(),
                         false,
- factor < 1 && read.indexUse() == IndexUse.SEARCH ? IndexUse.FIRST_ROWS : read.indexUse(),
+                        factor < 1 && read.indexUse() == IndexUse.SEARCH
+                            ? IndexUse.FIRST_ROWS
+                            : read.indexUse(),
                         read.sequentialPageCount() * factor,
                         read.randomPageCount() * factor,
                         read.seconds() * factor,

@@ -204,8 +204,10 @@ final class ScanModel {
     Cost cost =
         Cost.ZERO.addSeconds(WorkFormulas.estimateInputSeconds(keyCount * partitionCount, 1));
     for (Path path : paths) {
-      IndexUse indexUse = path.index() != null ? IndexUse.SEARCH
-          : findIndexScan(assumedConditions).isPresent() ? IndexUse.REJECTED : IndexUse.NONE;
+      IndexUse indexUse =
+          path.index() != null
+              ? IndexUse.SEARCH
+              : findIndexScan(assumedConditions).isPresent() ? IndexUse.REJECTED : IndexUse.NONE;
       cost = cost.add(createCost(path, indexUse, new Term(rowCount, rowQuantities), prices));
     }
     return new Estimate(scan.columns(), rowCount, restricted, sourceShares, cost, statistics);
@@ -219,7 +221,15 @@ final class ScanModel {
     Map<String, IndexCondition> ordered = new HashMap<>(conditions);
     ordered.merge(getName(column), new IndexCondition(fraction, 0), IndexCondition::intersect);
     var rows = new Term(matchedRowCount * fraction, List.of());
-    return findIndexScan(ordered).map(path -> createCost(path, requireNonNull(path.index()).contains(getName(column)) ? IndexUse.FIRST_ROWS : IndexUse.SEARCH, rows, prices));
+    return findIndexScan(ordered)
+        .map(path ->
+            createCost(
+                path,
+                requireNonNull(path.index()).contains(getName(column))
+                    ? IndexUse.FIRST_ROWS
+                    : IndexUse.SEARCH,
+                rows,
+                prices));
   }
 
   /** Such conditions hold in one evaluation, and say nothing of a variable's values in all. */
@@ -330,7 +340,7 @@ final class ScanModel {
             new Cost.TableRead(
                 scan,
                 isFullScan,
- indexUse,
+                indexUse,
                 path.reads().sequentialPageCount() * path.sizeFactor(),
                 path.reads().randomPageCount() * path.sizeFactor(),
                 prices.predictReadSeconds(largest, path.reads()) * path.sizeFactor(),

@@ -2,6 +2,7 @@ package io.crosswind.planner.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -14,7 +15,6 @@ import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.Quantity.Term;
 import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
-import com.google.common.collect.Iterables;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.PageReads.IndexUse;
 import io.crosswind.planner.plan.Site;
@@ -112,7 +112,8 @@ final class StageWork {
                   table.pageCount(),
                   PageReads.Access.INDEX,
                   read.sequentialPageCount() * placement.share(),
-                  read.randomPageCount() * placement.share(), indexUse));
+                  read.randomPageCount() * placement.share(),
+                  indexUse));
         }
       }
     }

@@ -8,7 +8,8 @@ import io.crosswind.planner.schema.TableName;
  *
  * @param table the name at the source
  * @param tablePageCount the size of the whole table
- * @param indexUse what the source must be held to because its statistics are stale; otherwise {@code NONE}
+ * @param indexUse what the source must be held to because its statistics are stale; otherwise
+ *     {@code NONE}
  */
 public record PageReads(
     TableName table,
@@ -43,7 +44,11 @@ public record PageReads(
   }
 
   public PageReads(
-      TableName table, long tablePageCount, Access access, double sequentialPageCount, double randomPageCount) {
+      TableName table,
+      long tablePageCount,
+      Access access,
+      double sequentialPageCount,
+      double randomPageCount) {
     this(table, tablePageCount, access, sequentialPageCount, randomPageCount, IndexUse.NONE);
   }
 
@@ -95,13 +100,19 @@ public record PageReads(
 
   /** Returns this scan of the whole table with another kind of access. */
   public PageReads withAccess(Access newAccess, IndexUse newIndexUse) {
-    return new PageReads(table, tablePageCount, newAccess, sequentialPageCount, randomPageCount, newIndexUse);
+    return new PageReads(
+        table, tablePageCount, newAccess, sequentialPageCount, randomPageCount, newIndexUse);
   }
 
   /** Returns the reads of {@code factor} times as many rows, as under a LIMIT or in a part. */
   public PageReads scalePages(double factor) {
     return new PageReads(
-        table, tablePageCount, access, sequentialPageCount * factor, randomPageCount * factor, indexUse);
+        table,
+        tablePageCount,
+        access,
+        sequentialPageCount * factor,
+        randomPageCount * factor,
+        indexUse);
   }
 
   private record Extent(double sequentialCount, double randomCount) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param definitionHash see {@link TableVersion}
  * @param allVisibleFraction the share of pages that an index-only scan need not read
  * @param comments by column name; the table's own comment has the empty name
- * @param needsPlanHints whether the source's own planner knows less than this record: the statistics are from a sample, and {@code indexes} is complete
+ * @param needsPlanHints whether the source's own planner knows less than this record: the
+ *     statistics are from a sample, and {@code indexes} is complete
  */
 public record SourceTable(
     String source,
@@ -67,7 +68,8 @@ public record SourceTable(
         0,
         TableTraits.STORED,
         TableMapping.IDENTITY,
-        Map.of(), false);
+        Map.of(),
+        false);
   }
 
   /** A valid, non-partial index on plain columns. */
@@ -130,7 +132,9 @@ public record SourceTable(
   }
 
   public SourceTable withSampledStatistics(
-      double newRowCount, Map<String, ColumnStatistics> newColumnStatistics, boolean newNeedsPlanHints) {
+      double newRowCount,
+      Map<String, ColumnStatistics> newColumnStatistics,
+      boolean newNeedsPlanHints) {
     return new SourceTable(
         source,
         name,
@@ -143,7 +147,10 @@ public record SourceTable(
         newColumnStatistics,
         definitionHash,
         allVisibleFraction,
-traits, mapping, comments, newNeedsPlanHints);
+        traits,
+        mapping,
+        comments,
+        newNeedsPlanHints);
   }
 
   /** Returns this heap, or the placeholder for one partition of this parent. */
@@ -163,7 +170,8 @@ traits, mapping, comments, newNeedsPlanHints);
             allVisibleFraction,
             traits,
             mapping,
-comments, needsPlanHints)
+            comments,
+            needsPlanHints)
         : this;
   }
 
@@ -183,6 +191,7 @@ comments, needsPlanHints)
         allVisibleFraction,
         traits.withClockDefinition(definition),
         mapping,
-comments, needsPlanHints);
+        comments,
+        needsPlanHints);
   }
 }

@@ -27,6 +27,8 @@ public record SampledStatistics(
     Map<String, ColumnStatistics> merged = new HashMap<>(table.columnStatistics());
     merged.putAll(columnStatistics);
     return table.withSampledStatistics(
-        Math.rint(rowCount * (double) table.pageCount() / (double) changes.pageCount()), merged, changes.indexCount() <= table.indexes().size());
+        Math.rint(rowCount * (double) table.pageCount() / (double) changes.pageCount()),
+        merged,
+        changes.indexCount() <= table.indexes().size());
   }
 }

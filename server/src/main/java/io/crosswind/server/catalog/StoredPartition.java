@@ -141,7 +141,8 @@ record StoredPartition(SourceTable stored, Map<String, Field> fields, @Nullable 
         expressions.isEmpty() && guard == null
             ? TableMapping.IDENTITY
             : new TableMapping(expressions, widenedIntegers, guard),
-comments, stored.needsPlanHints());
+        comments,
+        stored.needsPlanHints());
   }
 
   /** Returns the logical names of {@code storedNames}, up to the first that has none. */

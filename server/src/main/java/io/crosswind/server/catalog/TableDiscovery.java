@@ -213,7 +213,9 @@ public final class TableDiscovery {
                 table.definitionHash(),
                 0,
                 table.traits(),
-                TableMapping.IDENTITY, Map.of(), false))
+                TableMapping.IDENTITY,
+                Map.of(),
+                false))
         .toList();
   }
 

@@ -191,7 +191,8 @@ class StatisticsSamplerTest {
         new TestNode(TestNode.openDirectory(directory), server, List.of("postgres"), "")) {
       TestPostgres.waitUntil(() ->
           node.query("EXPLAIN SELECT id FROM postgres.t WHERE status = 'x'").contains("rows=1 "));
-      assertThat(node.query("SELECT id FROM postgres.t WHERE parent_id = 7 ORDER BY id DESC LIMIT 1"))
+      assertThat(
+              node.query("SELECT id FROM postgres.t WHERE parent_id = 7 ORDER BY id DESC LIMIT 1"))
           .isEqualTo("39");
     }
     // By itself, the source would walk all of by_id from its end.

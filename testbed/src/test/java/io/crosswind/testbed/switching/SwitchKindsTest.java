@@ -184,7 +184,9 @@ class SwitchKindsTest {
       await()
           .atMost(TIMEOUT)
           .until(() ->
-              fleet.getServer("south").queryLong("SELECT count(pg_terminate_backend(pid, 60000))" + WAITERS_SQL)
+              fleet
+                      .getServer("south")
+                      .queryLong("SELECT count(pg_terminate_backend(pid, 60000))" + WAITERS_SQL)
                   > 0);
     }
     assertKind(checkAnswer(queryId, "1"), "recovery");

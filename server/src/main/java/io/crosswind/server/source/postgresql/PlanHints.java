@@ -1,15 +1,16 @@
 package io.crosswind.server.source.postgresql;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.PageReads.IndexUse;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.source.SourceStatement;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
-import static java.util.stream.Collectors.toSet;
+import java.util.Map;
 import java.util.Set;
-import io.crosswind.planner.plan.PageReads.IndexUse;
 
 /**
  * Steers a source toward the reads that a stage was priced with. The settings never change a
@@ -84,6 +85,8 @@ final class PlanHints {
     // Without statistics each key seems to match 0.5% of the rows. Then 200 keys seem to need a
     // scan, and the latest rows of one key seem to be near the end of an index on the time. Bitmap
     // scans remain, which supply no order.
-    return uses.contains(IndexUse.FIRST_ROWS) ? List.of("seqscan") : List.of("seqscan", "indexscan");
+    return uses.contains(IndexUse.FIRST_ROWS)
+        ? List.of("seqscan")
+        : List.of("seqscan", "indexscan");
   }
 }

@@ -84,7 +84,8 @@ final class SampleQuery {
       results.add(
           COLUMN_SQL
               .replace("{n}", Integer.toString(index))
-              .replace("{bucket_count}", Integer.toString(pageFraction < 1 ? SAMPLED_BUCKET_COUNT : 100))
+              .replace(
+                  "{bucket_count}", Integer.toString(pageFraction < 1 ? SAMPLED_BUCKET_COUNT : 100))
               .replace(
                   "{min_page_count}",
                   Integer.toString(pageFraction < 1 ? MIN_COMMON_PAGE_COUNT : 1)));
