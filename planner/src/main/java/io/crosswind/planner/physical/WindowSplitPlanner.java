@@ -67,6 +67,8 @@ final class WindowSplitPlanner {
               dataflow.placeAtCoordinator(),
               false);
     }
+    // The totals reuse the variables of the rows, so the two must not be fused into one relation.
+    carries.share();
     Dataset local =
         split.local() == null
             ? rows

@@ -51,6 +51,15 @@ class PartitionedPlanTest {
   }
 
   @Test
+  void dividesAWindowAmongStagesOfThePrivatePostgres() throws SQLException {
+    checkRandomPlans(
+        "SELECT id, rank() OVER (PARTITION BY g ORDER BY v) FROM %s ORDER BY id".formatted(ROWS),
+        "RangeAssignment.*rangeCount=128",
+        "java_operators",
+        12);
+  }
+
+  @Test
   void joinsAWindowWithoutOrderWithItsTotals() throws SQLException {
     checkRandomPlans(
         "SELECT id, avg(v) OVER (PARTITION BY g) FROM %s ORDER BY id".formatted(ROWS),
@@ -76,8 +85,15 @@ class PartitionedPlanTest {
         "LIMIT");
   }
 
-  /** Checks the first random plans whose description contains {@code planPattern}. */
   private static void checkRandomPlans(String sql, String planPattern) throws SQLException {
+    checkRandomPlans(sql, planPattern, "", MATCHING_PLAN_COUNT);
+  }
+
+  /**
+   * Checks the first {@code planCount} random plans whose description contains {@code planPattern}.
+   */
+  private static void checkRandomPlans(
+      String sql, String planPattern, String disabledRewrites, int planCount) throws SQLException {
     try (Connection connection = cluster.connect(0, "root");
         Statement statement = connection.createStatement();
         PostgresConnection reference = cluster.getSource().openConnection("postgres")) {
@@ -85,8 +101,9 @@ class PartitionedPlanTest {
           TestBatches.listRows(reference.execute(sql).batches()).stream()
               .map(row -> String.join("|", row))
               .toList();
+      statement.execute("SET crosswind.disabled_rewrites = '%s'".formatted(disabledRewrites));
       int matchCount = 0;
-      for (int seed = 1; seed <= MAX_SEED && matchCount < MATCHING_PLAN_COUNT; seed++) {
+      for (int seed = 1; seed <= MAX_SEED && matchCount < planCount; seed++) {
         statement.execute("SET crosswind.random_plan_seed = " + seed);
         if (Pattern.compile(planPattern)
             .matcher(String.join("\n", TestCluster.queryRows(connection, "EXPLAIN " + sql)))
@@ -97,7 +114,7 @@ class PartitionedPlanTest {
               .isEqualTo(expected);
         }
       }
-      assertThat(matchCount).isEqualTo(MATCHING_PLAN_COUNT);
+      assertThat(matchCount).isEqualTo(planCount);
     }
   }
 }
