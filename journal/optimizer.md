@@ -87,11 +87,13 @@ Scale 0.2, five sources in five regions. Rows fetched are exact; the times are i
 | Query 22 computed a table's average once for each outer value | `substr(phone, 1, 2)` counted as unique, and under one outer row made the repeated scan look cheaper than one | Truncating functions have at most 200 values, and a domain join runs at least once |
 | `= ANY (outer array)` and `unnest(outer array)` in a subquery, and a subquery whose value is another one's key: 1.2 million, 1.2 million and 146,000 rows | Keys came only from independent inputs | A repeatable correlated subtree is evaluated for all outer rows in a stage of its own, as a source of keys: 610, 610 and 194 rows |
 | `row_number()`, `lag` or a running sum under LIMIT, or `rn BETWEEN 41 AND 60`: 300,000 to 330,000 rows | A row goal stopped at a window | The window's input gets a limit with ties: 100 to 1,437 rows |
+| `JOIN s ON s.id = (SELECT ... LIMIT 1)`, nested scalar lookups and `= ANY ((SELECT array ...))`: 184,000 to 239,000 rows of logistics | A value with a subquery was no key | It becomes a column of the input that has its variables: 4 to 404 rows |
+| `max` over a join: 307,000 rows; `DISTINCT ON` under LIMIT: 384,000 | No row goal | An extremum is the first row of an indexed order: 652 rows. `DISTINCT ON` takes whole groups: 135,000 rows, because the first customer had 990 orders and the guard failed once |
 | Query 15 waited 100 ms for one key to spare reading 2,000 suppliers, after scanning 1.2 million rows | The wait for a halving ignored the rest of the query | Work below 2% of that behind the keys is not worth a wait |
 | TPC-DS 25 and 26 failed a guard, and took 2.3 and 2.7 times as long as in 0.1.0 | A batch was cut to half of its table even if more was expected to be needed | Such a batch is left to random plans |
 
-Of 61 queries, the others that fetch a whole table are aggregates whose arguments span two tables or divide, and a key that is the
-product of an outer column and a series.
+Of 108 queries, those that still fetch a whole table are aggregates whose arguments span two tables or divide, a key that is the
+product of an outer column and a series, and an OR above a full join.
 
 ## Removed
 

@@ -64,6 +64,13 @@ final class RelationPrinter {
   private final ScalarPrinter scalars;
   private final CallPrinter calls;
   private final Map<Variable, Binding> bindings = new HashMap<>();
+
+  /**
+   * Two inputs of a stage may read one dataset. The later one hides the earlier one's variables
+   * until an operator drops them.
+   */
+  private final List<Map.Entry<Variable, Binding>> shadowedBindings = new ArrayList<>();
+
   private final Map<Integer, String> tableNames = new HashMap<>();
   private int aliasCount;
   private int depth;
@@ -93,11 +100,28 @@ final class RelationPrinter {
   }
 
   private SelectBlock printRelation(Relation relation) {
+    int outerCount = shadowedBindings.size();
+    SelectBlock block = printOperator(relation);
+    for (int index = shadowedBindings.size() - 1; index >= outerCount; index--) {
+      if (!relation.columns().contains(shadowedBindings.get(index).getKey())) {
+        Map.Entry<Variable, Binding> shadowed = shadowedBindings.remove(index);
+        bindings.put(shadowed.getKey(), shadowed.getValue());
+      }
+    }
+    return block;
+  }
+
+  private SelectBlock printOperator(Relation relation) {
     return switch (relation) {
       case Scan scan -> printScan(scan);
       case Values values -> printValues(values);
       case TableFunction(var columns, var item) -> createBlock(scalars.printScalar(item), columns);
-      case Input input -> createBlock(target.formatInput(input), input.columns());
+      case Input input -> {
+        input.columns().stream()
+            .filter(bindings::containsKey)
+            .forEach(column -> shadowedBindings.add(Map.entry(column, getBinding(column))));
+        yield createBlock(target.formatInput(input), input.columns());
+      }
       case CommonTableScan(int id, var columns) ->
           createBlock(requireNonNull(tableNames.get(id)), columns);
       case Filter filter -> printFilter(filter);

@@ -4,23 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.JoinKind;
-import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.Recursion;
 import io.crosswind.planner.algebra.Relation.SetOperation;
-import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
-import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
-import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.RelationEstimator;
 import io.crosswind.planner.transfer.JoinGraph;
@@ -42,13 +37,16 @@ public final class LocalityRewriter {
 
   private final Locator locator;
   private final RelationEstimator estimator;
-  private final VariableAllocator allocator;
+  private final SubqueryValues subqueryValues;
 
   public LocalityRewriter(
-      Locator locator, RelationEstimator estimator, VariableAllocator allocator) {
+      Locator locator,
+      RelationEstimator estimator,
+      VariableAllocator allocator,
+      boolean allowsEarlyErrors) {
     this.locator = locator;
     this.estimator = estimator;
-    this.allocator = allocator;
+    subqueryValues = new SubqueryValues(allocator, allowsEarlyErrors);
   }
 
   /** The result has the same columns in the same order. */
@@ -74,6 +72,10 @@ public final class LocalityRewriter {
   private Relation rewriteOperator(Relation relation) {
     if (locator.isLocal(relation)) {
       return relation;
+    }
+    Optional<Relation> keyed = subqueryValues.extractJoinKey(relation);
+    if (keyed.isPresent()) {
+      return rewriteOperator(keyed.get());
     }
     if (relation instanceof Join join
         && !Relations.listFreeVariables(join).isEmpty()
@@ -138,7 +140,7 @@ public final class LocalityRewriter {
         new Join(JoinKind.INNER, chain, independent.getFirst(), Scalars.conjoin(conjuncts)));
   }
 
-  /** Separates the conjuncts that the sources evaluate, and joins with closed scalar subqueries. */
+  /** Separates the conjuncts that the sources evaluate, and joins with the values of subqueries. */
   private Relation splitFilter(Filter filter) {
     if (locator.isLocal(filter)) {
       return filter;
@@ -151,31 +153,13 @@ public final class LocalityRewriter {
     Relation relation = Relations.filter(filter.input(), pushed);
     List<Scalar> residual = new ArrayList<>();
     for (Scalar conjunct : remaining) {
-      if (conjunct instanceof Comparison(var comparator, var left, var right)
-          && isClosedSubqueryValue(left) != isClosedSubqueryValue(right)
-          && Scalars.hasSubquery(left) != Scalars.hasSubquery(right)) {
-        boolean isLeftValue = Scalars.hasSubquery(left);
-        Scalar value = isLeftValue ? left : right;
-        Variable variable = allocator.createVariable(value.type());
-        relation =
-            new Join(
-                JoinKind.INNER,
-                relation,
-                new Project(Values.SINGLE_ROW, List.of(new Assignment(variable, value)), false),
-                new Comparison(
-                    comparator, isLeftValue ? variable : left, isLeftValue ? right : variable));
-      } else {
+      Optional<Relation> joined = subqueryValues.joinValue(relation, conjunct);
+      relation = joined.orElse(relation);
+      if (joined.isEmpty()) {
         residual.add(conjunct);
       }
     }
     return residual.isEmpty() ? relation : new Filter(relation, Scalars.conjoin(residual));
-  }
-
-  private static boolean isClosedSubqueryValue(Scalar scalar) {
-    return Scalars.hasSubquery(scalar)
-        && Scalars.listVariables(scalar).isEmpty()
-        && !Scalars.isVolatile(scalar)
-        && Types.isTransportable(scalar.type());
   }
 
   /**

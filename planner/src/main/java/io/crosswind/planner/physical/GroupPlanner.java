@@ -71,6 +71,16 @@ final class GroupPlanner {
       Dataset input = builder.planRelation(aggregate.input(), demand.pushThrough(aggregate, 0));
       return dataflow.applyInPlace(input, aggregate, true);
     }
+    Aggregate extremum =
+        query
+            .derive(aggregate, "extremum", () -> RowGoalPlanner.limitExtremum(query, aggregate))
+            .orElse(null);
+    if (extremum != null
+        && builder.chooseFlag(
+            query.getKey(aggregate, "extremum"),
+            new RowGoalPlanner(builder, (Limit) extremum.input()).hasIndexedBatch())) {
+      return planOperator(extremum, demand);
+    }
     EagerAggregation eager =
         query
             .derive(

@@ -24,6 +24,7 @@ import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.Normalizer;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -57,7 +58,7 @@ public final class LogicalQuery implements Capabilities {
     javaSupport = new JavaSupport(request.settings(), request.catalog().locale());
     locator = new Locator(request.catalog(), dialect, this::isPushdownEnabled);
     estimator = new RelationEstimator(request.catalog());
-    localityRewriter = new LocalityRewriter(locator, estimator, allocator);
+    localityRewriter = new LocalityRewriter(locator, estimator, allocator, allowsEarlyErrors());
     Relation normalized = Normalizer.normalize(request, allocator);
     for (Scan scan : Relations.listScans(normalized)) {
       locator.findLocation(scan).ifPresent(location -> sources.addAll(location.sources()));
@@ -99,7 +100,8 @@ public final class LogicalQuery implements Capabilities {
 
   /** Returns false after a data error, which an evaluation that no row needs may have raised. */
   boolean allowsEarlyErrors() {
-    return !request.options().disabledRewrites().contains(Normalizer.FALLIBLE_PUSHDOWN);
+    return Collections.disjoint(
+        request.options().disabledRewrites(), List.of(Normalizer.FALLIBLE_PUSHDOWN, Rewrite.ALL));
   }
 
   boolean isEnabled(Rewrite rewrite) {

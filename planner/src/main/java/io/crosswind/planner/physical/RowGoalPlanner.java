@@ -2,10 +2,12 @@ package io.crosswind.planner.physical;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.JoinKind;
@@ -17,6 +19,7 @@ import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.NullTest;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
@@ -31,6 +34,7 @@ import io.crosswind.planner.transfer.KeyFilterPushdown;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -82,6 +86,47 @@ final class RowGoalPlanner {
     return new Limit(relation, List.of(), Limit.NO_OFFSET, Constant.ofBigint(1), false);
   }
 
+  /** Returns an aggregate of one {@code min} or {@code max} over the first row in that order. */
+  static Optional<Aggregate> limitExtremum(LogicalQuery query, Aggregate aggregate) {
+    if (!aggregate.keys().isEmpty()
+        || !aggregate.groupingSets().isEmpty()
+        || aggregate.calls().size() != 1
+        || !query.isEnabled(Rewrite.TOP_N_PUSHDOWN)
+        || query.locator.isLocal(aggregate.input())) {
+      return Optional.empty();
+    }
+    AggregateCall call = aggregate.calls().getFirst();
+    boolean isMaximum = call.routine().name().equals("max");
+    if ((isMaximum || call.routine().name().equals("min"))
+        && call.routine().schema() == null
+        && call.filter() == null
+        && call.arguments().getFirst() instanceof Variable column
+        && aggregate.input().columns().contains(column)
+        && Types.isOrderedScalar(column.type())) {
+      Relation rows =
+          query.normalize(
+              Relations.filter(aggregate.input(), List.of(new NullTest(column, false))));
+      var first =
+          new Limit(
+              rows,
+              List.of(new SortKey(column, isMaximum, isMaximum)),
+              Limit.NO_OFFSET,
+              Constant.ofBigint(1),
+              false);
+      return Optional.of(new Aggregate(first, List.of(), List.of(), aggregate.calls()));
+    }
+    return Optional.empty();
+  }
+
+  /** Returns whether the limit would be planned from a batch that an index supplies. */
+  boolean hasIndexedBatch() {
+    int failureCount = query.countGuardFailures(guardId);
+    List<Alternative> alternatives = getAlternatives(failureCount);
+    double[] costs = listCosts(alternatives, failureCount);
+    return IntStream.range(1, costs.length)
+        .anyMatch(index -> costs[index] < costs[0] && !scansTable(alternatives.get(index - 1)));
+  }
+
   Dataset planLimit() {
     long goal = Relations.findRowGoal(limit).orElse(0);
     if (goal == 0
@@ -90,21 +135,8 @@ final class RowGoalPlanner {
       return builder.groupPlanner.planOperator(limit, Demand.ALL_ROWS);
     }
     int failureCount = query.countGuardFailures(guardId);
-    List<Alternative> alternatives =
-        query.derive(limit, failureCount, () -> listAlternatives(goal, failureCount));
-    double[] costs = new double[alternatives.size() + 1];
-    costs[0] = estimateSeconds(limit.input());
-    for (int index = 1; index < costs.length; index++) {
-      Alternative alternative = alternatives.get(index - 1);
-      costs[index] =
-          isTooRisky(alternative, failureCount)
-              ? Chooser.INVALID
-              : alternative.isPromising()
-                  ? (failureCount + 1) * (BATCH_SECONDS + estimateSeconds(alternative.input()))
-                  : Chooser.UNCOSTED;
-    }
-
-    int index = builder.choose(guardId + failureCount, costs);
+    List<Alternative> alternatives = getAlternatives(failureCount);
+    int index = builder.choose(guardId + failureCount, listCosts(alternatives, failureCount));
     if (index == 0) {
       return builder.groupPlanner.planOperator(
           query.derive(limit, "branches", () -> limitBranches(goal)), Demand.ALL_ROWS);
@@ -123,14 +155,40 @@ final class RowGoalPlanner {
             new Operation.Guard(guardId, count, alternative.batchRowCount()), result, batch);
   }
 
+  private List<Alternative> getAlternatives(int failureCount) {
+    return query.derive(
+        limit,
+        failureCount,
+        () -> listAlternatives(Relations.findRowGoal(limit).orElseThrow(), failureCount));
+  }
+
+  /** The first cost is that of the plan without a batch. */
+  private double[] listCosts(List<Alternative> alternatives, int failureCount) {
+    double[] costs = new double[alternatives.size() + 1];
+    costs[0] = estimateSeconds(limit.input());
+    for (int index = 1; index < costs.length; index++) {
+      Alternative alternative = alternatives.get(index - 1);
+      double seconds =
+          alternative.isPromising()
+              ? (failureCount + 1) * (BATCH_SECONDS + estimateSeconds(alternative.input()))
+              : Chooser.UNCOSTED;
+      costs[index] = isTooRisky(alternative, failureCount) ? Chooser.INVALID : seconds;
+    }
+    return costs;
+  }
+
+  private boolean scansTable(Alternative alternative) {
+    return builder.estimator.estimateRows(alternative.input().definition()).cost().reads().stream()
+        .anyMatch(Cost.TableRead::isFullScan);
+  }
+
   /**
    * Without an index for its order, each batch scans its table, so there is one attempt. A large
    * batch means that matches are rare, and then an error of their estimate makes the guard fail.
    */
   private boolean isTooRisky(Alternative alternative, int failureCount) {
     Relation batch = alternative.input().definition();
-    return builder.estimator.estimateRows(batch).cost().reads().stream()
-            .anyMatch(Cost.TableRead::isFullScan)
+    return scansTable(alternative)
         && (failureCount > 0
             || (alternative.batchRowCount()
                 > Math.max(
@@ -288,27 +346,34 @@ final class RowGoalPlanner {
           collectDrivers(new Driver(join.right(), keys, needsTies, false), true, drivers);
         }
       }
+      case DistinctOn distinct ->
+          collectGroupDrivers(distinct.input(), distinct.keys(), keys, drivers);
       case Aggregate aggregate
           when aggregate.groupingSets().isEmpty() && !aggregate.keys().isEmpty() -> {
-        // With its ties, a batch has each group whole or not at all.
-        List<Scalar> groupKeys =
-            keys.stream()
-                .takeWhile(
-                    key -> key instanceof Variable variable && aggregate.keys().contains(variable))
-                .toList();
-        boolean isDistinct = aggregate.calls().isEmpty();
-        if (isDistinct || !groupKeys.isEmpty()) {
+        if (aggregate.calls().isEmpty()) {
+          List<Scalar> ownKeys = keys.stream().takeWhile(Variable.class::isInstance).toList();
           collectDrivers(
               new Driver(
-                  aggregate.input(),
-                  groupKeys,
-                  needsTies || !isDistinct || groupKeys.size() < keys.size(),
-                  false),
+                  aggregate.input(), ownKeys, needsTies || ownKeys.size() < keys.size(), false),
               true,
               drivers);
+        } else {
+          collectGroupDrivers(aggregate.input(), aggregate.keys(), keys, drivers);
         }
       }
       default -> {}
+    }
+  }
+
+  /** With its ties, a batch has each group whole or not at all. */
+  private void collectGroupDrivers(
+      Relation input, List<Variable> groupKeys, List<Scalar> sortKeys, List<Driver> drivers) {
+    List<Scalar> keys =
+        sortKeys.stream()
+            .takeWhile(key -> key instanceof Variable variable && groupKeys.contains(variable))
+            .toList();
+    if (!keys.isEmpty()) {
+      collectDrivers(new Driver(input, keys, true, false), true, drivers);
     }
   }
 }

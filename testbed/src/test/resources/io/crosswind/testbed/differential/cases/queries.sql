@@ -142,6 +142,19 @@ SELECT o.id, (SELECT count(*) FROM generate_series(coalesce(p.k, 7), 8) g JOIN o
   FROM other o LEFT JOIN people p ON p.id = o.id + 1;
 SELECT id FROM other o WHERE EXISTS (SELECT FROM items WHERE id = (SELECT max(id) + 4998 FROM orders WHERE id <= o.id));
 
+-- A subquery supplies a join's key.
+SELECT p.id, i.id FROM people p JOIN items i ON i.id = (SELECT o.id FROM orders o WHERE o.id > p.k * 2499 ORDER BY 1 LIMIT 1);
+SELECT p.id, i.id FROM people p LEFT JOIN items i ON (SELECT max(o.id) FROM orders o WHERE o.id < p.k * 3000) = i.id AND p.id < 3;
+SELECT (SELECT id FROM items WHERE id = (SELECT id + 1 FROM orders WHERE id = p.k)) FROM people p;
+SELECT count(*) FROM orders WHERE id = ANY ((SELECT ARRAY[k, k, NULL, 7] FROM people WHERE id = 1)::int[]);
+SELECT p.id FROM people p JOIN (SELECT id FROM other WHERE id > 9) o ON o.id = (SELECT id FROM orders WHERE id > p.k);
+
+-- An extremum and DISTINCT ON over a join start from a batch.
+SELECT max(i.id), (SELECT min(nullif(o.id, 1)) FROM orders o JOIN items USING (id)) FROM items i JOIN orders USING (id) WHERE branch = 1;
+SELECT max(k) FROM people JOIN items USING (id);
+SELECT min(i.id) FROM items i JOIN orders o ON o.id = i.id + 30000;
+SELECT DISTINCT ON (branch) branch, id FROM orders JOIN items USING (id) ORDER BY branch DESC, id DESC LIMIT 1;
+
 -- A window under a LIMIT sees the rows that its calls read.
 SELECT id, row_number() OVER w, lag(id) OVER w, sum(id) OVER w FROM orders WINDOW w AS (ORDER BY id) ORDER BY id OFFSET 2 LIMIT 5;
 SELECT id, lead(id) OVER w, lag(id, -1) OVER w, ntile(2) OVER w FROM orders WINDOW w AS (ORDER BY id) ORDER BY id LIMIT 5;
