@@ -86,8 +86,10 @@ record SubqueryValues(VariableAllocator allocator, boolean allowsEarlyErrors) {
           orientComparison(conjunct)
               .filter(each -> each.comparator() == Comparator.EQUAL)
               .orElse(null);
-      if (equality == null) { continue; }
- for (Relation member : members) {
+      if (equality == null) {
+        continue;
+      }
+      for (Relation member : members) {
         Set<Variable> variables = Scalars.listVariables(equality.right());
         if (!variables.isEmpty()
             && member.columns().containsAll(variables)
