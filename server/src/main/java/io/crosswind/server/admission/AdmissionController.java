@@ -1,6 +1,7 @@
 package io.crosswind.server.admission;
 
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -15,9 +16,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides, from the wait at the resources that a plan needs, whether a query is acknowledged. */
 public final class AdmissionController {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionController.class);
   private static final double MIN_RETRY_SECONDS = 0.5;
   private static final double MAX_RETRY_SECONDS = 60;
 
@@ -54,7 +58,12 @@ public final class AdmissionController {
     var predictor =
         new WaitPredictor(telemetry.getCostModel(), telemetry, ledger, user, maxQueueSeconds);
     for (WaitPredictor.Wait wait : predictor.listWaits(plan)) {
-      if (!getController(wait.resource()).tryAdmit(wait.seconds(), maxQueueSeconds)) {
+      DelayController controller = getController(wait.resource());
+      boolean wasOverloaded = controller.isOverloaded();
+      if (!controller.tryAdmit(wait.seconds(), maxQueueSeconds)) {
+        if (!wasOverloaded && wait.resource() instanceof Resource.SiteResource(Site site)) {
+          logOverload(wait, predictor.model().getLoad(site));
+        }
         throw createRefusal(
             "%s is overloaded: the predicted wait is %.0f ms, and max_queue_ms is %.0f%s"
                 .formatted(
@@ -91,6 +100,16 @@ public final class AdmissionController {
           getMaxQueueSeconds() / 2);
     }
     return coordinator.runPreparation(user, preparation);
+  }
+
+  private static void logOverload(WaitPredictor.Wait wait, LoadState load) {
+    LOGGER.info(
+        "{} is overloaded: predicted wait {} ms, slowdown {}, {} scans, {}",
+        wait.resource().formatName(),
+        Math.round(wait.seconds() * 1000),
+        (float) load.computeSlowdown(1),
+        load.storage().disk().scans().running().size(),
+        load.backlog());
   }
 
   /** The copies of a source fill together, because a plan takes the one with the shortest queue. */

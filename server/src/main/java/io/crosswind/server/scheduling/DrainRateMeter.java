@@ -33,6 +33,7 @@ final class DrainRateMeter {
   private double sampleCount;
   private double weightSum;
   private double weightedSampleSum;
+  private double weightedIdleSecondsSum;
 
   /** Must be called before either count changes, with the counts since the previous call. */
   void advanceClock(long nowNanos, int runningCount, int queuedCount) {
@@ -66,18 +67,26 @@ final class DrainRateMeter {
     sampleCount++;
     weightSum += weight;
     weightedSampleSum += weight * sample;
+    weightedIdleSecondsSum += weight * idleSeconds;
   }
 
   /**
    * Returns the elapsed seconds per idle second of queued work, or 0 with too few recent samples.
    */
-  double getDrainSlowdown() {
+  private double getDrainSlowdown() {
     return sampleCount < MIN_SAMPLE_COUNT ? 0 : weightedSampleSum / weightSum;
+  }
+
+  DrainRate getRate() {
+    return getDrainSlowdown() == 0
+        ? DrainRate.UNKNOWN
+        : new DrainRate(getDrainSlowdown(), weightedIdleSecondsSum / weightSum);
   }
 
   private void decaySamples(double factor) {
     sampleCount *= factor;
     weightSum *= factor;
     weightedSampleSum *= factor;
+    weightedIdleSecondsSum *= factor;
   }
 }

@@ -185,9 +185,8 @@ public final class SlotScheduler {
     return getTransferBudget(isLong).tryAcceptTransfer(nowNanos, Math.max(0, freeSlotCount));
   }
 
-  /** See {@link DrainRateMeter#getDrainSlowdown}. */
-  public synchronized double getDrainSlowdown() {
-    return drainRate.getDrainSlowdown();
+  public synchronized DrainRate getDrainRate() {
+    return drainRate.getRate();
   }
 
   public synchronized void setSlotLimit(int slotCount) {

@@ -205,7 +205,7 @@ final class OwnedServer implements AutoCloseable {
         scheduler.getSlotLimit(),
         scheduler.getRunningCount(),
         scheduler.getQueuedCount(),
-        scheduler.getDrainSlowdown(),
+        scheduler.getDrainRate(),
         getLagSeconds(),
         findSession().map(ServerSession::getSaturatedTransfer).orElse(SaturatedTransfer.NONE),
         disk.getSchedule().getState());

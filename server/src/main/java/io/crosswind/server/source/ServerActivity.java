@@ -1,12 +1,12 @@
 package io.crosswind.server.source;
 
 import io.crosswind.planner.cost.DiskState;
+import io.crosswind.server.scheduling.DrainRate;
 
 /**
  * The state of a server at its gateway.
  *
  * @param slotCount the current concurrency limit
- * @param drainSlowdown the measured seconds per idle second of queued work, or 0 if unknown
  * @param replicaLagSeconds an upper bound, infinite if unknown; 0 for a primary
  */
 public record ServerActivity(
@@ -16,7 +16,7 @@ public record ServerActivity(
     int slotCount,
     int runningCount,
     int queuedCount,
-    double drainSlowdown,
+    DrainRate drainRate,
     double replicaLagSeconds,
     SaturatedTransfer saturatedTransfer,
     DiskState disk) {}

@@ -1,7 +1,9 @@
 package io.crosswind.server.telemetry;
 
+import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.estimation.Report.ServerReport;
+import io.crosswind.server.scheduling.DrainRate;
 
 /**
  * Makes the predicted wait behind a queue match the rate at which the queue drains. A load model
@@ -12,19 +14,39 @@ final class DrainCalibration {
 
   private DrainCalibration() {}
 
-  static ServerReport calibrateReport(ServerReport report, double drainSlowdown) {
+  static ServerReport calibrateReport(ServerReport report, DrainRate rate) {
     LoadState load = report.load();
-    double factor = computeBacklogFactor(load, drainSlowdown);
+    double factor = computeBacklogFactor(load, rate.slowdown());
+    var backlog =
+        new Backlog(
+            load.backlog().groups().stream()
+                .map(group -> scaleGroup(group, factor, rate.statementSeconds()))
+                .toList());
+    double idleSeconds = load.backlog().sumIdleSeconds();
     return new ServerReport(
         report.server(),
-        load.withBacklog(load.backlog().scaleStageCounts(factor)),
+        load.withBacklog(backlog),
         report.path(),
         report.isLagging(),
         report.slowdown(),
         report.runningCount(),
         report.queuedCount(),
         report.ageSeconds(),
-        (float) factor);
+        idleSeconds == 0 ? 1 : (float) (backlog.sumIdleSeconds() / idleSeconds));
+  }
+
+  /**
+   * Short statements run first, and a fixed overhead makes them slow. For a longer statement than
+   * those measured, their excess therefore counts as that overhead, and not as a factor.
+   */
+  private static Backlog.Group scaleGroup(
+      Backlog.Group group, double factor, double measuredSeconds) {
+    double excess =
+        (factor - 1)
+            * (factor > 1 && group.idleSeconds() > measuredSeconds
+                ? measuredSeconds / group.idleSeconds()
+                : 1);
+    return new Backlog.Group(group.stageCount() * (1 + excess), group.idleSeconds());
   }
 
   /**

@@ -73,7 +73,7 @@ final class LocalSites {
                   .createReport(activity, maxLagSeconds, currentConfig.planner().liveCosts());
       reports.add(
           currentConfig.planner().loadBalancingPolicies().contains(LoadBalancingPolicy.DRAIN_RATE)
-              ? DrainCalibration.calibrateReport(report, activity.drainSlowdown())
+              ? DrainCalibration.calibrateReport(report, activity.drainRate())
               : report);
     }
     return reports;

@@ -68,14 +68,14 @@ class SlotSchedulerTest {
     for (int index = 0; index < 20; index++) {
       finishSlot(requestSlots("a", 0.01, 1).getFirst(), 30);
     }
-    assertThat(scheduler.getDrainSlowdown()).isZero();
+    assertThat(scheduler.getDrainRate().slowdown()).isZero();
 
     requestSlots("a", 0.01, 60).subList(0, 50).forEach(slot -> finishSlot(slot, 30));
-    assertThat(scheduler.getDrainSlowdown()).isCloseTo(3, within(0.1));
+    assertThat(scheduler.getDrainRate().slowdown()).isCloseTo(3, within(0.1));
 
     clock.addAndGet(Duration.ofMinutes(1).toNanos());
     scheduler.updateConnections(2, 0);
-    assertThat(scheduler.getDrainSlowdown()).isZero();
+    assertThat(scheduler.getDrainRate().slowdown()).isZero();
   }
 
   @Test
