@@ -41,7 +41,7 @@ final class GatewayUnions {
   private enum Level {
     /** The statements of one gateway. */
     GATEWAY,
-    /** The results of one region, before they go to many nodes. */
+    /** The results of the gateways of one region. */
     SENDING_REGION,
     /** The results of all regions, for the nodes of one. */
     RECEIVING_REGION
@@ -52,7 +52,7 @@ final class GatewayUnions {
   private final UnaryOperator<String> regionFinder;
   private final Consumer<Stage> unionListener;
   private final boolean isUnited;
-  private final List<Stage> gatewayResults;
+  private final List<Stage> producers;
   private final Map<List<Object>, Stage> unions = new HashMap<>();
 
   /**
@@ -72,10 +72,7 @@ final class GatewayUnions {
     this.regionFinder = regionFinder;
     this.unionListener = unionListener;
     isUnited = isWorthUniting(statements, observations);
-    gatewayResults =
-        isUnited
-            ? uniteGroups(Level.GATEWAY, statements, MIN_STREAM_COUNT, each -> each.site().node())
-            : statements;
+    producers = isUnited ? uniteInRegions(statements) : statements;
   }
 
   /**
@@ -86,19 +83,10 @@ final class GatewayUnions {
     if (!isUnited) {
       return direct;
     }
-    boolean isBroadcast = consumerNodes.size() >= MIN_STREAM_COUNT;
-    List<Stage> producers =
-        isBroadcast
-            ? uniteGroups(
-                Level.SENDING_REGION,
-                gatewayResults,
-                2,
-                each -> regionFinder.apply(each.site().node()))
-            : gatewayResults;
     String region = regionFinder.apply(node);
     List<String> regionNodes =
         consumerNodes.stream().filter(each -> regionFinder.apply(each).equals(region)).toList();
-    if (!isBroadcast || regionNodes.size() == 1 || producers.size() < MIN_STREAM_COUNT) {
+    if (regionNodes.size() == 1 || producers.size() < MIN_STREAM_COUNT) {
       return replaceProducers(direct, producers, direct.projection());
     }
     Stage union =
@@ -123,12 +111,17 @@ final class GatewayUnions {
     return sumWork(statements, 1).byteCount() <= MAX_STATEMENT_BYTE_COUNT * statements.size();
   }
 
+  private List<Stage> uniteInRegions(List<Stage> statements) {
+    List<Stage> gatewayResults = uniteGroups(Level.GATEWAY, statements, each -> each.site().node());
+    return uniteGroups(Level.SENDING_REGION, gatewayResults, each -> regionFinder.apply(each.site().node()));
+  }
+
   private List<Stage> uniteGroups(
-      Level level, List<Stage> stages, int minGroupSize, Function<Stage, String> groupFinder) {
+      Level level, List<Stage> stages, Function<Stage, String> groupFinder) {
     List<Stage> results = new ArrayList<>();
     for (List<Stage> group :
         stages.stream().collect(groupingBy(groupFinder, LinkedHashMap::new, toList())).values()) {
-      if (group.size() < minGroupSize) {
+      if (group.size() < MIN_STREAM_COUNT) {
         results.addAll(group);
       } else {
         List<String> nodes = group.stream().map(each -> each.site().node()).distinct().toList();
@@ -138,15 +131,15 @@ final class GatewayUnions {
     return results;
   }
 
-  /** The producers' IDs select one of {@code nodes}, which spreads the queries over them. */
+  /** The members' IDs select one of {@code nodes}, which spreads the queries over them. */
   private Stage getUnion(
       Level level,
       List<String> nodes,
-      List<Stage> producers,
+      List<Stage> members,
       Projection projection,
       List<ValueType> outputTypes) {
-    String node = nodes.get(Math.floorMod(producers.getFirst().id(), nodes.size()));
-    var input = new Input(listIds(producers), projection, outputTypes, false, List.of());
+    String node = nodes.get(Math.floorMod(members.getFirst().id(), nodes.size()));
+    var input = new Input(listIds(members), projection, outputTypes, false, List.of());
     return unions.computeIfAbsent(
         List.of(node, input),
         _ -> {
@@ -154,7 +147,7 @@ final class GatewayUnions {
               IntStream.range(0, outputTypes.size())
                   .mapToObj(index -> new Variable(index, outputTypes.get(index)))
                   .toList();
-          Work work = sumWork(producers, (double) columns.size() / Math.max(1, types.size()));
+          Work work = sumWork(members, (double) columns.size() / Math.max(1, types.size()));
           Stage union =
               Stage.create(
                   new Site.Node(node, 0),
@@ -171,9 +164,9 @@ final class GatewayUnions {
     return Fingerprints.mix(datasetKey, level.name().hashCode());
   }
 
-  private static Input replaceProducers(Input input, List<Stage> producers, Projection projection) {
+  private static Input replaceProducers(Input input, List<Stage> members, Projection projection) {
     return new Input(
-        listIds(producers), projection, input.types(), input.isRequired(), input.lookupColumns());
+        listIds(members), projection, input.types(), input.isRequired(), input.lookupColumns());
   }
 
   private static List<Long> listIds(List<Stage> stages) {

@@ -47,6 +47,7 @@ public final class ProbeScheduler {
   private double lastProbeSeconds = Double.NEGATIVE_INFINITY;
   private double lastBudgetedRate;
   private int searchByteCount;
+  private int pathCount = 1;
 
   private ProbeScheduler(int maxByteCount, int searchByteCount) {
     this.maxByteCount = maxByteCount;
@@ -64,6 +65,11 @@ public final class ProbeScheduler {
   /** Returns a scheduler for the paths from one region's servers. */
   public static ProbeScheduler createForServerPath() {
     return new ProbeScheduler(ResultSampler.MAX_PADDING_BYTE_COUNT, 0);
+  }
+
+  /** Divides the budget among the {@code count} pairs of nodes that share one WAN link. */
+  public void setPathCount(int count) {
+    pathCount = count;
   }
 
   /** Records that the path carries a query's data. */
@@ -120,7 +126,7 @@ public final class ProbeScheduler {
 
   /** A debt shrinks when the estimate rises, because its probes took less time than was charged. */
   private double refillBudget(double nowSeconds, double budgetedRate) {
-    double balance = budget.refillTokens(nowSeconds, BUDGET_FRACTION);
+    double balance = budget.refillTokens(nowSeconds, BUDGET_FRACTION / pathCount);
     double refund = Math.max(0, -balance) * Math.max(0, 1 - lastBudgetedRate / budgetedRate);
     budget.spendTokens(-refund);
     lastBudgetedRate = budgetedRate;

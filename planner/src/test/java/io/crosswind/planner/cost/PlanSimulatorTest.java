@@ -202,6 +202,18 @@ class PlanSimulatorTest {
   }
 
   @Test
+  void relaysInsideAnEndsRegionOnlyWhileTheDirectLinkIsDown() {
+    cluster
+        .addNode("us2", "us", IDLE)
+        .addSymmetricLink("us", "us2", LinkState.of(0.002, 1e8))
+        .addSymmetricLink("eu", "us2", LinkState.of(0.1, 1e7))
+        .addSymmetricLink("us", "eu", LinkState.of(0.1, 2e5));
+    assertThat(Route.chooseRoute(cluster.build(), "eu", "us", 1e6).relayNode()).isNull();
+    cluster.addSymmetricLink("us", "eu", new LinkState(false, 0.1, 2e5, 2e5, 0, 0, 0.1));
+    assertThat(Route.chooseRoute(cluster.build(), "eu", "us", 1e6).relayNode()).isEqualTo("us2");
+  }
+
+  @Test
   void predictsLongRemainderForOverdueStage() {
     Stage scan = createScan(0, 100, 0.2);
     assertThat(predictPlan(createProgress(scan, 0.15), scan).seconds()).isLessThan(0.12);

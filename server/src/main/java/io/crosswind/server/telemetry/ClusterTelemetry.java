@@ -2,6 +2,11 @@ package io.crosswind.server.telemetry;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crosswind.planner.estimation.ProbeScheduler;
+import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.Prediction;
@@ -256,13 +261,9 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
 
   private void runTick() {
     String localNode = membership.getLocalNode();
-    List<String> peers =
-        membership.listNodes().stream()
-            .map(NodeConfig::id)
-            .filter(node -> !node.equals(localNode))
-            .toList();
+    Map<String, Integer> pathCounts = countPaths(localNode);
     schedulerDelay.startSample();
-    links.pollLinks(peers, isCpuSaturated());
+    links.pollLinks(pathCounts, isCpuSaturated());
     sites.pollServers(isCpuSaturated());
     boolean isLive = config.get().planner().liveCosts();
     long localChangeCount = isLive ? links.getChangeCount() + sites.getChangeCount() : 0;
@@ -270,12 +271,28 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     reports.addAll(sites.listReports());
     recentState = buildState(reports);
     recordChangeCount(localNode, localChangeCount);
-    for (String peer : peers) {
+    pathCounts.forEach((peer, pathCount) -> {
       if (membership.isAlive(peer)) {
-        gossip.sendUpdate(peer, recentState.getLink(localNode, peer), localChangeCount, reports);
+        double budgetedRate = ProbeScheduler.getBudgetedRate(recentState.getLink(localNode, peer)) / pathCount;
+        gossip.sendUpdate(peer, budgetedRate, localChangeCount, reports);
       }
-    }
+    });
     sites.pollNode();
+  }
+
+  /** Returns for each other node how many pairs of nodes use the same WAN link; 1 in this region. */
+  private Map<String, Integer> countPaths(String localNode) {
+    Map<String, String> regionsByNode = new LinkedHashMap<>();
+    membership.listNodes().forEach(node -> regionsByNode.put(node.id(), node.region()));
+    Multiset<String> regions = HashMultiset.create(regionsByNode.values());
+    String localRegion = regionsByNode.remove(localNode);
+    return ImmutableMap.copyOf(
+        Maps.transformValues(
+            regionsByNode,
+            region ->
+                region.equals(localRegion)
+                    ? 1
+                    : Math.max(1, regions.count(localRegion)) * regions.count(region)));
   }
 
   private void applyUpdate(String fromNode, ReportScheduler.Update update) {

@@ -40,7 +40,7 @@ final class Gossip {
 
   /** Sends {@code node} what is due. A node that has restarted gets the whole work model. */
   synchronized void sendUpdate(
-      String node, LinkState link, long changeCount, List<Report> reports) {
+      String node, double linkBytesPerSecond, long changeCount, List<Report> reports) {
     Peer peer = peers.computeIfAbsent(node, _ -> new Peer());
     long incarnation = membership.getIncarnation(node);
     if (incarnation != peer.incarnation) {
@@ -51,7 +51,7 @@ final class Gossip {
     peer.scheduler
         .chooseUpdate(
             MonotonicClock.readSeconds(),
-            ProbeScheduler.getBudgetedRate(link),
+            linkBytesPerSecond,
             changeCount,
             reports)
         .ifPresent(update -> exchange.send(node, update, Exchange.Priority.BACKGROUND));

@@ -1,5 +1,9 @@
 package io.crosswind.server.telemetry;
 
+import io.crosswind.server.config.NodeConfig;
+import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.estimation.DeliverySampler;
 import io.crosswind.planner.estimation.FirstLinkState;
@@ -91,12 +95,15 @@ final class LinkMonitor implements LinkObserver {
     }
   }
 
-  /** Reads the connections' counters and sends the probes that are due. */
-  void pollLinks(List<String> nodes, boolean isCpuSaturated) {
-    for (String node : nodes) {
-      pollLink(node, exchange.getLinkCounters(node), isCpuSaturated)
-          .ifPresent(probe -> sendProbe(node, probe));
-    }
+  /**
+   * Reads the connections' counters and sends the probes that are due.
+   *
+   * @param pathCounts for each other node, the pairs of nodes that share its link's budget
+   */
+  void pollLinks(Map<String, Integer> pathCounts, boolean isCpuSaturated) {
+    pathCounts.forEach((node, pathCount) ->
+        pollLink(node, exchange.getLinkCounters(node), pathCount, isCpuSaturated)
+            .ifPresent(probe -> sendProbe(node, probe)));
   }
 
   /** If {@code isLive} is false, a link keeps the state that was first measured. */
@@ -133,9 +140,10 @@ final class LinkMonitor implements LinkObserver {
   }
 
   private synchronized Optional<Probe> pollLink(
-      String node, LinkCounters counters, boolean isCpuSaturated) {
+      String node, LinkCounters counters, int pathCount, boolean isCpuSaturated) {
     double nowSeconds = MonotonicClock.readSeconds();
     Peer peer = getPeer(node);
+    peer.prober.setPathCount(pathCount);
     peer.estimator.setCpuSaturated(isCpuSaturated);
     LinkCounters previous = peer.counters;
     if (!counters.equals(previous)) {

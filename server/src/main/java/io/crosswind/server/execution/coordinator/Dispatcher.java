@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
   private static final long RESEND_INTERVAL_NANOS = Duration.ofMillis(600).toNanos();
 
+  /** TCP loses an assignment only with its connection, and a worker in a burst answers late. */
+  private static final long DIRECT_RESEND_INTERVAL_NANOS = Duration.ofMillis(1_500).toNanos();
+
   /** The interval between repetitions doubles, because an overloaded worker answers late. */
-  private static final int MAX_BACKOFF_EXPONENT = 3;
+  private static final int MAX_BACKOFF_EXPONENT = 2;
 
   /** A worker reports every 2 s; after this much silence it is asked again. */
   private static final long POLL_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
@@ -123,7 +126,7 @@ final class Dispatcher {
       if (!worker.isLost
           && (worker.version == 0
               || !stages.equals(worker.stages)
-              || !transfers.equals(worker.transfers))) {
+              || !listIncomplete(transfers, graph).equals(listIncomplete(worker.transfers, graph)))) {
         worker.stages = stages;
         worker.transfers = transfers;
         worker.version++;
@@ -131,6 +134,11 @@ final class Dispatcher {
       }
     }
     return true;
+  }
+
+  /** A transfer that is complete need not be paused, so its removal is not worth a message. */
+  private static List<Assignment.TransferTask> listIncomplete(List<Assignment.TransferTask> transfers, StageGraph graph) {
+    return transfers.stream().filter(each -> !graph.getStream(each.streamId()).isComplete()).toList();
   }
 
   /** Returns whether {@code report} is from the state that {@code node} holds now. */
@@ -233,8 +241,10 @@ final class Dispatcher {
 
   /** A change of route repeats an assignment at once, but only twice, because routes can flap. */
   private boolean isResendDue(String node, WorkerState worker, long ageNanos) {
+    boolean isInTcp = worker.relay == null && worker.transmission != null && worker.transmission.getState() == Transmission.State.DELIVERED;
+    long intervalNanos = isInTcp ? DIRECT_RESEND_INTERVAL_NANOS : RESEND_INTERVAL_NANOS;
     boolean hasTimedOut =
-        ageNanos > RESEND_INTERVAL_NANOS << Math.min(worker.resendCount, MAX_BACKOFF_EXPONENT);
+        ageNanos > intervalNanos << Math.min(worker.resendCount, MAX_BACKOFF_EXPONENT);
     return (hasTimedOut && (worker.transmission == null || !worker.transmission.isInTransit()))
         || ((hasTimedOut || worker.resendCount < 2) && hasLeftSilentRoute(node, worker));
   }
