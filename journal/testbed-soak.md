@@ -23,3 +23,9 @@ once. That happened after 100 minutes, when the heaps fell from 191 to 142 MB. T
 segment, so nothing was changed.
 
 The audit log does grow throughout a run of two hours, by about 750 bytes for each query. It rotates at 1.1 GiB.
+
+## A voter that stopped at its first snapshot
+
+Ten minutes into a run with the analyst workload, one follower's Raft server stopped and was restarted 2 s later. No query failed.
+Until a snapshot exists, Ratis lists the snapshot directory for each append and records the result, and recording "none" throws if
+the first snapshot was recorded in between. `SnapshotStorage` now lists the directory only at start-up and after an installed snapshot.

@@ -113,7 +113,8 @@ final class GatewayUnions {
 
   private List<Stage> uniteInRegions(List<Stage> statements) {
     List<Stage> gatewayResults = uniteGroups(Level.GATEWAY, statements, each -> each.site().node());
-    return uniteGroups(Level.SENDING_REGION, gatewayResults, each -> regionFinder.apply(each.site().node()));
+    return uniteGroups(
+        Level.SENDING_REGION, gatewayResults, each -> regionFinder.apply(each.site().node()));
   }
 
   private List<Stage> uniteGroups(

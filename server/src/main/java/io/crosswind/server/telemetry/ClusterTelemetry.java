@@ -273,14 +273,17 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     recordChangeCount(localNode, localChangeCount);
     pathCounts.forEach((peer, pathCount) -> {
       if (membership.isAlive(peer)) {
-        double budgetedRate = ProbeScheduler.getBudgetedRate(recentState.getLink(localNode, peer)) / pathCount;
+        double budgetedRate =
+            ProbeScheduler.getBudgetedRate(recentState.getLink(localNode, peer)) / pathCount;
         gossip.sendUpdate(peer, budgetedRate, localChangeCount, reports);
       }
     });
     sites.pollNode();
   }
 
-  /** Returns for each other node how many pairs of nodes use the same WAN link; 1 in this region. */
+  /**
+   * Returns for each other node how many pairs of nodes use the same WAN link; 1 in this region.
+   */
   private Map<String, Integer> countPaths(String localNode) {
     Map<String, String> regionsByNode = new LinkedHashMap<>();
     membership.listNodes().forEach(node -> regionsByNode.put(node.id(), node.region()));

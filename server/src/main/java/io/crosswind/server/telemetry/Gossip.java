@@ -1,10 +1,8 @@
 package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.Correction;
-import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.estimation.CorrectionSharingPolicy;
-import io.crosswind.planner.estimation.ProbeScheduler;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.ReportScheduler;
 import io.crosswind.server.cluster.Membership;
@@ -49,11 +47,7 @@ final class Gossip {
       workModel.listCorrections().forEach(peer.scheduler::addCorrection);
     }
     peer.scheduler
-        .chooseUpdate(
-            MonotonicClock.readSeconds(),
-            linkBytesPerSecond,
-            changeCount,
-            reports)
+        .chooseUpdate(MonotonicClock.readSeconds(), linkBytesPerSecond, changeCount, reports)
         .ifPresent(update -> exchange.send(node, update, Exchange.Priority.BACKGROUND));
   }
 }

@@ -1,9 +1,5 @@
 package io.crosswind.server.telemetry;
 
-import io.crosswind.server.config.NodeConfig;
-import com.google.common.collect.Lists;
-import com.google.common.collect.ImmutableMultiset;
-import com.google.common.collect.Multiset;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.estimation.DeliverySampler;
 import io.crosswind.planner.estimation.FirstLinkState;

@@ -56,7 +56,7 @@ public final class ThroughputCommand implements Callable<Integer> {
 
   @Option(
       names = "--node-bound",
-      description = "Run a freight join that is evaluated on the nodes.")
+      description = "Run a join of orders and shipments that is evaluated on the nodes.")
   private boolean isNodeBound;
 
   @Option(names = "--queries", description = "Distinct queries, which the reference answers first.")
@@ -123,12 +123,12 @@ public final class ThroughputCommand implements Callable<Integer> {
     }
   }
 
-  /** Compares up to 2.25 million pairs of rows, which neither source can reduce. */
+  /** Compares up to 16 million pairs of rows, which neither source can reduce. */
   private static String formatNodeBoundSql(String branch, int remainder) {
     return """
     SELECT count(*)
-    FROM (SELECT order_id FROM orders WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) o
-    JOIN (SELECT shipment_id FROM shipments WHERE branch = '%1$s' ORDER BY 1 LIMIT 1500) s
+    FROM (SELECT order_id FROM orders WHERE branch = '%1$s' ORDER BY 1 LIMIT 4000) o
+    JOIN (SELECT shipment_id FROM shipments WHERE branch = '%1$s' ORDER BY 1 LIMIT 4000) s
       ON (o.order_id + s.shipment_id) %% 97 = %2$d\
     """
         .formatted(branch, remainder);
@@ -137,7 +137,7 @@ public final class ThroughputCommand implements Callable<Integer> {
   private static List<String> listBranches(JdbcClient reference) {
     QueryOutcome outcome = reference.executeQuery("SELECT DISTINCT branch FROM orders ORDER BY 1");
     if (!(outcome instanceof QueryOutcome.Succeeded succeeded)) {
-      throw new TestbedException("--node-bound needs the freight workload: " + outcome);
+      throw new TestbedException("--node-bound needs the freight or logistics workload: " + outcome);
     }
     return succeeded.answer().rows().stream().map(row -> String.valueOf(row.getFirst())).toList();
   }

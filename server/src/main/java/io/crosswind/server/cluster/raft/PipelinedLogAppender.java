@@ -107,7 +107,7 @@ final class PipelinedLogAppender extends LogAppenderBase {
       for (var reply = replies.poll(); reply != null; reply = replies.poll()) {
         handleReply(reply);
       }
-      SnapshotInfo snapshot = mayNeedSnapshot() ? shouldInstallSnapshot() : null;
+      SnapshotInfo snapshot = shouldInstallSnapshot();
       long heartbeatDelayMillis =
           HEARTBEAT_INTERVAL_MILLIS - getFollower().getLastRpcSendTime().elapsedTimeMs();
       if (snapshot != null) {
@@ -120,14 +120,6 @@ final class PipelinedLogAppender extends LogAppenderBase {
         var _ = wakeups.tryAcquire(heartbeatDelayMillis, TimeUnit.MILLISECONDS);
       }
     }
-  }
-
-  /** Ratis's own check lists the snapshot directory each time, as long as that is empty. */
-  private boolean mayNeedSnapshot() {
-    long startIndex = getRaftLog().getStartIndex();
-    return startIndex < 0
-        || getFollower().getNextIndex() <= startIndex
-        || getLeaderState().isFollowerBootstrapping(getFollower());
   }
 
   private boolean isWindowOpen() {

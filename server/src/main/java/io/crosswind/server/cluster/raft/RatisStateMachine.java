@@ -38,7 +38,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final ReplicatedState state;
   private final Runnable onChange;
-  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final SimpleStateMachineStorage storage = new SnapshotStorage();
   private final AtomicLong appliedByteCount = new AtomicLong();
   private volatile long snapshotDueByteCount;
   private volatile boolean hasLogFailed;

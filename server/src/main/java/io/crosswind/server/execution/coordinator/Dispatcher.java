@@ -126,7 +126,8 @@ final class Dispatcher {
       if (!worker.isLost
           && (worker.version == 0
               || !stages.equals(worker.stages)
-              || !listIncomplete(transfers, graph).equals(listIncomplete(worker.transfers, graph)))) {
+              || !listIncomplete(transfers, graph)
+                  .equals(listIncomplete(worker.transfers, graph)))) {
         worker.stages = stages;
         worker.transfers = transfers;
         worker.version++;
@@ -137,8 +138,11 @@ final class Dispatcher {
   }
 
   /** A transfer that is complete need not be paused, so its removal is not worth a message. */
-  private static List<Assignment.TransferTask> listIncomplete(List<Assignment.TransferTask> transfers, StageGraph graph) {
-    return transfers.stream().filter(each -> !graph.getStream(each.streamId()).isComplete()).toList();
+  private static List<Assignment.TransferTask> listIncomplete(
+      List<Assignment.TransferTask> transfers, StageGraph graph) {
+    return transfers.stream()
+        .filter(each -> !graph.getStream(each.streamId()).isComplete())
+        .toList();
   }
 
   /** Returns whether {@code report} is from the state that {@code node} holds now. */
@@ -241,7 +245,10 @@ final class Dispatcher {
 
   /** A change of route repeats an assignment at once, but only twice, because routes can flap. */
   private boolean isResendDue(String node, WorkerState worker, long ageNanos) {
-    boolean isInTcp = worker.relay == null && worker.transmission != null && worker.transmission.getState() == Transmission.State.DELIVERED;
+    boolean isInTcp =
+        worker.relay == null
+            && worker.transmission != null
+            && worker.transmission.getState() == Transmission.State.DELIVERED;
     long intervalNanos = isInTcp ? DIRECT_RESEND_INTERVAL_NANOS : RESEND_INTERVAL_NANOS;
     boolean hasTimedOut =
         ageNanos > intervalNanos << Math.min(worker.resendCount, MAX_BACKOFF_EXPONENT);
