@@ -137,7 +137,8 @@ public final class ThroughputCommand implements Callable<Integer> {
   private static List<String> listBranches(JdbcClient reference) {
     QueryOutcome outcome = reference.executeQuery("SELECT DISTINCT branch FROM orders ORDER BY 1");
     if (!(outcome instanceof QueryOutcome.Succeeded succeeded)) {
-      throw new TestbedException("--node-bound needs the freight or logistics workload: " + outcome);
+      throw new TestbedException(
+          "--node-bound needs the freight or logistics workload: " + outcome);
     }
     return succeeded.answer().rows().stream().map(row -> String.valueOf(row.getFirst())).toList();
   }
