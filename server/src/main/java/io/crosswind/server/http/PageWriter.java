@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.LargeArrays;
+import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.batch.ShortCopies;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.query.ResultColumn;
@@ -45,8 +46,7 @@ final class PageWriter {
     }
     output.write("{\"columns\":%s,\"rows\":[".formatted(columns).getBytes(StandardCharsets.UTF_8));
     var skippedByteCount = new AtomicInteger(1); // The first row has no comma before it.
-    Function<byte[], ByteBuffer> formatter =
-        encoded -> formatRows(BatchCodec.decodeBatch(encoded).toText());
+    Function<byte[], ByteBuffer> formatter = encoded -> formatRows(BatchCodec.decodeBatch(encoded));
     Stream<byte[]> batches = page.encodedBatches().stream();
     try {
       (page.encodedBatches().size() > 1
@@ -74,13 +74,20 @@ final class PageWriter {
 
   /** Returns each row as an array that follows a comma. */
   private static ByteBuffer formatRows(Batch batch) {
-    TextColumn[] columns = batch.columns().toArray(TextColumn[]::new);
+    Batch text = batch.toText();
+    TextColumn[] columns = text.columns().toArray(TextColumn[]::new);
+    // The text of a number, a date or a time needs no escape.
     int[] escapeByteCounts =
-        Stream.of(columns).mapToInt(column -> countEscapeBytes(column, batch.rowCount())).toArray();
+        IntStream.range(0, columns.length)
+            .map(index ->
+                batch.vectors().get(index) instanceof LongVector
+                    ? 0
+                    : countEscapeBytes(columns[index], batch.rowCount()))
+            .toArray();
     byte[] json =
         LargeArrays.allocateBytes(
             Math.toIntExact(
-                batch.getByteCount()
+                text.getByteCount()
                     + IntStream.of(escapeByteCounts).sum()
                     + batch.rowCount() * (3L + (long) NULL.length * columns.length)));
     int end = 0;

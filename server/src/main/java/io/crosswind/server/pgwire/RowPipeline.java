@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * calls it. See journal/clients-export.md.
  */
 final class RowPipeline {
-  /** The text in one part. Its messages stay below the size that the collector allocates apart. */
+  /** The text in one part, which fits the cache of a core. */
   static final int PART_BYTE_COUNT = 192 << 10;
 
   private static final int MAX_PART_COUNT = 6;

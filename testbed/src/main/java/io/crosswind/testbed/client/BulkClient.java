@@ -3,11 +3,13 @@ package io.crosswind.testbed.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.ByteSource;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ public final class BulkClient {
   private static final int BLOCK_BYTE_COUNT = 4 << 20;
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int PAGE_TAIL_BYTE_COUNT = 64;
+  private static final int PARSER_COUNT = 4;
   private static final Pattern NEXT_CURSOR = Pattern.compile("\"next_cursor\":\"([\\w-]+)\"}$");
 
   /** The bytes of a result as the server sent them. */
@@ -113,10 +117,18 @@ public final class BulkClient {
   }
 
   private static void parsePages(
-      List<ByteSource> pages, Consumer<List<@Nullable String>> rowConsumer) throws IOException {
+      List<ByteSource> pages, Consumer<List<@Nullable String>> rowConsumer) {
     var mapper = new ObjectMapper();
-    for (ByteSource page : pages) {
-      HttpQueryClient.passRows(mapper.readTree(page.read()), rowConsumer);
+    pages.stream()
+        .gather(Gatherers.mapConcurrent(PARSER_COUNT, page -> parsePage(mapper, page)))
+        .forEachOrdered(page -> HttpQueryClient.passRows(page, rowConsumer));
+  }
+
+  private static JsonNode parsePage(ObjectMapper mapper, ByteSource page) {
+    try {
+      return mapper.readTree(page.read());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 }
