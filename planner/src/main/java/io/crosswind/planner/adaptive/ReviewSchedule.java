@@ -85,6 +85,11 @@ public final class ReviewSchedule {
     }
   }
 
+  /** Returns whether a stage has left its range of rows since the last review. */
+  public boolean hasRowViolation() {
+    return rowViolation != null;
+  }
+
   /** {@code newModelChangeCount} increases at each change point of a model. */
   public boolean isReviewDue(long newModelChangeCount, double elapsedSeconds) {
     hasModelChanged |= modelChangeCount >= 0 && newModelChangeCount != modelChangeCount;

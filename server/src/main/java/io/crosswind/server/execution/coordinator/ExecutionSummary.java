@@ -1,9 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.adaptive.SwitchKind;
-import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.cost.Prediction;
-import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.query.SnapshotReport;
@@ -139,7 +137,7 @@ record ExecutionSummary(
         entry.number,
         entry.stage.site().getName(),
         entry.stage.site().node(),
-        describeOperation(entry),
+        entry.describeOperation(),
         entry.listProducers().stream().map(producer -> producer.number).distinct().toList(),
         state.name().toLowerCase(Locale.ROOT),
         Math.round(entry.stage.work().expected().rowCount()),
@@ -152,24 +150,6 @@ record ExecutionSummary(
         roundMillis(progress.networkSeconds() * 1e3 + transferMillis),
         wireByteCount,
         isInPlan);
-  }
-
-  private static String describeOperation(StageEntry entry) {
-    Operation operation = entry.stage.operation();
-    if (operation instanceof Operation.SourceSql source) {
-      return source.sql();
-    }
-
-    if (operation instanceof Operation.LocalSql local) {
-      String sql = local.sql();
-      for (int index = 0; index < entry.inputs.size(); index++) {
-        sql = sql.replace(Operation.LocalSql.formatInputPlaceholder(index), "input_" + index);
-      }
-      return sql;
-    }
-    return operation instanceof Operation.Evaluate evaluation
-        ? Relations.formatTree(evaluation.relation())
-        : operation.toString();
   }
 
   private static double roundMillis(double millis) {

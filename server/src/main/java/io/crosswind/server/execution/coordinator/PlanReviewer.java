@@ -10,6 +10,7 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.request.PlannerOptions;
+import io.crosswind.server.execution.coordinator.PlanningGate.ReviewPurpose;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
 import java.util.Optional;
@@ -82,12 +83,17 @@ final class PlanReviewer {
         if (options.isPlanForced()) {
           return;
         }
-        PlanningGate.tryRunReview(() ->
-                Optional.of(
-                    query
-                        .planSpace()
-                        .measureWork(
-                            plan, services.telemetry().getCostModel(), progress, query.random())))
+        PlanningGate.tryRunReview(
+                ReviewPurpose.LEARNING,
+                () ->
+                    Optional.of(
+                        query
+                            .planSpace()
+                            .measureWork(
+                                plan,
+                                services.telemetry().getCostModel(),
+                                progress,
+                                query.random())))
             .ifPresent(services.telemetry()::recordWork);
       } catch (QueryException noPlan) {
         // A source has become unreachable, and its stages' times would mislead anyway.
@@ -112,7 +118,11 @@ final class PlanReviewer {
     }
     return getElapsedSeconds() < nextQueuedReviewSeconds && isOnlyQueued()
         ? Optional.empty()
-        : PlanningGate.tryRunReview(this::reviewPlan);
+        : PlanningGate.tryRunReview(
+            replanner.getSchedule().hasRowViolation()
+                ? ReviewPurpose.ROW_VIOLATION
+                : ReviewPurpose.TIMING,
+            this::reviewPlan);
   }
 
   /** Returns whether a stage waits for a slot at a server, and no stage runs. */

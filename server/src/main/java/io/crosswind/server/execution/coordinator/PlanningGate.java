@@ -6,6 +6,8 @@ import io.crosswind.server.concurrent.FairExecutor;
 import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.config.LimitsConfig;
 import io.crosswind.server.query.QueryRequest;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -22,15 +24,31 @@ final class PlanningGate {
   private static final FairExecutor EXECUTOR = new FairExecutor("planning", SEARCHES);
   private static final Semaphore REVIEWS = new Semaphore(Math.max(1, CORE_COUNT / 4));
 
-  /** The share of the cores that reviews may use. In a burst, every query is late. */
-  private static final double REVIEW_CPU_FRACTION = 0.02;
-
   /**
    * A longer review has waited for a core or loaded classes, and must not block others for long.
    */
   private static final double MAX_CHARGE_SECONDS = 0.05;
 
-  private static final TokenBucket REVIEW_SECONDS = new TokenBucket(0.2);
+  /** Each purpose has its own share of the cores, so that a frequent one starves no other. */
+  enum ReviewPurpose {
+    /** A stage's rows are far from its estimate, so another plan is likely to be better. */
+    ROW_VIOLATION(0.05),
+    /** Time has passed or a model has changed. In a burst, every query is late. */
+    TIMING(0.02),
+    /** A finished query teaches the work model. */
+    LEARNING(0.02);
+
+    private final double cpuFraction;
+
+    ReviewPurpose(double cpuFraction) {
+      this.cpuFraction = cpuFraction;
+    }
+  }
+
+  /** A budget holds what one core earns in this time. */
+  private static final double BUDGET_SECONDS = 10;
+
+  private static final Map<ReviewPurpose, TokenBucket> BUDGETS = new EnumMap<>(ReviewPurpose.class);
 
   private PlanningGate() {}
 
@@ -58,25 +76,31 @@ final class PlanningGate {
    * Reviews a running plan, unless that would delay a search or exceed the budget; its next safe
    * point tries again.
    */
-  static <T> Optional<T> tryRunReview(Supplier<Optional<T>> review) {
-    if (!SEARCHES.hasSharedPermit() || !hasReviewBudget() || !REVIEWS.tryAcquire()) {
+  static <T> Optional<T> tryRunReview(ReviewPurpose purpose, Supplier<Optional<T>> review) {
+    if (!SEARCHES.hasSharedPermit() || !hasBudget(purpose) || !REVIEWS.tryAcquire()) {
       return Optional.empty();
     }
     long startNanos = System.nanoTime();
     try {
       return review.get();
     } finally {
-      chargeReview(System.nanoTime() - startNanos);
+      chargeReview(purpose, System.nanoTime() - startNanos);
       REVIEWS.release();
     }
   }
 
-  private static synchronized boolean hasReviewBudget() {
-    return REVIEW_SECONDS.refillTokens(System.nanoTime() / 1e9, REVIEW_CPU_FRACTION * CORE_COUNT)
+  private static synchronized boolean hasBudget(ReviewPurpose purpose) {
+    return getBudget(purpose)
+            .refillTokens(System.nanoTime() / 1e9, purpose.cpuFraction * CORE_COUNT)
         > 0;
   }
 
-  private static synchronized void chargeReview(long nanos) {
-    REVIEW_SECONDS.spendTokens(Math.min(MAX_CHARGE_SECONDS, nanos / 1e9));
+  private static synchronized void chargeReview(ReviewPurpose purpose, long nanos) {
+    getBudget(purpose).spendTokens(Math.min(MAX_CHARGE_SECONDS, nanos / 1e9));
+  }
+
+  private static TokenBucket getBudget(ReviewPurpose purpose) {
+    return BUDGETS.computeIfAbsent(
+        purpose, _ -> new TokenBucket(BUDGET_SECONDS * purpose.cpuFraction));
   }
 }

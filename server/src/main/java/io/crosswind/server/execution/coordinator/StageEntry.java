@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.adaptive.ValidityRanges;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
@@ -29,6 +30,7 @@ final class StageEntry {
   private AdoptableStages.@Nullable Run adoptedRun;
   private long maxInputRowCount = Long.MAX_VALUE;
   private boolean isCancelRequested;
+  private @Nullable String description;
   private StageProgress progress = StageProgress.DISPATCHED;
   private long reportedNanos = System.nanoTime();
   private long readyNanos = reportedNanos;
@@ -74,6 +76,28 @@ final class StageEntry {
   void adoptRun(AdoptableStages.Run run) {
     adoptedRun = run;
     progress = run.progress();
+  }
+
+  /** Each query is reported three times, so the text is kept. */
+  String describeOperation() {
+    if (description == null) {
+      description =
+          switch (stage.operation()) {
+            case Operation.SourceSql source -> source.sql();
+            case Operation.LocalSql local -> nameInputs(local.sql());
+            case Operation.Evaluate evaluation -> Relations.formatTree(evaluation.relation());
+            default -> stage.operation().toString();
+          };
+    }
+    return description;
+  }
+
+  private String nameInputs(String template) {
+    String sql = template;
+    for (int index = 0; index < inputs.size(); index++) {
+      sql = sql.replace(Operation.LocalSql.formatInputPlaceholder(index), "input_" + index);
+    }
+    return sql;
   }
 
   boolean isAdopted() {
