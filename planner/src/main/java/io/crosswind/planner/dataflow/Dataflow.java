@@ -3,10 +3,6 @@ package io.crosswind.planner.dataflow;
 import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.algebra.Relation.Aggregate;
-import io.crosswind.planner.algebra.Relation.Join;
-import io.crosswind.planner.algebra.Relation.JoinKind;
-import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relations;
@@ -20,7 +16,6 @@ import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.Catalog;
-import io.crosswind.planner.transfer.KeyFilterPushdown;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,8 +26,6 @@ import java.util.stream.Stream;
 
 /** Creates the datasets of one plan, and fuses operators into fragments where it can. */
 public final class Dataflow {
-  /** Up to this many rows, an operator costs less than the stage that a change of engine adds. */
-  private static final double MAX_FUSED_ROW_COUNT = 2_000;
 
   private static final int MAX_LOCAL_STAGE_COUNT = 4;
 
@@ -142,7 +135,7 @@ public final class Dataflow {
         new Dataset.Properties(
             dataset.getProperties().isOrdered(),
             dataset.getProperties().partitionKeys(),
-            listOrigins(List.of(dataset))));
+            DerivedProperties.listOrigins(List.of(dataset))));
   }
 
   /** Returns the same rows without the datasets that they derive from. */
@@ -177,7 +170,7 @@ public final class Dataflow {
    */
   public Dataset applyRowwise(Dataset input, Relation operator) {
     return input.countParts() > 1
-            && input.rowCount() <= MAX_FUSED_ROW_COUNT
+            && input.rowCount() <= Fusion.MAX_FUSED_ROW_COUNT
             && !canApplyAtSources(input, operator)
             && !capabilities.canEvaluateInJava(operator)
         ? evaluate(operator, List.of(new Read(input, Routing.ALL)), placeAtCoordinator(), false)
@@ -242,7 +235,7 @@ public final class Dataflow {
         new Dataset.Properties(
             Orderings.isOrdered(relation),
             List.of(),
-            listOrigins(Lists.transform(feeds, Feed::producer))));
+            DerivedProperties.listOrigins(Lists.transform(feeds, Feed::producer))));
   }
 
   /** Returns whether {@link #applyInPlace} would run {@code operator} at the sources. */
@@ -273,7 +266,7 @@ public final class Dataflow {
             : OperatorEstimator.estimatePartial(operator, input.getEstimate(), input.countParts()),
         new Dataset.Properties(
             Orderings.isOrdered(operator, input.getProperties().isOrdered()),
-            listPartitionKeys(operator, new Read(input, Routing.SAME_INDEX)),
+            DerivedProperties.listPartitionKeys(operator, new Read(input, Routing.SAME_INDEX)),
             input.getProperties().origins()));
   }
 
@@ -285,7 +278,7 @@ public final class Dataflow {
     // A private PostgreSQL uses one core, so each producer of many rows gets a stage of its own.
     if (isOpenAtNodes
         || (input.getFragments().size() == 1
-            && input.rowCount() > MAX_FUSED_ROW_COUNT * input.countParts()
+            && input.rowCount() > Fusion.MAX_FUSED_ROW_COUNT * input.countParts()
             && !capabilities.canEvaluateInJava(operator))) {
       List<Placement> placements =
           first.placements().stream()
@@ -346,7 +339,7 @@ public final class Dataflow {
    */
   public Dataset evaluate(
       Relation operator, List<Read> reads, List<Placement> placements, boolean isPartial) {
-    Engine engine = chooseEngine(operator, reads, placements);
+    Engine engine = Fusion.chooseEngine(capabilities, operator, reads, placements);
     List<Operand> operands =
         reads.stream().map(read -> createOperand(read, placements, engine)).toList();
     List<Estimate> estimates = Lists.transform(operands, Operand::estimate);
@@ -383,7 +376,7 @@ public final class Dataflow {
         fragment,
         new Dataset.Properties(
             Orderings.isOrdered(operator, first.dataset().getProperties().isOrdered()),
-            listPartitionKeys(operator, first),
+            DerivedProperties.listPartitionKeys(operator, first),
             origins.stream().distinct().toList()));
   }
 
@@ -405,33 +398,13 @@ public final class Dataflow {
     return new Relation.Input(-1, dataset.columns());
   }
 
-  private Engine chooseEngine(Relation operator, List<Read> reads, List<Placement> placements) {
-    if (!capabilities.canEvaluateInJava(operator)
-        || (reads.getFirst().dataset().getProperties().isOrdered()
-            && Orderings.observesInputOrder(operator))) {
-      return Engine.POSTGRES;
-    }
-    boolean followsPostgres =
-        reads.stream()
-            .anyMatch(read ->
-                isFusable(read, placements)
-                    && read.dataset().getFragments().getFirst().engine() == Engine.POSTGRES);
-    // A LIMIT stops its input early, which may be endless.
-    return followsPostgres
-            && (operator instanceof Limit
-                || reads.stream()
-                    .allMatch(read -> read.dataset().rowCount() <= MAX_FUSED_ROW_COUNT))
-            && reads.size() == 1
-        ? Engine.POSTGRES
-        : Engine.JAVA;
-  }
-
   /**
    * Java evaluates a window partition on one core, so few partitions leave the other cores idle.
    */
   private double estimateIdleCoreSeconds(
       Relation operator, Estimate input, List<Placement> placements) {
-    if (!(operator instanceof Relation.Window window) || input.rowCount() <= MAX_FUSED_ROW_COUNT) {
+    if (!(operator instanceof Relation.Window window)
+        || input.rowCount() <= Fusion.MAX_FUSED_ROW_COUNT) {
       return 0;
     }
     double coreCount =
@@ -440,25 +413,11 @@ public final class Dataflow {
         * Math.max(0, coreCount / input.countGroups(window.partitionKeys(), 1) - 1);
   }
 
-  private static boolean isFusable(Read read, List<Placement> placements) {
-    Dataset dataset = read.dataset();
-    Fragment fragment = dataset.getFragments().getFirst();
-    return !dataset.isShared()
-        && dataset.getFragments().size() == 1
-        && fragment.task() instanceof Task.Evaluation
-        && read.routing() != Routing.PARTITION
-        && (read.routing() != Routing.ALL || placements.size() == 1)
-        && Lists.transform(fragment.placements(), Placement::site)
-            .equals(Lists.transform(placements, Placement::site));
-  }
-
   private Operand createOperand(Read read, List<Placement> placements, Engine engine) {
     Dataset dataset = read.dataset();
     Fragment fragment = dataset.getFragments().getFirst();
-    if (isFusable(read, placements)
-        && fragment.task() instanceof Task.Evaluation task
-        && (task.engine() == engine
-            || (task.engine() == Engine.JAVA && Relations.listInputs(task.relation()).isEmpty()))) {
+    Task.Evaluation task = Fusion.findFusedTask(read, placements, engine);
+    if (task != null) {
       return new Operand(task.relation(), fragment.feeds(), fragment.estimate(), fragment.shape());
     }
     var feed =
@@ -472,32 +431,6 @@ public final class Dataflow {
             + WorkFormulas.estimateJoinSeconds(repeatedRowCount, repeatedRowCount, 0);
     return new Operand(
         feed.toRelation(), List.of(feed), dataset.getEstimate().addSeconds(seconds), 0);
-  }
-
-  private static List<List<Variable>> listPartitionKeys(Relation operator, Read first) {
-    if (operator instanceof SetOperation
-        || (operator instanceof Join join && join.kind() == JoinKind.FULL)) {
-      return List.of();
-    }
-    List<List<Variable>> keys =
-        switch (first.routing()) {
-          case ALL -> List.of();
-          case PARTITION ->
-              first.partitionKey().keepsKeysTogether()
-                  ? List.of(first.partitionKey().columns())
-                  : List.of();
-          case SAME_NODE, SAME_INDEX -> first.dataset().getProperties().partitionKeys();
-        };
-    return operator instanceof Aggregate aggregate
-        ? keys.stream().filter(KeyFilterPushdown.listGroupKeys(aggregate)::containsAll).toList()
-        : keys;
-  }
-
-  private static List<Dataset> listOrigins(List<Dataset> producers) {
-    return producers.stream()
-        .flatMap(each -> Stream.concat(Stream.of(each), each.getProperties().origins().stream()))
-        .distinct()
-        .toList();
   }
 
   private static long hashOperator(Relation operator) {

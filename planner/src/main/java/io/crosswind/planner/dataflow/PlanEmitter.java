@@ -1,17 +1,15 @@
 package io.crosswind.planner.dataflow;
 
-import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Scalar.InputArray;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.dataflow.ColumnLayouts.BoundFragment;
 import io.crosswind.planner.dialect.Dialect;
 import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.plan.Input;
@@ -27,19 +25,14 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Translates datasets to stages, each with only the columns that its consumers read. */
 public final class PlanEmitter {
@@ -49,20 +42,14 @@ public final class PlanEmitter {
   private final int spillSeed;
   private final Observations observations;
   private final SourceStatementEmitter statementEmitter;
+  private final Feed resultFeed;
+  private final ColumnLayouts layouts;
 
-  /** The columns that consumers read, for each dataset that the result depends on. */
-  private final TreeMap<Dataset, Set<Variable>> neededColumns =
-      new TreeMap<>(comparingInt(Dataset::getSequenceNumber));
-
-  private final IdentityHashMap<Fragment, BoundFragment> boundFragments = new IdentityHashMap<>();
   private final Map<Dataset, List<Stage>> stagesByDataset = new HashMap<>();
   private final Map<Dataset, GatewayUnions> unionsByDataset = new HashMap<>();
   private final Map<Dataset, PartitionSelection> selections = new HashMap<>();
   private final List<EmittedPlan.Part> parts = new ArrayList<>();
   private final Map<Long, Stage> stages = new LinkedHashMap<>();
-
-  /** A fragment whose feeds are numbered from 0 and have only the columns that it uses. */
-  private record BoundFragment(@Nullable Relation relation, List<Feed> feeds) {}
 
   /** {@code spillSeed} is that of {@link Operation.Evaluate}. */
   public PlanEmitter(
@@ -73,7 +60,11 @@ public final class PlanEmitter {
       Observations observations,
       VariableAllocator allocator,
       ChunkingPolicy chunkingPolicy,
-      int spillSeed) {
+      int spillSeed,
+      Dataset result,
+      List<Variable> resultColumns) {
+    resultFeed = new Feed(0, result, resultColumns, Routing.ALL, PartitionKey.NONE, false);
+    layouts = new ColumnLayouts(result, resultColumns);
     this.spillSeed = spillSeed;
     this.catalog = catalog;
     stageWork = dataflow.getStageWork();
@@ -82,21 +73,18 @@ public final class PlanEmitter {
     statementEmitter = new SourceStatementEmitter(stageWork, dialect, allocator, chunkingPolicy);
   }
 
-  public EmittedPlan emitPlan(Dataset result, List<Variable> columns) {
-    neededColumns.put(result, new HashSet<>(columns));
-    for (Dataset dataset = result; dataset != null; dataset = neededColumns.lowerKey(dataset)) {
-      bindFragments(dataset);
-    }
-    for (Dataset dataset : neededColumns.keySet()) {
+  public EmittedPlan emitPlan() {
+    for (Dataset dataset : layouts.listDatasets()) {
       List<Stage> own = new ArrayList<>();
-      dataset.getFragments().forEach(fragment -> emitFragment(fragment, getLayout(dataset), own));
+      dataset
+          .getFragments()
+          .forEach(fragment -> emitFragment(fragment, layouts.getLayout(dataset), own));
       stagesByDataset.put(dataset, own);
       PartitionSelection.find(dataset, catalog).ifPresent(each -> selections.put(dataset, each));
     }
-    var feed = new Feed(0, result, columns, Routing.ALL, PartitionKey.NONE, false);
     Input input =
         createInput(
-            feed,
+            resultFeed,
             List.of(Placement.ofNode(costModel.getCoordinatorNode(), 1)),
             0,
             false,
@@ -104,90 +92,8 @@ public final class PlanEmitter {
     return new EmittedPlan(new Plan(List.copyOf(stages.values()), input), parts, stageWork);
   }
 
-  private List<Variable> getLayout(Dataset dataset) {
-    return dataset.columns().stream()
-        .filter(requireNonNull(neededColumns.get(dataset))::contains)
-        .toList();
-  }
-
-  private void bindFragments(Dataset dataset) {
-    for (Fragment fragment : dataset.getFragments()) {
-      if (fragment.task() instanceof Task.Selection selection) {
-        requireNonNull(neededColumns.get(dataset)).addAll(selection.keys());
-      }
-    }
-    List<Variable> layout = getLayout(dataset);
-    for (Fragment fragment : dataset.getFragments()) {
-      BoundFragment bound = bindFragment(fragment, layout);
-      boundFragments.put(fragment, bound);
-      for (Feed feed : bound.feeds()) {
-        Set<Variable> needed = neededColumns.computeIfAbsent(feed.producer(), _ -> new HashSet<>());
-        needed.addAll(feed.columns());
-        needed.addAll(feed.partitionKey().columns());
-      }
-    }
-  }
-
-  private static BoundFragment bindFragment(Fragment fragment, List<Variable> layout) {
-    List<Feed> feeds = new ArrayList<>(fragment.feeds());
-    if (!(fragment.task() instanceof Task.Evaluation task)) {
-      if (fragment.task() instanceof Task.Selection) {
-        feeds.set(
-            0,
-            withColumns(
-                feeds.getFirst(),
-                layout.stream().filter(feeds.getFirst().columns()::contains).toList()));
-      }
-      return new BoundFragment(null, feeds);
-    }
-    Relation projected = Relations.project(task.relation(), layout);
-    if (feeds.isEmpty()) {
-      return new BoundFragment(projected, feeds);
-    }
-    Set<Variable> used = FeedAnalysis.listUsedVariables(projected);
-    used.addAll(layout);
-    for (Feed feed : feeds) {
-      // A source counts the rows of an input by one of its arrays.
-      if (task.engine() == Engine.SOURCE && Collections.disjoint(used, feed.columns())) {
-        used.add(feed.columns().getFirst());
-      }
-    }
-    feeds.replaceAll(feed ->
-        feed.isKeySet()
-            ? feed
-            : withColumns(feed, feed.columns().stream().filter(used::contains).toList()));
-    List<Integer> ids = Lists.transform(feeds, Feed::id);
-    Relation numbered =
-        Relations.rewrite(
-            projected,
-            operator -> {
-              if (!(operator instanceof Relation.Input input)) {
-                return operator;
-              }
-              int index = ids.indexOf(input.index());
-              Feed feed = feeds.get(index);
-              return new Relation.Input(index, feed.isKeySet() ? input.columns() : feed.columns());
-            });
-    if (task.engine() == Engine.SOURCE) {
-      numbered =
-          Relations.rewriteScalars(
-              numbered,
-              scalar ->
-                  scalar instanceof InputArray array
-                      ? new InputArray(
-                          ids.indexOf(array.inputIndex()), array.columnIndex(), array.type())
-                      : scalar);
-    }
-    return new BoundFragment(numbered, feeds);
-  }
-
-  private static Feed withColumns(Feed feed, List<Variable> columns) {
-    return new Feed(
-        feed.id(), feed.producer(), columns, feed.routing(), feed.partitionKey(), false);
-  }
-
   private void emitFragment(Fragment fragment, List<Variable> layout, List<Stage> emitted) {
-    BoundFragment bound = requireNonNull(boundFragments.get(fragment));
+    BoundFragment bound = layouts.getBoundFragment(fragment);
     Relation relation = bound.relation();
     Set<Integer> required = relation == null ? Set.of() : FeedAnalysis.listRequiredFeeds(relation);
     Function<Site, Operation> operations = createOperations(fragment, bound, layout);
@@ -312,7 +218,7 @@ public final class PlanEmitter {
       boolean isRequired,
       List<List<Integer>> lookupColumns) {
     List<Stage> producers = requireNonNull(stagesByDataset.get(feed.producer()));
-    List<Variable> layout = getLayout(feed.producer());
+    List<Variable> layout = layouts.getLayout(feed.producer());
     var projection =
         new Projection(feed.columns().stream().map(layout::indexOf).toList(), feed.isKeySet());
     switch (feed.routing()) {
@@ -361,7 +267,7 @@ public final class PlanEmitter {
                 new GatewayUnions(
                     dataset.getLogicalKey(),
                     requireNonNull(stagesByDataset.get(dataset)),
-                    getLayout(dataset).stream().map(Variable::type).toList(),
+                    layouts.getLayout(dataset).stream().map(Variable::type).toList(),
                     observations,
                     costModel::getRegion,
                     union -> stages.putIfAbsent(union.id(), union)));

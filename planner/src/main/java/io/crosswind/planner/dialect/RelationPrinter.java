@@ -26,9 +26,6 @@ import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
-import io.crosswind.planner.algebra.Scalar.Call;
-import io.crosswind.planner.algebra.Scalar.Case;
-import io.crosswind.planner.algebra.Scalar.Coalesce;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Not;
 import io.crosswind.planner.algebra.Scalar.Subquery;
@@ -42,7 +39,6 @@ import io.crosswind.planner.dialect.Binding.Kind;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,58 +53,39 @@ import java.util.function.Predicate;
  * meaning, and otherwise first nests that SELECT in the FROM clause of a new one.
  */
 final class RelationPrinter {
-  /** A longer expression is not repeated, so that the text grows linearly with the relation. */
-  private static final int MAX_REPEATED_LENGTH = 300;
 
   private final SqlTarget target;
+  private final Bindings bindings = new Bindings();
   private final ScalarPrinter scalars;
   private final CallPrinter calls;
-  private final Map<Variable, Binding> bindings = new HashMap<>();
-
-  /**
-   * Two inputs of a stage may read one dataset. The later one hides the earlier one's variables
-   * until an operator drops them.
-   */
-  private final List<Map.Entry<Variable, Binding>> shadowedBindings = new ArrayList<>();
 
   private final Map<Integer, String> tableNames = new HashMap<>();
   private int aliasCount;
-  private int depth;
 
   RelationPrinter(SqlTarget target) {
     this.target = target;
-    scalars = new ScalarPrinter(target, this::getBinding, this::printSubquery);
+    scalars = new ScalarPrinter(target, bindings::getBinding, this::printSubquery);
     calls = new CallPrinter(scalars);
   }
 
   String printStatement(Relation relation) {
     SelectBlock block = printRelation(relation);
     List<Variable> columns = relation.columns();
-    return block.formatSelect(columns.isEmpty() ? List.of("1") : listTexts(columns));
+    return block.formatSelect(columns.isEmpty() ? List.of("1") : bindings.listTexts(columns));
   }
 
   private String printSubquery(Relation relation, boolean needsColumns) {
-    depth++;
-    SelectBlock block = printRelation(relation);
-    depth--;
+    SelectBlock block = bindings.printInSubquery(() -> printRelation(relation));
     return block.formatSelect(
-        needsColumns || block.returnsSets ? listTexts(relation.columns()) : List.of());
+        needsColumns || block.returnsSets ? bindings.listTexts(relation.columns()) : List.of());
   }
 
   String printSelect(Relation relation) {
-    return printRelation(relation).formatSelect(listTexts(relation.columns()));
+    return printRelation(relation).formatSelect(bindings.listTexts(relation.columns()));
   }
 
   private SelectBlock printRelation(Relation relation) {
-    int outerCount = shadowedBindings.size();
-    SelectBlock block = printOperator(relation);
-    for (int index = shadowedBindings.size() - 1; index >= outerCount; index--) {
-      if (!relation.columns().contains(shadowedBindings.get(index).getKey())) {
-        Map.Entry<Variable, Binding> shadowed = shadowedBindings.remove(index);
-        bindings.put(shadowed.getKey(), shadowed.getValue());
-      }
-    }
-    return block;
+    return bindings.printInScope(relation, () -> printOperator(relation));
   }
 
   private SelectBlock printOperator(Relation relation) {
@@ -116,12 +93,7 @@ final class RelationPrinter {
       case Scan scan -> printScan(scan);
       case Values values -> printValues(values);
       case TableFunction(var columns, var item) -> createBlock(scalars.printScalar(item), columns);
-      case Input input -> {
-        input.columns().stream()
-            .filter(bindings::containsKey)
-            .forEach(column -> shadowedBindings.add(Map.entry(column, getBinding(column))));
-        yield createBlock(target.formatInput(input), input.columns());
-      }
+      case Input input -> createBlock(target.formatInput(input), input.columns());
       case CommonTableScan(int id, var columns) ->
           createBlock(requireNonNull(tableNames.get(id)), columns);
       case Filter filter -> printFilter(filter);
@@ -170,9 +142,7 @@ final class RelationPrinter {
               .findComparisonColumn(scan.columnNames().get(index))
               .map(name -> alias + "." + SqlText.quoteIdentifier(name))
               .orElse(texts.get(index));
-      bindings.put(
-          scan.columns().get(index),
-          new Binding(texts.get(index), comparisonSql, Kind.COLUMN, depth));
+      bindings.bindColumn(scan.columns().get(index), texts.get(index), comparisonSql);
     }
     return blocks.getFirst();
   }
@@ -197,7 +167,10 @@ final class RelationPrinter {
   private SelectBlock printFilter(Filter filter) {
     SelectBlock block = printInput(filter, SelectBlock::acceptsFilter);
     for (Scalar conjunct : Scalars.listConjuncts(filter.condition())) {
-      String sql = depth > 0 ? scalars.printJoinCondition(conjunct) : scalars.printScalar(conjunct);
+      String sql =
+          bindings.isInSubquery()
+              ? scalars.printJoinCondition(conjunct)
+              : scalars.printScalar(conjunct);
       (block.groupBy == null ? block.conditions : block.groupConditions).add(sql);
     }
     block.hasVolatileCondition |= Scalars.isVolatile(filter.condition());
@@ -213,49 +186,21 @@ final class RelationPrinter {
     if (block.returnsSets
         || (block.removesRowsLate()
             && (project.returnsSets() || values.stream().anyMatch(Scalars::canFail)))
-        || !canInline(block, values)) {
-      preventMerge(block, values);
+        || !bindings.canInline(block, values)) {
+      bindings.preventMerge(block, values);
       block = nestBlock(block, project.input());
     }
     for (Assignment assignment : computed) {
       Scalar value = assignment.value();
-      if (value instanceof Variable variable && isLocal(variable, Kind.COLUMN)) {
-        bindings.put(assignment.variable(), getBinding(variable));
+      if (value instanceof Variable variable && bindings.isLocal(variable, Kind.COLUMN)) {
+        bindings.bindAlias(assignment.variable(), variable);
       } else {
         String sql = scalars.printScalar(value);
-        bind(assignment.variable(), sql, classifyExpression(value, sql));
+        bindings.bindVariable(assignment.variable(), sql, Bindings.classifyExpression(value, sql));
       }
     }
     block.returnsSets = project.returnsSets();
     return block;
-  }
-
-  /** Keeps PostgreSQL from repeating a long expression too, which can grow exponentially. */
-  private void preventMerge(SelectBlock block, List<Scalar> values) {
-    Set<Variable> seen = new HashSet<>();
-    Predicate<Scalar> isRepeated =
-        node ->
-            node instanceof Variable variable
-                && bindings.containsKey(variable)
-                && getBinding(variable).sql().length() > MAX_REPEATED_LENGTH
-                && !seen.add(variable);
-    if (block.limit.isEmpty()
-        && values.stream().anyMatch(each -> Scalars.contains(each, isRepeated))) {
-      block.limit = " OFFSET 0";
-    }
-  }
-
-  private static Kind classifyExpression(Scalar value, String sql) {
-    if (sql.length() > MAX_REPEATED_LENGTH
-        || Scalars.contains(value, ScalarPrinter::hasNestedSelect)
-        || Scalars.isVolatile(value)
-        || Scalars.returnsSet(value)) {
-      return Kind.SINGLE_USE;
-    }
-    boolean isCall = value instanceof Call || value instanceof Case || value instanceof Coalesce;
-    return isCall && value.type().collation() == null && !sql.contains(" COLLATE ")
-        ? Kind.GROUPABLE
-        : Kind.EXPRESSION;
   }
 
   private SelectBlock printJoin(Join join) {
@@ -303,7 +248,7 @@ final class RelationPrinter {
             && !block.hasVolatileCondition
             && !(isFull && !block.conditions.isEmpty());
     for (Variable column : operand.columns()) {
-      Kind kind = getBinding(column).kind();
+      Kind kind = bindings.getBinding(column).kind();
       isMergeable &= isNullable ? kind == Kind.COLUMN : kind != Kind.SINGLE_USE;
     }
     return isMergeable ? block : nestBlock(block, operand);
@@ -313,11 +258,12 @@ final class RelationPrinter {
     List<Variable> keys = aggregate.keys();
     boolean hasSets = !aggregate.groupingSets().isEmpty();
     SelectBlock block = printInput(aggregate, SelectBlock::isPlain);
-    boolean hasEqualKeys = new HashSet<>(listTexts(keys)).size() < keys.size();
+    boolean hasEqualKeys = new HashSet<>(bindings.listTexts(keys)).size() < keys.size();
     if (hasEqualKeys
         || !keys.stream()
-            .allMatch(
-                key -> isLocal(key, Kind.COLUMN) || (!hasSets && isLocal(key, Kind.GROUPABLE)))) {
+            .allMatch(key ->
+                bindings.isLocal(key, Kind.COLUMN)
+                    || (!hasSets && bindings.isLocal(key, Kind.GROUPABLE)))) {
       // Grouping sets tell keys apart by their expressions, also after PostgreSQL merges a
       // subquery.
       block.limit = hasSets && block.limit.isEmpty() ? " OFFSET 0" : block.limit;
@@ -333,23 +279,25 @@ final class RelationPrinter {
       Aggregate alone = new Aggregate(aggregate.input(), List.of(), List.of(), List.of(call));
       String sql = calls.printAggregate(call, needsAnchor(alone) ? addAnchor(block) : null);
       boolean isRepeatable =
-          sql.length() <= MAX_REPEATED_LENGTH
+          sql.length() <= Bindings.MAX_REPEATED_LENGTH
               && Relations.listScalars(alone).stream()
                   .noneMatch(each -> Scalars.isVolatile(each) || Scalars.hasSubquery(each));
       block.aggregateCalls.add(sql);
-      bind(call.variable(), sql, isRepeatable ? Kind.EXPRESSION : Kind.SINGLE_USE);
+      bindings.bindVariable(call.variable(), sql, isRepeatable ? Kind.EXPRESSION : Kind.SINGLE_USE);
     }
-    keys.forEach(key -> bind(key, getBinding(key).sql(), getBinding(key).kind()));
+    keys.forEach(key ->
+        bindings.bindVariable(
+            key, bindings.getBinding(key).sql(), bindings.getBinding(key).kind()));
     return block;
   }
 
   /** PostgreSQL assigns an aggregate of only outer columns to the outer SELECT. */
   private boolean needsAnchor(Aggregate aggregate) {
-    if (depth == 0) {
+    if (!bindings.isInSubquery()) {
       return false;
     }
     Set<Variable> used = Relations.listUsedVariables(aggregate);
-    return !used.isEmpty() && used.stream().noneMatch(each -> isLocal(each, Kind.COLUMN));
+    return !used.isEmpty() && used.stream().noneMatch(each -> bindings.isLocal(each, Kind.COLUMN));
   }
 
   /** Returns a condition that is always true and reads a FROM item of {@code block}. */
@@ -370,7 +318,7 @@ final class RelationPrinter {
                     && each.orderBy.isEmpty()
                     && (each.groupBy == null || !hasFilter));
     for (WindowCall call : window.calls()) {
-      bind(call.variable(), calls.printWindowCall(call, window), Kind.SINGLE_USE);
+      bindings.bindVariable(call.variable(), calls.printWindowCall(call, window), Kind.SINGLE_USE);
     }
     block.hasWindows = true;
     return block;
@@ -386,12 +334,12 @@ final class RelationPrinter {
         .forEach(key -> order.putIfAbsent(key.variable(), key));
     distinct.keys().forEach(key -> order.putIfAbsent(key, new SortKey(key, false, false)));
     distinct.order().forEach(key -> order.putIfAbsent(key.variable(), key));
-    if (!order.keySet().stream().allMatch(this::isSortable)) {
+    if (!order.keySet().stream().allMatch(bindings::isSortable)) {
       block = nestBlock(block, distinct.input());
     }
     block.distinctKeys =
-        distinct.keys().stream().map(key -> getBinding(key).comparisonSql()).toList();
-    block.orderBy = distinct.order().isEmpty() ? List.of() : listSortTexts(order.values());
+        distinct.keys().stream().map(key -> bindings.getBinding(key).comparisonSql()).toList();
+    block.orderBy = distinct.order().isEmpty() ? List.of() : bindings.listSortTexts(order.values());
     return block;
   }
 
@@ -399,21 +347,15 @@ final class RelationPrinter {
     SelectBlock block = printRelation(input);
     boolean hasOrder =
         order.size() <= block.orderBy.size()
-            && block.orderBy.subList(0, order.size()).equals(listSortTexts(order));
+            && block.orderBy.subList(0, order.size()).equals(bindings.listSortTexts(order));
     if (!hasOrder) {
-      if (block.removesRowsLate() || !order.stream().allMatch(key -> isSortable(key.variable()))) {
+      if (block.removesRowsLate()
+          || !order.stream().allMatch(key -> bindings.isSortable(key.variable()))) {
         block = nestBlock(block, input);
       }
-      block.orderBy = listSortTexts(order);
+      block.orderBy = bindings.listSortTexts(order);
     }
     return block;
-  }
-
-  /** ORDER BY reads a bare constant as a position, and merges equal volatile expressions. */
-  private boolean isSortable(Variable variable) {
-    Binding binding = getBinding(variable);
-    return binding.kind() != Kind.SINGLE_USE
-        && (binding.kind() == Kind.COLUMN || binding.sql().contains("("));
   }
 
   private SelectBlock printLimit(Limit limit) {
@@ -421,7 +363,7 @@ final class RelationPrinter {
     if (!block.limit.isEmpty()
         || (limit.hasTies() && block.orderBy.size() > limit.order().size())) {
       block = nestBlock(block, limit.input());
-      block.orderBy = listSortTexts(limit.order());
+      block.orderBy = bindings.listSortTexts(limit.order());
     }
     boolean hasCount = !limit.count().equals(Limit.NO_COUNT);
     if (!hasCount || !limit.offset().equals(Limit.NO_OFFSET)) {
@@ -471,7 +413,9 @@ final class RelationPrinter {
   private List<String> listCasts(Relation term) {
     return term.columns().stream()
         .map(each ->
-            getBinding(each).sql() + "::" + target.formatType(Types.removeModifier(each.type())))
+            bindings.getBinding(each).sql()
+                + "::"
+                + target.formatType(Types.removeModifier(each.type())))
         .toList();
   }
 
@@ -480,36 +424,15 @@ final class RelationPrinter {
     Relation input = Relations.listInputs(operator).getFirst();
     SelectBlock block = printRelation(input);
     return acceptsClause.test(block)
-            && canInline(block, Relations.listScalars(operator))
-            && canInline(block, Relations.listKeyVariables(operator))
+            && bindings.canInline(block, Relations.listScalars(operator))
+            && bindings.canInline(block, Relations.listKeyVariables(operator))
         ? block
         : nestBlock(block, input);
   }
 
-  /** Returns whether {@code expressions} can repeat the texts of their variables. */
-  private boolean canInline(SelectBlock block, List<? extends Scalar> expressions) {
-    for (Scalar expression : expressions) {
-      // A nested SELECT can read only the plain columns of a grouped one.
-      boolean needsColumns =
-          block.groupBy != null
-              && Scalars.contains(
-                  expression,
-                  node ->
-                      ScalarPrinter.hasNestedSelect(node)
-                          && !Scalars.listVariables(node).stream()
-                              .allMatch(each -> getBinding(each).kind() == Kind.COLUMN));
-      if (needsColumns
-          || Scalars.listVariables(expression).stream()
-              .anyMatch(variable -> isLocal(variable, Kind.SINGLE_USE))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   private SelectBlock nestBlock(SelectBlock block, Relation relation) {
     List<Variable> columns = relation.columns();
-    return createBlock("(" + block.formatSelect(listTexts(columns)) + ")", columns);
+    return createBlock("(" + block.formatSelect(bindings.listTexts(columns)) + ")", columns);
   }
 
   /** Returns a SELECT from {@code fromItem}, whose first columns are {@code columns}. */
@@ -518,7 +441,7 @@ final class RelationPrinter {
     var names = new StringJoiner(", ", "(", ")").setEmptyValue("");
     for (int index = 0; index < columns.size(); index++) {
       names.add("c" + index);
-      bind(columns.get(index), alias + ".c" + index, Kind.COLUMN);
+      bindings.bindVariable(columns.get(index), alias + ".c" + index, Kind.COLUMN);
     }
     var block = new SelectBlock();
     block.fromItems.add(fromItem + " " + alias + names);
@@ -527,30 +450,5 @@ final class RelationPrinter {
 
   private String createAlias() {
     return "t" + ++aliasCount;
-  }
-
-  private void bind(Variable variable, String sql, Kind kind) {
-    bindings.put(variable, new Binding(sql, sql, kind, depth));
-  }
-
-  private Binding getBinding(Variable variable) {
-    return requireNonNull(bindings.get(variable), () -> "no operator supplies " + variable);
-  }
-
-  private boolean isLocal(Variable variable, Kind kind) {
-    Binding binding = getBinding(variable);
-    return binding.kind() == kind && binding.depth() == depth;
-  }
-
-  private List<String> listTexts(List<Variable> variables) {
-    List<String> texts = new ArrayList<>(variables.size());
-    variables.forEach(variable -> texts.add(getBinding(variable).sql()));
-    return texts;
-  }
-
-  private List<String> listSortTexts(Collection<SortKey> order) {
-    return order.stream()
-        .map(key -> getBinding(key.variable()).comparisonSql() + CallPrinter.formatDirection(key))
-        .toList();
   }
 }

@@ -107,8 +107,10 @@ public final class PlanBuilder {
             observations,
             query.allocator,
             chunking,
-            spillSeed)
-        .emitPlan(result, root.columns());
+            spillSeed,
+            result,
+            root.columns())
+        .emitPlan();
   }
 
   /** The dataset has the relation's columns in any order, and may have more. */

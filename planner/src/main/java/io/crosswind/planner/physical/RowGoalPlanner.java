@@ -7,12 +7,7 @@ import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
-import io.crosswind.planner.algebra.Relation.DistinctOn;
-import io.crosswind.planner.algebra.Relation.Filter;
-import io.crosswind.planner.algebra.Relation.Join;
-import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.algebra.Relation.Limit;
-import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.SetOperator;
 import io.crosswind.planner.algebra.Relation.With;
@@ -21,19 +16,15 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.NullTest;
 import io.crosswind.planner.algebra.Scalar.Variable;
-import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.physical.RowGoalDrivers.Driver;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.request.Rewrite;
-import io.crosswind.planner.transfer.JoinGraph;
-import io.crosswind.planner.transfer.KeyFilter;
-import io.crosswind.planner.transfer.KeyFilterPushdown;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -58,16 +49,6 @@ final class RowGoalPlanner {
   private final LogicalQuery query;
   private final Limit limit;
   private final long guardId;
-
-  /**
-   * A subtree whose first rows yield the limit's first rows.
-   *
-   * @param keys the values of a prefix of the limit's sort keys
-   * @param needsTies whether a batch must have all rows that are equal to its last one
-   * @param keepsEveryRow whether each of its rows yields at least one row of the limit's input
-   */
-  private record Driver(
-      Relation relation, List<Scalar> keys, boolean needsTies, boolean keepsEveryRow) {}
 
   /**
    * @param batchRowCount 0 if the batch is certain to suffice
@@ -232,18 +213,10 @@ final class RowGoalPlanner {
   }
 
   private List<Alternative> listAlternatives(long goal, int failureCount) {
-    List<Driver> drivers = new ArrayList<>();
-    collectDrivers(
-        new Driver(
-            limit.input(),
-            limit.order().stream().<Scalar>map(SortKey::variable).toList(),
-            limit.hasTies(),
-            true),
-        false,
-        drivers);
+
     double resultRowCount = builder.estimator.estimateRows(limit.input()).rowCount();
     List<Alternative> alternatives = new ArrayList<>();
-    for (Driver driver : drivers) {
+    for (Driver driver : RowGoalDrivers.listDrivers(builder, limit)) {
       double driverRowCount = builder.estimator.estimateRows(driver.relation()).rowCount();
       double batchRowCount =
           Math.max(
@@ -290,90 +263,5 @@ final class RowGoalPlanner {
     int tableId = query.allocator.createVariable(Types.BOOLEAN).id();
     var scan = new CommonTableScan(tableId, List.copyOf(batch.columns()));
     return new With(tableId, batch, Relations.replace(limit.input(), rows, scan));
-  }
-
-  /**
-   * Walks down through the operators that yield a prefix of their rows from a prefix of an input.
-   */
-  private void collectDrivers(Driver parent, boolean hasPassedOperator, List<Driver> drivers) {
-    Relation relation = parent.relation();
-    List<Scalar> keys =
-        parent.keys().stream()
-            .takeWhile(key ->
-                KeyFilter.isExpressionOf(key, relation.columns()) && !Scalars.needsGuard(key))
-            .toList();
-    if (keys.isEmpty() && !limit.order().isEmpty()) {
-      return;
-    }
-    boolean needsTies = parent.needsTies() || keys.size() < parent.keys().size();
-    boolean isJoinChain =
-        relation instanceof Join join
-            && join.kind() == JoinKind.INNER
-            && !query.localityRewriter.isCluster(join);
-    if (hasPassedOperator
-        && !isJoinChain
-        && query.listFreeVariables(relation).isEmpty()
-        && relation.columns().stream().map(Variable::type).allMatch(Types::isTransportable)
-        && query.locator.listFreeTables(relation).stream().allMatch(builder::hasCommonTable)) {
-      drivers.add(new Driver(relation, keys, needsTies, parent.keepsEveryRow()));
-    }
-    if (query.localityRewriter.isStatement(relation)) {
-      return;
-    }
-    switch (relation) {
-      case Project project when !project.returnsSets() -> {
-        Map<Variable, Scalar> values = KeyFilterPushdown.listPassableValues(project);
-        List<Scalar> inputKeys =
-            keys.stream()
-                .takeWhile(key -> values.keySet().containsAll(Scalars.listVariables(key)))
-                .map(key -> Scalars.substitute(key, values))
-                .toList();
-        collectDrivers(
-            new Driver(
-                project.input(),
-                inputKeys,
-                needsTies || inputKeys.size() < keys.size(),
-                parent.keepsEveryRow()),
-            hasPassedOperator || Relations.hasSubquery(project),
-            drivers);
-      }
-      case Filter filter ->
-          collectDrivers(new Driver(filter.input(), keys, needsTies, false), true, drivers);
-      case Join join when join.kind() != JoinKind.FULL -> {
-        boolean keepsEveryRow = parent.keepsEveryRow() && join.kind() == JoinKind.LEFT;
-        collectDrivers(new Driver(join.left(), keys, needsTies, keepsEveryRow), true, drivers);
-        if (JoinGraph.isReorderable(join)) {
-          collectDrivers(new Driver(join.right(), keys, needsTies, false), true, drivers);
-        }
-      }
-      case DistinctOn distinct ->
-          collectGroupDrivers(distinct.input(), distinct.keys(), keys, drivers);
-      case Aggregate aggregate
-          when aggregate.groupingSets().isEmpty() && !aggregate.keys().isEmpty() -> {
-        if (aggregate.calls().isEmpty()) {
-          List<Scalar> ownKeys = keys.stream().takeWhile(Variable.class::isInstance).toList();
-          collectDrivers(
-              new Driver(
-                  aggregate.input(), ownKeys, needsTies || ownKeys.size() < keys.size(), false),
-              true,
-              drivers);
-        } else {
-          collectGroupDrivers(aggregate.input(), aggregate.keys(), keys, drivers);
-        }
-      }
-      default -> {}
-    }
-  }
-
-  /** With its ties, a batch has each group whole or not at all. */
-  private void collectGroupDrivers(
-      Relation input, List<Variable> groupKeys, List<Scalar> sortKeys, List<Driver> drivers) {
-    List<Scalar> keys =
-        sortKeys.stream()
-            .takeWhile(key -> key instanceof Variable variable && groupKeys.contains(variable))
-            .toList();
-    if (!keys.isEmpty()) {
-      collectDrivers(new Driver(input, keys, true, false), true, drivers);
-    }
   }
 }

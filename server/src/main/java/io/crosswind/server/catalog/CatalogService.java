@@ -9,7 +9,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.estimation.TokenBucket;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.cluster.Membership;
@@ -34,7 +33,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +46,7 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(30);
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration MENTION_REFRESH_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
-  private static final double MENTION_REFRESHES_PER_SECOND = 3;
-  private static final double MAX_MENTION_REFRESH_BURST = 50;
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
   private final Sleeper sleeper = new Sleeper();
@@ -66,7 +61,7 @@ public final class CatalogService implements AutoCloseable {
   private final Map<String, FetchLock> fetchLocks = new ConcurrentHashMap<>();
   private final Set<String> fetchingSources = ConcurrentHashMap.newKeySet();
   private final List<Consumer<Catalog>> listeners = new ArrayList<>();
-  private final TokenBucket mentionRefreshBudget = new TokenBucket(MAX_MENTION_REFRESH_BURST);
+  private final SourceRefreshes refreshes = new SourceRefreshes(this::refreshSource);
   private final AtomicBoolean isStale = new AtomicBoolean();
   private final CancellationToken shutdown = new CancellationToken();
 
@@ -195,9 +190,7 @@ public final class CatalogService implements AutoCloseable {
         && System.nanoTime() - startNanos < LOAD_TIMEOUT.toNanos()) {
       Uninterruptibles.sleepUninterruptibly(TICK);
     }
-    if (tryAcquireRefresh()) {
-      startRefreshes(sources).join();
-    }
+    refreshes.refreshWithinBudget(sources);
     for (String source : sources) {
       SourceState state = states.get(source);
       if (state != null
@@ -222,31 +215,9 @@ public final class CatalogService implements AutoCloseable {
       }
     }
     related.remove(source);
-    CompletableFuture<?> refreshes = startRefreshes(related);
+    CompletableFuture<?> relatedRefreshes = refreshes.startRefreshes(related);
     refreshSource(source);
-    refreshes.join();
-  }
-
-  private boolean tryAcquireRefresh() {
-    synchronized (mentionRefreshBudget) {
-      boolean isAvailable =
-          mentionRefreshBudget.refillTokens(System.nanoTime() / 1e9, MENTION_REFRESHES_PER_SECOND)
-              >= 1;
-      mentionRefreshBudget.spendTokens(isAvailable ? 1 : 0);
-      return isAvailable;
-    }
-  }
-
-  /** Returns a future that completes within {@link #MENTION_REFRESH_TIMEOUT}, and never fails. */
-  private CompletableFuture<?> startRefreshes(Set<String> sources) {
-    return CompletableFuture.allOf(
-            sources.stream()
-                .map(source ->
-                    CompletableFuture.runAsync(
-                        () -> refreshSource(source), Thread::startVirtualThread))
-                .toArray(CompletableFuture<?>[]::new))
-        .orTimeout(MENTION_REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> null);
+    relatedRefreshes.join();
   }
 
   public void updateConfig(ClusterConfig newConfig) {
