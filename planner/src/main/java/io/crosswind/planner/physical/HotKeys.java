@@ -5,6 +5,7 @@ import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.PartitionKey;
+import io.crosswind.planner.plan.JavaSupport;
 import io.crosswind.planner.plan.Partitioning;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.VectorType;
@@ -65,7 +66,9 @@ final class HotKeys {
             .filter(index -> statistics.mostCommonFrequencies().get(index) >= minFrequency)
             .mapToObj(statistics.mostCommonValues()::get)
             .filter(text ->
-                type.isTextual()
+                (type.isTextual()
+                        && (type != VectorType.UUID
+                            || JavaSupport.UUID_FORM.matcher(text).matches()))
                     || ((type == VectorType.INTEGER || type == VectorType.DECIMAL)
                         && INTEGER_FORM.matcher(text).matches()))
             .limit(MAX_KEY_COUNT)

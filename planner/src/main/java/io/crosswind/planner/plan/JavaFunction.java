@@ -160,7 +160,8 @@ public enum JavaFunction {
       case TIMESTAMP -> "t";
       case TIMESTAMPTZ -> "z";
       case INTERVAL -> "v";
-      case TEXT -> type.name().equals("uuid") ? "u" : "s";
+      case TEXT -> "s";
+      case UUID -> "u";
       case PADDED_TEXT -> "p";
       case OPAQUE -> "?";
     };

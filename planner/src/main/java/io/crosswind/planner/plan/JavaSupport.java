@@ -44,7 +44,7 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
   private static final String DATE_FORM = "-?infinity|\\d{4,}-\\d\\d-\\d\\d";
   private static final String TIMESTAMP_FORM = DATE_FORM + " \\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?";
   private static final String FLOAT_FORM = "NaN|-?Infinity|-?\\d+(\\.\\d+)?(e[-+]\\d+)?";
-  private static final Pattern UUID_FORM =
+  public static final Pattern UUID_FORM =
       Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Map<VectorType, Pattern> OUTPUT_FORMS =
       Map.of(

@@ -20,7 +20,9 @@ public enum VectorType {
   /** {@code character(n)}, whose trailing spaces do not count in comparisons. */
   PADDED_TEXT,
   /** Values that Java only moves. Equal bytes imply equal values, but not the reverse. */
-  OPAQUE;
+  OPAQUE,
+  /** Text in its canonical form, which Java may hold as 16 bytes. */
+  UUID;
 
   private static final Set<String> UTC_NAMES = Set.of("UTC", "ETC/UTC", "GMT", "ETC/GMT");
 
@@ -40,7 +42,8 @@ public enum VectorType {
       case "timestamp without time zone" -> TIMESTAMP;
       case "timestamp with time zone" -> TIMESTAMPTZ;
       case "interval" -> INTERVAL;
-      case "text", "character varying", "uuid" -> TEXT;
+      case "text", "character varying" -> TEXT;
+      case "uuid" -> UUID;
       case "character", "bpchar" -> PADDED_TEXT;
       default -> OPAQUE;
     };
@@ -59,7 +62,7 @@ public enum VectorType {
 
   /** Returns whether values of this type are never held as 64-bit words. */
   public boolean isTextual() {
-    return this == TEXT || this == PADDED_TEXT || this == OPAQUE;
+    return this == TEXT || this == PADDED_TEXT || this == OPAQUE || this == UUID;
   }
 
   public boolean isFloat() {

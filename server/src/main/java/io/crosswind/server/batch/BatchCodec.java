@@ -39,8 +39,10 @@ public final class BatchCodec {
           new PlainEncoding(),
           new UuidEncoding());
 
+  private static final int UUID_ENCODING = 4;
+
   /** Indexes into {@link #ENCODINGS}, in the order of preference. The last fits any values. */
-  private static final int[] PREFERRED_ENCODINGS = {0, 1, 2, 4, 3};
+  private static final int[] PREFERRED_ENCODINGS = {0, 1, 2, UUID_ENCODING, 3};
 
   /** With fewer values, an encoding's header outweighs its gain. */
   private static final int MIN_ENCODED_VALUE_COUNT = 4;
@@ -61,7 +63,14 @@ public final class BatchCodec {
       writer.writeLong(batch.columns().size());
       for (ColumnVector vector : batch.vectors()) {
         switch (vector) {
-          case TextColumn _, DictionaryVector _ -> {
+          case UuidVector uuids when uuids.getTextByteCount() > 0 -> {
+            writer.writeLong(COLUMN_TYPES.indexOf(VectorType.TEXT));
+            writer.writeBits(uuids.getNulls());
+            writer.writeLong(uuids.getTextByteCount());
+            writer.writeLong(UUID_ENCODING);
+            UuidEncoding.writeValues(uuids, writer);
+          }
+          case TextColumn _, DictionaryVector _, UuidVector _ -> {
             writer.writeLong(COLUMN_TYPES.indexOf(VectorType.TEXT));
             encodeColumn(vector.toText(), batch.rowCount(), level, writer);
           }

@@ -6,7 +6,7 @@ import java.util.BitSet;
  * An immutable column of nullable values. A value of any type can be held as its text, so the same
  * column may be a {@link TextColumn} in one batch and a {@link LongVector} in the next.
  */
-public sealed interface ColumnVector permits TextColumn, LongVector, DictionaryVector {
+public sealed interface ColumnVector permits TextColumn, LongVector, DictionaryVector, UuidVector {
   int getRowCount();
 
   /** Returns the rows that are NULL. The caller must not modify the set. */

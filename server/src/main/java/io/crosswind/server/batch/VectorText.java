@@ -76,7 +76,7 @@ final class VectorText {
       case TIMESTAMP, TIMESTAMPTZ ->
           DateTimeText.printTimestamp(value, type == VectorType.TIMESTAMPTZ, target, offset);
       case INTERVAL -> printString(Interval.unpack(value).format(), target, offset);
-      case TEXT, PADDED_TEXT, OPAQUE ->
+      case TEXT, PADDED_TEXT, OPAQUE, UUID ->
           throw new IllegalArgumentException(type + " has no word form");
     };
   }
@@ -95,7 +95,7 @@ final class VectorText {
       case DATE -> DateTimeText.parseDate(bytes, start, end);
       case TIMESTAMP, TIMESTAMPTZ -> DateTimeText.parseTimestamp(bytes, start, end);
       case INTERVAL -> Interval.parse(new String(bytes, start, end - start, US_ASCII)).pack();
-      case TEXT, PADDED_TEXT, OPAQUE ->
+      case TEXT, PADDED_TEXT, OPAQUE, UUID ->
           throw new IllegalArgumentException(type + " has no word form");
     };
   }

@@ -66,12 +66,15 @@ public final class Vectors {
         type = words.getType();
       }
     }
-    DictionaryVector dictionary =
-        type == VectorType.TEXT && vectors.stream().anyMatch(DictionaryVector.class::isInstance)
-            ? DictionaryVector.tryConcatenate(vectors, rowCount, nulls)
-            : null;
-    if (dictionary != null) {
-      return dictionary;
+    ColumnVector compact = null;
+    if (type == VectorType.TEXT && vectors.stream().anyMatch(UuidVector.class::isInstance)) {
+      compact = UuidVector.tryConcatenate(vectors, rowCount, nulls);
+    } else if (type == VectorType.TEXT
+        && vectors.stream().anyMatch(DictionaryVector.class::isInstance)) {
+      compact = DictionaryVector.tryConcatenate(vectors, rowCount, nulls);
+    }
+    if (compact != null) {
+      return compact;
     }
     long[] values = new long[type == VectorType.TEXT ? 0 : rowCount];
     int end = 0;

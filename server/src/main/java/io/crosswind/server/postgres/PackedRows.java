@@ -8,9 +8,8 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.batch.TextColumn;
-import io.crosswind.server.batch.TextColumnBuilder;
+import io.crosswind.server.batch.UuidVector;
 import io.crosswind.server.batch.Vectors;
-import io.crosswind.server.value.Uuids;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,8 +30,6 @@ public final class PackedRows {
 
   /** What a value counts toward a batch, apart from the length of a text or a numeric. */
   private static final int VALUE_BYTE_COUNT = 8;
-
-  private static final int UUID_BYTE_COUNT = 16;
 
   private enum Encoding {
     /**
@@ -66,7 +63,7 @@ public final class PackedRows {
       Encoding encoding =
           switch (type) {
             case INTEGER -> Encoding.XOR_ARRAY;
-            case TIMESTAMP, TIMESTAMPTZ, TEXT ->
+            case TIMESTAMP, TIMESTAMPTZ, UUID ->
                 isBinary.get(index) ? Encoding.BINARY : Encoding.ARRAY;
             default -> Encoding.ARRAY;
           };
@@ -188,25 +185,15 @@ public final class PackedRows {
 
   private static ColumnVector readBinary(
       VectorType type, ByteBuffer bytes, BitSet nulls, int rowCount) {
-    if (type != VectorType.TEXT) {
+    if (type != VectorType.UUID) {
       long[] words = new long[rowCount];
       for (int row = 0; row < rowCount; row++) {
         words[row] = nulls.get(row) ? 0 : bytes.getLong();
       }
       return new LongVector(type, words, nulls);
     }
-    var uuids = new TextColumnBuilder(rowCount);
-    byte[] text = new byte[Uuids.TEXT_LENGTH];
-    for (int row = 0; row < rowCount; row++) {
-      if (nulls.get(row)) {
-        uuids.addString(null);
-      } else {
-        Uuids.print(bytes.array(), bytes.arrayOffset() + bytes.position(), text, 0);
-        bytes.position(bytes.position() + UUID_BYTE_COUNT);
-        uuids.appendBytes(text, 0, text.length);
-        uuids.finishValue();
-      }
-    }
-    return uuids.build();
+    byte[] uuids = new byte[bytes.remaining()];
+    bytes.get(uuids);
+    return UuidVector.ofBytes(uuids, rowCount, nulls);
   }
 }

@@ -10,11 +10,11 @@ import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.batch.TextColumn;
+import io.crosswind.server.batch.UuidVector;
 import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.value.Decimals;
 import io.crosswind.server.value.Interval;
 import io.crosswind.server.value.Numerics;
-import io.crosswind.server.value.Uuids;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +45,6 @@ public final class RowReader {
   /** For each column, the text of the values that do not fit into a word, by row. */
   private final List<Map<Integer, String>> largeValues = new ArrayList<>();
 
-  private final byte[] uuidText = new byte[Uuids.TEXT_LENGTH];
   private int rowCapacity = INITIAL_ROW_CAPACITY;
   private int rowCount;
   private long largeByteCount;
@@ -62,7 +61,7 @@ public final class RowReader {
           !binaryColumns.isEmpty() && binaryColumns.get(column)
               ? findType(fields.get(column))
               : BinaryType.TEXT;
-      textIndexes[column] = types[column].vectorType == VectorType.TEXT ? textCount++ : -1;
+      textIndexes[column] = types[column].vectorType.isTextual() ? textCount++ : -1;
       words[column] = new long[textIndexes[column] < 0 ? rowCapacity : 0];
       nulls[column] = new BitSet();
       largeValues.add(new HashMap<>());
@@ -135,9 +134,7 @@ public final class RowReader {
   private void readText(int column, ByteBuffer buffer, int offset, int length) {
     if (length < 0) {
       textColumns.setNull(textIndexes[column]);
-    } else if (types[column] == BinaryType.UUID) {
-      Uuids.print(buffer.array(), buffer.arrayOffset() + offset, uuidText, 0);
-      textColumns.setValue(textIndexes[column], uuidText, 0, uuidText.length);
+
     } else {
       textColumns.setValue(
           textIndexes[column], buffer.array(), buffer.arrayOffset() + offset, length);
@@ -179,8 +176,12 @@ public final class RowReader {
   private void emitBatch(Batch text) {
     List<ColumnVector> vectors = new ArrayList<>(types.length);
     for (int column = 0; column < types.length; column++) {
+      ColumnVector vector =
+          textIndexes[column] >= 0 ? text.vectors().get(textIndexes[column]) : takeVector(column);
       vectors.add(
-          textIndexes[column] >= 0 ? text.vectors().get(textIndexes[column]) : takeVector(column));
+          types[column] == BinaryType.UUID
+              ? UuidVector.ofBytes(vector.toText().getBytes(), text.rowCount(), vector.getNulls())
+              : vector);
     }
     rowCount = 0;
     largeByteCount = 0;

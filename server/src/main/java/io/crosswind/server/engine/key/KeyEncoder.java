@@ -8,6 +8,7 @@ import io.crosswind.server.batch.DictionaryVector;
 import io.crosswind.server.batch.LargeArrays;
 import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.batch.TextColumn;
+import io.crosswind.server.batch.UuidVector;
 import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.value.Decimals;
 import io.crosswind.server.value.Floats;
@@ -18,6 +19,7 @@ import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Encodes one column as words that sort, as signed numbers, in the order of its values. NULL starts
@@ -56,7 +58,10 @@ final class KeyEncoder {
           .gather(dictionary.getCodes(), -firstCode);
     }
     VectorType type = column.type();
-    ColumnVector values = Vectors.convert(vector, type);
+    ColumnVector values =
+        type == VectorType.UUID
+            ? Objects.requireNonNull(UuidVector.tryConvert(vector))
+            : Vectors.convert(vector, type);
     long nullWord =
         column.areNullsFirst() == column.isDescending() ? Long.MAX_VALUE : Long.MIN_VALUE;
     if (!column.isDescending()
@@ -67,6 +72,7 @@ final class KeyEncoder {
     var encoder = new KeyEncoder(values.getRowCount(), nullWord);
     switch (values) {
       case LongVector longs -> encoder.addWords(longs);
+      case UuidVector uuids -> encoder.addUuids(uuids);
       default -> encoder.addTexts(values.toText(), type);
     }
     if (column.isDescending()) {
@@ -110,6 +116,24 @@ final class KeyEncoder {
         if (word == nullWord) {
           addWord(0);
         }
+      }
+      offsets[row + 1] = wordCount;
+    }
+  }
+
+  private void addUuids(UuidVector vector) {
+    long[] values = vector.getWords();
+    words = new long[values.length];
+    for (int row = 0; row < offsets.length - 1; row++) {
+      if (vector.isNull(row)) {
+        addNull();
+      } else {
+        long highWord = values[2 * row] ^ Long.MIN_VALUE;
+        addWord(highWord);
+        if (highWord == nullWord) {
+          addWord(0);
+        }
+        addWord(values[2 * row + 1] ^ Long.MIN_VALUE);
       }
       offsets[row + 1] = wordCount;
     }

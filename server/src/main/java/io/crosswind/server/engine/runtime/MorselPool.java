@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The platform threads that compute for all stages of a node. Tasks run in the order of their
- * deadlines, which favor the stages that have had the least CPU time. Thread-safe.
+ * deadlines, which favor the stages that have recently had the least CPU time. Thread-safe.
  */
 public final class MorselPool implements AutoCloseable {
   /** Bounds the stack of tasks that a thread has suspended in {@link #runEarlierTask}. */

@@ -14,9 +14,6 @@ public final class StageContext implements TaskRunner {
   /** Up to this many rows, handing a task to another thread costs about as much as running it. */
   private static final int MAX_INLINE_ROW_COUNT = 8_192;
 
-  /** A stage's tasks are due after the CPU time that it has had, up to this. */
-  private static final long MAX_DEFERRAL_NANOS = 200_000_000;
-
   private static final long TIME_SLICE_NANOS = 5_000_000;
 
   /** When the task on this thread started or last gave way. */
@@ -30,7 +27,7 @@ public final class StageContext implements TaskRunner {
   private final WaitListener waitListener;
   private final ForcedSpills forcedSpills;
   private final AtomicLong submittedRowCount = new AtomicLong();
-  private final AtomicLong attainedNanos = new AtomicLong();
+  private final StageDebt debt = new StageDebt(System.nanoTime());
   private int activeDriverCount = 1;
 
   /** Told by the driver when it starts and stops waiting for input. */
@@ -102,13 +99,13 @@ public final class StageContext implements TaskRunner {
     long[] sliceStartNanos = SLICE_START_NANOS.get();
     long nowNanos = System.nanoTime();
     if (nowNanos - sliceStartNanos[0] > TIME_SLICE_NANOS) {
-      attainedNanos.addAndGet(TIME_SLICE_NANOS);
+      debt.addCpuTime(TIME_SLICE_NANOS, nowNanos);
       if (Thread.currentThread().isVirtual()) {
         // Virtual threads are not preempted.
         Thread.yield();
       } else {
         // Only a stage that has had much less time, or has waited long, may interrupt.
-        pool.runEarlierTask(nowNanos + getDeferralNanos() / 2, this);
+        pool.runEarlierTask(nowNanos + debt.getDeferralNanos(nowNanos) / 2, this);
       }
       sliceStartNanos[0] = System.nanoTime();
     }
@@ -141,16 +138,14 @@ public final class StageContext implements TaskRunner {
           long[] sliceStartNanos = SLICE_START_NANOS.get();
           sliceStartNanos[0] = System.nanoTime();
           action.run();
-          attainedNanos.addAndGet(System.nanoTime() - sliceStartNanos[0]);
+          long endNanos = System.nanoTime();
+          debt.addCpuTime(endNanos - sliceStartNanos[0], endNanos);
         };
     if (isInline) {
       timedAction.run();
     } else {
-      pool.submitTask(System.nanoTime() + getDeferralNanos(), this, timedAction);
+      long nowNanos = System.nanoTime();
+      pool.submitTask(nowNanos + debt.getDeferralNanos(nowNanos), this, timedAction);
     }
-  }
-
-  private long getDeferralNanos() {
-    return Math.min(attainedNanos.get(), MAX_DEFERRAL_NANOS);
   }
 }
