@@ -74,7 +74,7 @@ public record Hedge(Plan running, ServerMove move, String reason) {
         .sum();
   }
 
-  /** Applies the rule of {@link Comparison} in both directions. */
+  /** The hedge wins by the rule of {@link Comparison}, and loses once it is all but sure to. */
   public Outcome judgeRace(ExecutionProgress progress, CostModel costModel) {
     if (findLateSeconds(running, move.origin(), progress, costModel) > 0) {
       // If both are late, the cause is the work.
@@ -82,10 +82,10 @@ public record Hedge(Plan running, ServerMove move, String reason) {
           ? Outcome.LOST
           : isFinishedAt(move.plan(), move.target(), progress) ? Outcome.WON : Outcome.UNDECIDED;
     }
-    Comparison forward =
-        Comparison.comparePlans(
-            running, costModel.predictPlan(running, progress), move.plan(), progress, costModel, 0);
-    if (isFinishedAt(move.plan(), move.target(), progress)) {
+    Prediction remainder = costModel.predictPlan(running, progress);
+ Comparison forward = Comparison.comparePlans(running, remainder, move.plan(), progress, costModel, 0);
+
+if (isFinishedAt(move.plan(), move.target(), progress)) {
       return forward.gainSeconds() > 0 || !isFinishedAt(running, move.origin(), progress)
           ? Outcome.WON
           : Outcome.LOST;
@@ -93,15 +93,12 @@ public record Hedge(Plan running, ServerMove move, String reason) {
     if (forward.repaysLostWork()) {
       return Outcome.WON;
     }
-    return Comparison.comparePlans(
-                    move.plan(), forward.prediction(), running, progress, costModel, 0)
-                .computeSurplusSeconds()
-            > 0
+    return remainder.p90Seconds() + Comparison.REPORT_AGE_SECONDS < forward.prediction().seconds()
         ? Outcome.LOST
         : Outcome.UNDECIDED;
   }
 
-  /**
+/**
    * Returns the time of a statement at {@code server} that the models of work, load and path do not
    * explain, or 0 if there is none. The time of a scan is judged by the chunks that it has
    * finished.

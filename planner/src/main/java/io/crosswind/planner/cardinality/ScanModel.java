@@ -191,9 +191,11 @@ final class ScanModel {
                 values.limitDistinctCount(values.distinctCount() * restriction.selectivity()));
           });
     }
+    double keySelectivity = 1;
     for (double selectivity : selectivitiesBySource.values()) {
-      rowCount *= selectivity;
+      keySelectivity *= selectivity;
     }
+    rowCount *= keySelectivity;
 
     List<Path> paths = choosePaths(assumedConditions, filters.size());
     if (paths.getFirst().index() != null
@@ -208,7 +210,11 @@ final class ScanModel {
           path.index() != null
               ? IndexUse.SEARCH
               : findIndexScan(assumedConditions).isPresent() ? IndexUse.REJECTED : IndexUse.NONE;
-      cost = cost.add(createCost(path, indexUse, new Term(rowCount, rowQuantities), prices));
+      // A function is called only for the rows that pass the key filters.
+      double filteredCount = quantities.filterSeconds.kind() == Quantity.Kind.FUNCTION_SECONDS
+          ? Math.min(path.examinedRowCount(), totalRowCount * keySelectivity)
+          : path.examinedRowCount();
+      cost = cost.add(createCost(path, filteredCount, indexUse, new Term(rowCount, rowQuantities), prices));
     }
     return new Estimate(scan.columns(), rowCount, restricted, sourceShares, cost, statistics);
   }
@@ -223,9 +229,7 @@ final class ScanModel {
     var rows = new Term(matchedRowCount * fraction, List.of());
     return findIndexScan(ordered)
         .map(path ->
-            createCost(
-                path,
-                requireNonNull(path.index()).contains(getName(column))
+            createCost(path, path.examinedRowCount(), requireNonNull(path.index()).contains(getName(column))
                     ? IndexUse.FIRST_ROWS
                     : IndexUse.SEARCH,
                 rows,
@@ -326,13 +330,12 @@ final class ScanModel {
     return new Path(index, cpuSeconds, totalRowCount * selectivity, reads, sizeFactor);
   }
 
-  private Cost createCost(Path path, IndexUse indexUse, Term rows, PagePrices prices) {
+  private Cost createCost(Path path, double filteredCount, IndexUse indexUse, Term rows, PagePrices prices) {
     boolean isFullScan = path.index() == null;
     List<Term> cpuSeconds =
         List.of(
             corrections.correctTerm(path.accessSeconds(), quantities.getAccessSeconds(isFullScan)),
-            corrections.correctTerm(
-                WorkFormulas.estimateExpressionSeconds(path.examinedRowCount(), conjunctCount),
+            corrections.correctTerm(WorkFormulas.estimateExpressionSeconds(filteredCount, conjunctCount),
                 quantities.filterSeconds));
     return new Cost(
         Term.sumAmounts(cpuSeconds),

@@ -182,7 +182,11 @@ final class KeyPredicates {
       }
       keys.forEach(each -> conjuncts.add(createArrayPredicate((Dataset) source, each)));
     });
-    Relation filtered = Relations.filter(scan, conjuncts);
+    // PostgreSQL keeps the order of conditions that it thinks equally costly, whatever a function costs.
+    Relation filtered =
+        scan instanceof Filter(var table, var condition)
+            ? Relations.filter(Relations.filter(table, conjuncts), Scalars.listConjuncts(condition))
+            : Relations.filter(scan, conjuncts);
     for (Join join : semiJoins) {
       filtered = new Join(JoinKind.SEMI, filtered, join.right(), join.condition());
     }
