@@ -83,9 +83,10 @@ public record Hedge(Plan running, ServerMove move, String reason) {
           : isFinishedAt(move.plan(), move.target(), progress) ? Outcome.WON : Outcome.UNDECIDED;
     }
     Prediction remainder = costModel.predictPlan(running, progress);
- Comparison forward = Comparison.comparePlans(running, remainder, move.plan(), progress, costModel, 0);
+    Comparison forward =
+        Comparison.comparePlans(running, remainder, move.plan(), progress, costModel, 0);
 
-if (isFinishedAt(move.plan(), move.target(), progress)) {
+    if (isFinishedAt(move.plan(), move.target(), progress)) {
       return forward.gainSeconds() > 0 || !isFinishedAt(running, move.origin(), progress)
           ? Outcome.WON
           : Outcome.LOST;
@@ -98,7 +99,7 @@ if (isFinishedAt(move.plan(), move.target(), progress)) {
         : Outcome.UNDECIDED;
   }
 
-/**
+  /**
    * Returns the time of a statement at {@code server} that the models of work, load and path do not
    * explain, or 0 if there is none. The time of a scan is judged by the chunks that it has
    * finished.
@@ -138,9 +139,11 @@ if (isFinishedAt(move.plan(), move.target(), progress)) {
         logDeviation = Math.min(logDeviation, MEASURED_LOG_DEVIATION);
       }
       double seconds = dispatched.progress().executionSeconds();
+      // The less the work is known, the heavier is the tail of its errors.
       if (seconds
           > ValidityRanges.addMaxSlip(
-                  expectedSeconds * Math.exp(LATENESS_DEVIATION_COUNT * logDeviation))
+                  expectedSeconds
+                      * Math.exp(LATENESS_DEVIATION_COUNT * logDeviation * (1 + 2 * logDeviation)))
               + Comparison.REPORT_AGE_SECONDS) {
         return seconds;
       }

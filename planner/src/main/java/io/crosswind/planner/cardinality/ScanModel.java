@@ -211,10 +211,13 @@ final class ScanModel {
               ? IndexUse.SEARCH
               : findIndexScan(assumedConditions).isPresent() ? IndexUse.REJECTED : IndexUse.NONE;
       // A function is called only for the rows that pass the key filters.
-      double filteredCount = quantities.filterSeconds.kind() == Quantity.Kind.FUNCTION_SECONDS
-          ? Math.min(path.examinedRowCount(), totalRowCount * keySelectivity)
-          : path.examinedRowCount();
-      cost = cost.add(createCost(path, filteredCount, indexUse, new Term(rowCount, rowQuantities), prices));
+      double filteredCount =
+          quantities.filterSeconds.kind() == Quantity.Kind.FUNCTION_SECONDS
+              ? Math.min(path.examinedRowCount(), totalRowCount * keySelectivity)
+              : path.examinedRowCount();
+      cost =
+          cost.add(
+              createCost(path, filteredCount, indexUse, new Term(rowCount, rowQuantities), prices));
     }
     return new Estimate(scan.columns(), rowCount, restricted, sourceShares, cost, statistics);
   }
@@ -229,7 +232,10 @@ final class ScanModel {
     var rows = new Term(matchedRowCount * fraction, List.of());
     return findIndexScan(ordered)
         .map(path ->
-            createCost(path, path.examinedRowCount(), requireNonNull(path.index()).contains(getName(column))
+            createCost(
+                path,
+                path.examinedRowCount(),
+                requireNonNull(path.index()).contains(getName(column))
                     ? IndexUse.FIRST_ROWS
                     : IndexUse.SEARCH,
                 rows,
@@ -330,12 +336,14 @@ final class ScanModel {
     return new Path(index, cpuSeconds, totalRowCount * selectivity, reads, sizeFactor);
   }
 
-  private Cost createCost(Path path, double filteredCount, IndexUse indexUse, Term rows, PagePrices prices) {
+  private Cost createCost(
+      Path path, double filteredCount, IndexUse indexUse, Term rows, PagePrices prices) {
     boolean isFullScan = path.index() == null;
     List<Term> cpuSeconds =
         List.of(
             corrections.correctTerm(path.accessSeconds(), quantities.getAccessSeconds(isFullScan)),
-            corrections.correctTerm(WorkFormulas.estimateExpressionSeconds(filteredCount, conjunctCount),
+            corrections.correctTerm(
+                WorkFormulas.estimateExpressionSeconds(filteredCount, conjunctCount),
                 quantities.filterSeconds));
     return new Cost(
         Term.sumAmounts(cpuSeconds),

@@ -40,7 +40,7 @@ public final class LoadEstimator {
   private static final double MAX_SPEEDUP = 1.5;
   private static final double MAX_LOG_SPEED_FACTOR = Math.log(3);
   private static final double MAX_SLOWDOWN = 200;
-  private static final double MAX_UNLOADED_SLOWDOWN = 1.5;
+  public static final double MAX_UNLOADED_SLOWDOWN = 1.5;
   private static final double SPEED_LEARNING_RATE = 0.01;
 
   private final StateFilter probedSlowdown =
@@ -52,6 +52,7 @@ public final class LoadEstimator {
   private double logSpeedFactor;
   private double lastSlowdown = 1;
   private boolean isCoreCountConfirmed;
+  private boolean hasBusySessions = true;
 
   /** {@code minCoreCount} is the core count if it is known, and otherwise 1. */
   public LoadEstimator(double minCoreCount) {
@@ -69,7 +70,9 @@ public final class LoadEstimator {
     double coreCountBound = (ownStageCount + 1) / slowdown;
     // Beside background load the bound is far below the core count, and would displace better ones.
     if (ownStageCount >= getCoreCount() - 0.5
-        && (priorSlowdown < MAX_UNLOADED_SLOWDOWN || coreCountBound > getCoreCount())) {
+        && (priorSlowdown < MAX_UNLOADED_SLOWDOWN
+            || !hasBusySessions
+            || coreCountBound > getCoreCount())) {
       isCoreCountConfirmed = coreCountBound < getCoreCount() + 0.7;
       coreCountBounds.addSample(coreCountBound);
     }
@@ -90,6 +93,11 @@ public final class LoadEstimator {
       residual.addStepHint(nowSeconds, 1);
     }
     return isStep;
+  }
+
+  /** Without other sessions, a probe that our stages delay shows that there are no more cores. */
+  void setHasBusySessions(boolean hasSessions) {
+    hasBusySessions = hasSessions;
   }
 
   /**

@@ -241,6 +241,7 @@ public final class SiteMonitor {
   public void recordBusyCount(double nowSeconds, LoadProber.ProbeKind kind, int busyCount) {
     advanceClock(nowSeconds);
     prober.recordBusyCount(kind, busyCount);
+    load.setHasBusySessions(busyCount > 0);
     // Sessions that have ended use no core. A gap probe confirms that once its budget allows.
     LoadState state = getCurrentLoad(nowSeconds, 1);
     if (prober.hasActivityChanged()

@@ -182,7 +182,8 @@ final class KeyPredicates {
       }
       keys.forEach(each -> conjuncts.add(createArrayPredicate((Dataset) source, each)));
     });
-    // PostgreSQL keeps the order of conditions that it thinks equally costly, whatever a function costs.
+    // PostgreSQL keeps the order of conditions that it thinks equally costly, whatever a function
+    // costs.
     Relation filtered =
         scan instanceof Filter(var table, var condition)
             ? Relations.filter(Relations.filter(table, conjuncts), Scalars.listConjuncts(condition))

@@ -67,8 +67,10 @@ final class SimulatedNode {
     sites.put(site, new OwnedSite(new SimulatedSite(events, coreCount), monitor));
   }
 
+  /** The true work follows the estimates, so only their deviations are learned. */
   void recordWork(List<WorkModel.Sample> samples) {
     samples.stream()
+        .map(sample -> new WorkModel.Sample(sample.quantity(), 0, 0, sample.weight()))
         .flatMap(sample -> workModel.recordSample(sample).stream())
         .forEach(
             correction -> peers.values().forEach(peer -> peer.scheduler.addCorrection(correction)));

@@ -6,6 +6,7 @@ import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.estimation.FirstLinkState;
+import io.crosswind.planner.estimation.LoadEstimator;
 import io.crosswind.planner.estimation.LoadProber;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.SiteMonitor;
@@ -197,14 +198,23 @@ final class ServerMonitor {
     LinkState pathState = path.getState(server);
     site.setRoundTripSeconds(pathState.roundTripSeconds());
     if (kind == LoadProber.ProbeKind.GAP && sample.cpuSeconds() > 0) {
+      double slowdown = sample.elapsedSeconds() / sample.cpuSeconds();
+      double trackedCount =
+          (site.getRunningStageSeconds(nowSeconds) - startStageSeconds)
+              / (nowSeconds - startSeconds);
+      // The tracked count lags behind chunks that have just started. The server's own count is of
+      // one instant, so it only explains a delay that the probe has had.
+      double delayingCount = slowdown * site.getState(nowSeconds, 1).coreCount() - 1;
       site.recordProbe(
           nowSeconds,
-          sample.elapsedSeconds() / sample.cpuSeconds(),
+          slowdown,
           Math.max(
-              0,
-              (site.getRunningStageSeconds(nowSeconds) - startStageSeconds)
-                      / (nowSeconds - startSeconds)
-                  - sample.waitingBackendCount()));
+              Math.max(0, trackedCount - sample.waitingBackendCount()),
+              slowdown < LoadEstimator.MAX_UNLOADED_SLOWDOWN
+                  ? 0
+                  : Math.min(
+                      sample.activeBackendCount() - sample.waitingBackendCount(), delayingCount)));
+
       clockReadCount =
           Math.clamp(
               Math.round(clockReadCount * LoadProber.GAP_PROBE_SECONDS / sample.cpuSeconds()),

@@ -13,9 +13,10 @@ final class LoadProbe {
   private static final String SQL =
       """
       SELECT b, e, c, date_part('epoch', clock_timestamp() - statement_timestamp()) AS s, x,
-             repeat('0', $2::int) AS p
+             repeat('0', $2::int) AS p, a
       FROM (SELECT count(backend_xmin) FILTER (WHERE NOT is_own) AS b,
-                   count(wait_event) FILTER (WHERE is_own AND state = 'active') AS x
+                   count(wait_event) FILTER (WHERE is_own AND state = 'active') AS x,
+                   count(*) FILTER (WHERE is_own AND state = 'active' AND pid <> pg_backend_pid()) AS a
             FROM pg_stat_get_activity(NULL), starts_with(application_name, 'crosswind ') AS is_own
             WHERE datid IS NOT NULL) AS activity,
            (SELECT coalesce(sum(gap), 0) AS e, coalesce(sum(gap) FILTER (WHERE gap < 0.0002), 0) AS c
@@ -42,7 +43,8 @@ final class LoadProbe {
               (int) row.getLong(0),
               row.getDouble(1),
               row.getDouble(2),
-              (int) row.getLong(4));
+              (int) row.getLong(4),
+              (int) row.getLong(6));
         });
   }
 }
