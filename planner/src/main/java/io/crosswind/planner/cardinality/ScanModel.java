@@ -167,8 +167,10 @@ final class ScanModel {
     double keyCount = 0;
     for (KeyRestriction restriction : KeyRestriction.listRestrictions(filters, statistics)) {
       rowQuantities.add(quantities.getRowsPerKey(restriction));
-      double selectivity =
-          Math.min(1, restriction.selectivity() * corrections.getFactor(rowQuantities.getLast()));
+      // The correction is one of the odds, so that all keys of a domain still match all rows.
+      double assumed = Math.min(1, restriction.selectivity());
+      double matching = assumed * corrections.getFactor(rowQuantities.getLast());
+      double selectivity = matching / (matching + 1 - assumed);
       // The columns of one source are a composite key, whose parts are rarely independent.
       selectivitiesBySource.merge(
           restriction.source(),

@@ -42,16 +42,18 @@ public final class LoadEstimator {
   private static final double MAX_SLOWDOWN = 200;
   public static final double MAX_UNLOADED_SLOWDOWN = 1.5;
   private static final double SPEED_LEARNING_RATE = 0.01;
+  private static final int CORE_SAMPLE_COUNT = 32;
 
   private final StateFilter probedSlowdown =
       new StateFilter(1 / MAX_SPEEDUP, 1, MAX_SLOWDOWN, MEAN_EPISODE_SECONDS);
   private final StateFilter residual =
       new StateFilter(1 / MAX_SPEEDUP, 1, MAX_RESIDUAL, RESIDUAL_EPISODE_SECONDS);
-  private final SampleWindow coreCountBounds = new SampleWindow(32);
+  private SampleWindow coreCountBounds = new SampleWindow(CORE_SAMPLE_COUNT);
   private final double minCoreCount;
   private double logSpeedFactor;
   private double lastSlowdown = 1;
   private boolean isCoreCountConfirmed;
+  private boolean wasCoreCountContradicted;
   private boolean hasBusySessions = true;
 
   /** {@code minCoreCount} is the core count if it is known, and otherwise 1. */
@@ -68,11 +70,22 @@ public final class LoadEstimator {
   public boolean recordProbe(double nowSeconds, double slowdown, double ownStageCount) {
     double priorSlowdown = lastSlowdown;
     double coreCountBound = (ownStageCount + 1) / slowdown;
+    // Statements that use no core, such as stopped ones, have made the count too high.
+    boolean contradictsCoreCount =
+        !hasBusySessions
+            && ownStageCount >= 1
+            && slowdown > MAX_UNLOADED_SLOWDOWN
+            && getCoreCount() > minCoreCount
+            && coreCountBound < 0.7 * getCoreCount();
+    if (contradictsCoreCount && wasCoreCountContradicted) {
+      coreCountBounds = new SampleWindow(CORE_SAMPLE_COUNT);
+      isCoreCountConfirmed = false;
+    }
+    wasCoreCountContradicted = contradictsCoreCount;
     // Beside background load the bound is far below the core count, and would displace better ones.
     if (ownStageCount >= getCoreCount() - 0.5
-        && (priorSlowdown < MAX_UNLOADED_SLOWDOWN
-            || !hasBusySessions
-            || coreCountBound > getCoreCount())) {
+        && (priorSlowdown < MAX_UNLOADED_SLOWDOWN || coreCountBound > getCoreCount())) {
+
       isCoreCountConfirmed = coreCountBound < getCoreCount() + 0.7;
       coreCountBounds.addSample(coreCountBound);
     }

@@ -102,6 +102,16 @@ class SiteMonitorTest {
   }
 
   @Test
+  void forgetsCoreCountThatOwnStagesContradict() {
+    site.recordBusyCount(nowSeconds, LoadProber.ProbeKind.ACTIVITY, 0);
+    recordProbes(1, 3, 10);
+    recordProbes(3, 2, 3);
+
+    assertThat(getLoad().coreCount()).isEqualTo(1);
+    assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(15));
+  }
+
+  @Test
   void learnsIdleWorkFromStagesUnderLoad() {
     recordProbes(4, 0, 2);
     for (int index = 0; index < 10; index++) {

@@ -2,7 +2,7 @@ package io.crosswind.testbed.switching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Iterables;
+import io.crosswind.testbed.client.HttpQueryClient;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.FleetSpec;
@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -156,14 +157,20 @@ class StalledSourceTest {
       while (readWaitStart(other) == 0) {
         Thread.sleep(20);
       }
-      // An uncancelled statement would reach its lock timeout, and the retry is a switch.
+      // An uncancelled statement would reach its lock timeout, and be retried.
       do {
         Thread.sleep(500);
       } while (readWaitStart(primary) + readWaitStart(replica) > 0 && !query.isDone());
       executeSql(other, "SELECT pg_advisory_unlock(77)");
       assertThat(query.get()).isEqualTo(1);
-      assertThat(Iterables.getLast(statement.getWarnings()))
-          .hasMessageEndingWith("plan_switches=0");
+      String queryId =
+          String.valueOf(statement.getWarnings().getMessage())
+              .replaceAll("query_id=(\\S+).*", "$1");
+      try (var http =
+          new HttpQueryClient(fleet.getNodes().getFirst().getHttpUri(), Duration.ofMinutes(1))) {
+        assertThat(http.readReport(queryId).path("switches").findValuesAsText("kind"))
+            .doesNotContain("recovery");
+      }
     }
   }
 
