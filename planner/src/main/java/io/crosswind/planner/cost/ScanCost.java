@@ -74,6 +74,27 @@ record ScanCost(
         + (idleSeconds - forecast.persistenceSeconds() / slowdown) * laterSlowdown;
   }
 
+  /**
+   * Returns the time that a long statement would gain by scanning a table outside the schedule. It
+   * takes that time from the running scans and from the sessions that they yield to.
+   */
+  static double predictBypassSeconds(LoadState load, WorkEstimate.Work work) {
+    if (load.computeIdleSeconds(work) <= Operation.Chunking.CHUNK_SECONDS) {
+      return 0;
+    }
+    double scheduledSeconds = 0;
+    for (PageReads reads : work.pageReads()) {
+      if (reads.access() == PageReads.Access.SCAN
+          && reads.tablePageCount() >= DiskState.MIN_UNCACHED_PAGE_COUNT) {
+        scheduledSeconds =
+            Math.max(
+                scheduledSeconds,
+                estimate(load, work.withPageReads(List.of()), reads).predictSeconds());
+      }
+    }
+    return scheduledSeconds == 0 ? 0 : Math.max(0, scheduledSeconds - load.predictSeconds(work));
+  }
+
   double predictSeconds() {
     return Math.max(
         shareResource(readSeconds, competingReadSeconds),

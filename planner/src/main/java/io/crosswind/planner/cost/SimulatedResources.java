@@ -60,6 +60,7 @@ final class SimulatedResources {
     }
     double idleSeconds = load.computeTypicalSeconds(work);
     double unsharedSeconds = idleSeconds * load.computeSlowdown(1);
+    imposedDelaySeconds += ScanCost.predictBypassSeconds(load, work);
     // Under processor sharing, a stage delays the backlog by as much as the backlog delays it.
     imposedDelaySeconds +=
         load.predictSeconds(idleSeconds)

@@ -2,8 +2,10 @@ package io.crosswind.planner.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +20,12 @@ import java.util.Set;
 public final class Timeline {
   /** The delay of other queries that one second of a server's or a link's time stands for. */
   public static final double WORK_WEIGHT = 0.5;
+
+  /**
+   * A long scan in one statement neither shares its pages nor pauses for others, so its time counts
+   * as this much more work. A plan that a gateway can divide may then be a tenth slower.
+   */
+  private static final double UNDIVIDED_SCAN_WEIGHT = 0.3;
 
   private final CostModel costModel;
   private final StageWork stageWork;
@@ -134,6 +142,10 @@ public final class Timeline {
     }
     Estimate estimate = fragment.estimate();
     double widthBytes = estimate.estimateWidth(estimate.columns());
+    boolean hasUndividedScan =
+        fragment.task() instanceof Task.Evaluation task
+            && estimate.cost().reads().stream().anyMatch(Cost.TableRead::isLongScan)
+            && StatementDivider.findChunkedScan(fragment, task).isEmpty();
     Map<String, NodeOutput> outputs = new HashMap<>();
     for (Placement placement : fragment.placements()) {
       Work work =
@@ -146,6 +158,11 @@ public final class Timeline {
       double seconds = costModel.predictStageSeconds(placement.site(), work, inputByteCount);
       double latencySeconds = costModel.predictStageSeconds(placement.site(), new Work(0, 0, 0), 0);
       workSeconds += seconds - latencySeconds;
+      if (hasUndividedScan) {
+        workSeconds +=
+            UNDIVIDED_SCAN_WEIGHT
+                * Math.max(0, seconds - latencySeconds - Operation.Chunking.CHUNK_SECONDS);
+      }
       double finishSeconds = requireNonNull(startSeconds.get(placement.node())) + seconds;
       outputs.merge(
           placement.node(),

@@ -51,6 +51,15 @@ class PlanChoiceTest {
   }
 
   @Test
+  void dividesALongScanAlsoIfOneSourceCouldRunTheWholeQuery() {
+    assertThat(
+            listStatements(
+                createPlan(
+                    "SELECT page, count(*) FROM visits WHERE shop = 'near' GROUP BY 1 ORDER BY 1")))
+        .allMatch(each -> each.chunking() != null);
+  }
+
+  @Test
   void findsAnIndexedMaximumWithoutAScan() {
     assertThat(listStatements(createPlan("SELECT max(entry_id) FROM visits")))
         .allMatch(each -> each.chunking() == null && each.sql().contains("max"));
