@@ -55,7 +55,10 @@ import org.jspecify.annotations.Nullable;
 /** A deployment with a running cluster, and a client for each node. */
 final class Session implements AutoCloseable {
   static final String DEFAULT_USER = "analyst";
-  private static final int MAX_CONNECTION_COUNT = 900;
+
+  /** Above what a node admits, so that no arrival waits for a connection in the client. */
+  private static final int MAX_CONNECTION_COUNT = 5_000;
+
   private static final int MAX_KEPT_ROW_COUNT = 100;
   private static final int FETCH_THREAD_COUNT = 50;
 
