@@ -66,6 +66,9 @@ public final class SpoolFactory {
 
   /** A user's budget exists for as long as a spool refers to it. */
   private static LoadingCache<String, ByteBudget> createUserBudgets(ByteBudget total) {
-    return Caffeine.newBuilder().weakValues().build(_ -> total.createShare(MAX_USER_FRACTION));
+    return Caffeine.newBuilder()
+        .weakValues()
+        .executor(Runnable::run)
+        .build(_ -> total.createShare(MAX_USER_FRACTION));
   }
 }

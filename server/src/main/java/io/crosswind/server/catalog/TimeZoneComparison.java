@@ -68,7 +68,7 @@ public final class TimeZoneComparison implements TimeZoneAgreement {
   private final Exchange exchange;
   private final UnaryOperator<String> localDigestReader;
   private final Cache<DigestRequest, Entry> entries =
-      Caffeine.newBuilder().maximumSize(MAX_CACHED_DIGEST_COUNT).build();
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_DIGEST_COUNT).executor(Runnable::run).build();
 
   /** {@code digest} completes within {@link #WAIT_TIMEOUT}. */
   private record Entry(CompletableFuture<String> digest, long requestNanos) {

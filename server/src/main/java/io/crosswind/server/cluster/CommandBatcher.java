@@ -49,6 +49,11 @@ final class CommandBatcher {
 
   /** A command that {@code isDeferrable} waits briefly to share another command's entry. */
   Command.Result commitCommand(Command command, boolean isDeferrable) {
+    return new CancellationToken().await(submitCommand(command, isDeferrable));
+  }
+
+  /** Does not block. The future completes on the batch's thread, where no action may block. */
+  CompletableFuture<Command.Result> submitCommand(Command command, boolean isDeferrable) {
     var pending =
         new PendingCommand(
             command,
@@ -63,7 +68,7 @@ final class CommandBatcher {
         scheduleTask(this::flushDeferred, MAX_DEFERRAL_NANOS);
       }
     }
-    return new CancellationToken().await(pending.result());
+    return pending.result();
   }
 
   private synchronized void flushDeferred() {

@@ -102,9 +102,18 @@ final class ReplicatedQueryLog implements QueryLog {
       return CompletableFuture.failedFuture(refusal);
     }
     String id = query.report().id();
+    Timer.Sample sample = Timer.start();
     CompletableFuture<SavedQuery> save =
-        CompletableFuture.supplyAsync(
-            () -> saveTimer.record(() -> commitSave(query)), Thread::startVirtualThread);
+        batcher
+            .submitCommand(new Command.Save(query, getLocalIncarnation()), false)
+            .whenComplete((_, failure) -> {
+              sample.stop(saveTimer);
+              QueryError error = failure == null ? null : QueryError.fromThrowable(failure);
+              if (error != null && isRetryable(error)) {
+                abandonSave(query, error);
+              }
+            })
+            .thenApply(result -> Objects.requireNonNullElse(result.earlierQuery(), query));
     unfinishedSaves.put(id, save);
     return save.whenComplete((saved, _) -> {
       if (saved == null || !saved.report().id().equals(id)) {
@@ -308,23 +317,15 @@ final class ReplicatedQueryLog implements QueryLog {
     }
   }
 
-  private SavedQuery commitSave(SavedQuery query) {
-    try {
-      Command save = new Command.Save(query, getLocalIncarnation());
-      return Objects.requireNonNullElse(batcher.commitCommand(save).earlierQuery(), query);
-    } catch (QueryException failure) {
-      if (isRetryable(failure)) {
-        QueryReport report = query.report();
-        QueryReport failed =
-            Reports.replaceOutcome(
-                report, report.node(), report.attempt(), QueryState.FAILED, failure.getError());
-        Command abandon = new Command.Abandon(query.withReport(failed, List.of()));
-        var _ =
-            CompletableFuture.runAsync(
-                () -> commitUntilClosed(abandon, false), Thread::startVirtualThread);
-      }
-      throw failure;
-    }
+  /** The save may still be applied, although its client is told {@code error}. */
+  private void abandonSave(SavedQuery query, QueryError error) {
+    QueryReport report = query.report();
+    QueryReport failed =
+        Reports.replaceOutcome(report, report.node(), report.attempt(), QueryState.FAILED, error);
+    Command abandon = new Command.Abandon(query.withReport(failed, List.of()));
+    var _ =
+        CompletableFuture.runAsync(
+            () -> commitUntilClosed(abandon, false), Thread::startVirtualThread);
   }
 
   private boolean commitFinish(
@@ -411,7 +412,7 @@ final class ReplicatedQueryLog implements QueryLog {
               callTimeout);
         }
       } catch (QueryException failure) {
-        if (!isRetryable(failure)) {
+        if (!isRetryable(failure.getError())) {
           throw failure;
         }
       }
@@ -451,7 +452,7 @@ final class ReplicatedQueryLog implements QueryLog {
     return LogService.createRefusal("no quorum (%s)".formatted(describeQuorum()));
   }
 
-  private static boolean isRetryable(QueryException failure) {
-    return !failure.getError().sqlState().equals(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  private static boolean isRetryable(QueryError error) {
+    return !error.sqlState().equals(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 }

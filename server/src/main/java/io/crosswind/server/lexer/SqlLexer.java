@@ -75,7 +75,9 @@ public final class SqlLexer {
       skipWhile(next -> isWordStart(next) || isDigit(next) || next == '$');
       return new SqlToken(Kind.WORD, Ascii.toLowerCase(sql.substring(start, index)), start, index);
     }
-    if ((isDigit(first) || first == '.') && consumePattern(NUMBER)) {
+    if ((isDigit(first)
+            || (first == '.' && index + 1 < sql.length() && isDigit(sql.charAt(index + 1))))
+        && consumePattern(NUMBER)) {
       return new SqlToken(Kind.NUMBER, matcher.group(), start, index);
     }
     index++;

@@ -1,8 +1,8 @@
 package io.crosswind.server.execution.worker;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.stream.InboundStream;
 import io.crosswind.server.execution.stream.OutboundStream;
@@ -14,8 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * range, and on a timer.
  */
 final class Reporter {
-  private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
   private static final double MIN_REPORTED_RUNNING_SECONDS = 0.15;
   private static final long FULL_REPORT_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -42,7 +40,7 @@ final class Reporter {
   private final WorkerServices services;
   private final Supplier<State> stateSupplier;
   private final long assignmentNanos = System.nanoTime();
-  private final Semaphore reportRequests = new Semaphore(0);
+  private final Sleeper sleeper = new Sleeper();
   private final Map<Integer, WorkerReport.StageStatus> reportedStages = new HashMap<>();
   private final Set<StreamStatus> reportedStreams = new HashSet<>();
   private int reportedVersion;
@@ -71,7 +69,7 @@ final class Reporter {
   }
 
   void requestReport() {
-    reportRequests.release();
+    sleeper.wakeUp();
   }
 
   void requestFullReport() {
@@ -96,10 +94,7 @@ final class Reporter {
     boolean isLastReport;
     do {
 
-      var _ =
-          Uninterruptibles.tryAcquireUninterruptibly(
-              reportRequests, PROGRESS_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
-      reportRequests.drainPermits();
+      sleeper.sleep(PROGRESS_INTERVAL);
       isLastReport = isStopped;
       sendReport(stateSupplier.get(), isLastReport);
     } while (!isLastReport);

@@ -2,12 +2,12 @@ package io.crosswind.server.source.postgresql;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * A worker connection. Short statements may share it: each sends its pipeline at once and reads its
@@ -81,10 +81,7 @@ final class Worker {
 
   private void awaitTurn(CompletableFuture<Boolean> previousTurnEnd) {
     while (!previousTurnEnd.isDone()
-        && !previousTurnEnd
-            .copy()
-            .completeOnTimeout(false, TURN_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-            .join()) {
+        && !Timeouts.completeOnTimeout(previousTurnEnd.copy(), false, TURN_POLL_INTERVAL).join()) {
       if (isAbandoned || isTurnOverdue()) {
         isAbandoned = true;
         throw new QueryException(
