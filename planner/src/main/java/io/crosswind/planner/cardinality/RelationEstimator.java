@@ -52,12 +52,19 @@ public final class RelationEstimator {
   /** Beyond this many operators, nested joins are estimated without their key filters. */
   private static final int MAX_FILTERED_OPERATOR_COUNT = 20_000;
 
+  /**
+   * A member with more scans is estimated under one set of key filters. Two at each level of a
+   * chain would take exponential time. See journal/planning-time.md.
+   */
+  private static final int MAX_REESTIMATED_SCAN_COUNT = 5;
+
   private static final int DEFAULT_ITERATION_COUNT = 10;
 
   private final Catalog catalog;
   private final VariableStatistics statistics;
   private final IdentityHashMap<Relation, ScanModel> scanModels = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, JoinGraph> joinGraphs = new IdentityHashMap<>();
+  private final IdentityHashMap<Relation, Integer> scanCounts = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, Boolean> dependentJoins = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, Estimate> unfilteredEstimates = new IdentityHashMap<>();
   private final QueryCorrections corrections = new QueryCorrections();
@@ -65,6 +72,7 @@ public final class RelationEstimator {
   private PagePrices prices = (_, _) -> 0;
   private @Nullable Object pricedConditions;
   private int filteredOperatorCount;
+  private long estimateCount;
 
   public RelationEstimator(Catalog catalog) {
     this.catalog = catalog;
@@ -94,6 +102,11 @@ public final class RelationEstimator {
             && Relations.listFreeVariables(relation).isEmpty()
         ? estimateRows(relation).estimateFetchSeconds()
         : Relations.listChildren(relation).stream().mapToDouble(this::estimateTableScans).sum();
+  }
+
+  /** Returns how many operators have been estimated, which measures the planning effort. */
+  public long getEstimateCount() {
+    return estimateCount;
   }
 
   public QueryCorrections getCorrections() {
@@ -126,6 +139,7 @@ public final class RelationEstimator {
   }
 
   private Estimate computeEstimate(Relation relation, List<KeyFilter> filters) {
+    estimateCount++;
     Estimate estimate =
         switch (relation) {
           case Scan _, Filter(Scan _, var _) ->
@@ -333,11 +347,15 @@ public final class RelationEstimator {
       JoinGraph graph, int index, List<KeyFilter> inherited, Estimate unreduced, Estimate other) {
     List<KeyFilter> filters = graph.deriveFilters(index, other, true);
     filters.removeIf(filter -> !filter.isEquality() && other.rowCount() > 1);
-    if (filters.isEmpty()) {
+    Relation member = graph.members().get(index);
+    if (filters.isEmpty()
+        || (!inherited.isEmpty()
+            && scanCounts.computeIfAbsent(member, _ -> Relations.listScans(member).size())
+                > MAX_REESTIMATED_SCAN_COUNT)) {
       return unreduced;
     }
     filters.addAll(inherited);
-    Estimate reduced = estimateRows(graph.members().get(index), filters);
+    Estimate reduced = estimateRows(member, filters);
     return reduced.cost().getSeconds() < unreduced.cost().getSeconds()
         ? reduced
         : reduced.withCost(unreduced.cost());

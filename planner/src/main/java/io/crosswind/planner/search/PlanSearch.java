@@ -41,6 +41,9 @@ public final class PlanSearch implements PlanSpace {
   /** Bounds the stages of all trials, because a simulation is quadratic in the partitions. */
   private static final int MAX_TRIED_STAGE_COUNT = 1_500;
 
+  /** Trials also end after this many estimates of operators for each second of predicted work. */
+  private static final double ESTIMATES_PER_SECOND = 4_000;
+
   /** A trial must beat the local decision by this factor, which is the noise of the models. */
   private static final double MIN_GAIN_FACTOR = 1.05;
 
@@ -228,7 +231,11 @@ public final class PlanSearch implements PlanSpace {
                   Math.min(MAX_TRIAL_COUNT, MAX_TRIED_STAGE_COUNT / start.plan().stages().size()));
       Candidate current = start;
       Set<List<Long>> tried = new HashSet<>();
-      for (int trial = 0; trial < trialCount; trial++) {
+      double maxEstimateCount =
+          query.getEstimator().getEstimateCount() + ESTIMATES_PER_SECOND * workSeconds;
+      for (int trial = 0;
+          trial < trialCount && query.getEstimator().getEstimateCount() < maxEstimateCount;
+          trial++) {
         Decisions.Alternative alternative =
             current.decisions().listAlternatives(workSeconds / 20).stream()
                 .filter(each -> tried.add(List.of(each.key(), (long) each.option())))

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.cardinality.RelationEstimator;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.rules.Normalizer;
 import java.io.IOException;
@@ -84,6 +85,21 @@ class RulePlanTest {
       assertThat(printedSql.length()).as("%.200s", sql).isLessThan(20 * sql.length());
       assertThat(fixture.executeQuery("EXPLAIN " + printedSql, "pg_catalog").message()).isEmpty();
     }
+  }
+
+  @Test
+  void estimatesAChainOfSemiJoinsInQuadraticTime() {
+    int levelCount = 20;
+    String sql =
+        chainTables(
+                levelCount, "SELECT DISTINCT id FROM %s WHERE id IN (SELECT k FROM a WHERE id = 7)")
+            .replace(" WHERE id = 3", "");
+    var estimator = new RelationEstimator(fixture.createRequest(sql, Set.of()).catalog());
+
+    estimator.estimateRows(normalize(sql));
+
+    assertThat(estimator.getEstimateCount())
+        .isBetween((long) levelCount, 10L * levelCount * levelCount);
   }
 
   /** Each WITH query is {@code format} with the name of the one before it. */
