@@ -4,8 +4,8 @@
 
 Gateways learned rows, width and time for each statement shape. A plan that had never run therefore had none of what its
 equivalents had shown, and looked cheaper. A gateway also saw only its own stage: if 40,000 keys arrived where 320 were expected, it
-charged the hundredfold time to the statement, and the next plan, which expected 40,000 keys, paid for them twice. In the suite of
-wrong guesses, the second to fourth runs of the underestimated query took 3.2, 2.1 and 2.8 s and each switched plans, against 1.4 s for the first.
+charged the hundredfold time to the statement, and the next plan, which expected 40,000 keys, paid for them twice.
+Both follow from the code; their cost was not measured apart from the plans described below.
 
 ## Options
 

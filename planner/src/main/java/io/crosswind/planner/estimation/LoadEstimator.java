@@ -85,7 +85,6 @@ public final class LoadEstimator {
     // Beside background load the bound is far below the core count, and would displace better ones.
     if (ownStageCount >= getCoreCount() - 0.5
         && (priorSlowdown < MAX_UNLOADED_SLOWDOWN || coreCountBound > getCoreCount())) {
-
       isCoreCountConfirmed = coreCountBound < getCoreCount() + 0.7;
       coreCountBounds.addSample(coreCountBound);
     }

@@ -105,7 +105,7 @@ class SiteMonitorTest {
   void forgetsCoreCountThatOwnStagesContradict() {
     site.recordBusyCount(nowSeconds, LoadProber.ProbeKind.ACTIVITY, 0);
     recordProbes(1, 3, 10);
-    recordProbes(3, 2, 3);
+    recordProbes(3, 2, 6);
 
     assertThat(getLoad().coreCount()).isEqualTo(1);
     assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(15));
