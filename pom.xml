@@ -83,7 +83,6 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <crosswind.home>${maven.multiModuleProjectDirectory}</crosswind.home>
-              <crosswind.forkNumber>${surefire.forkNumber}</crosswind.forkNumber>
             </systemPropertyVariables>
           </configuration>
         </plugin>

@@ -50,6 +50,9 @@ final class SourcePlanner {
    */
   private static final double SECONDS_PER_HALVING = 0.06;
 
+  /** For a small table, that wait is at most this many times the work of reading it whole. */
+  private static final double MAX_WAIT_RATIO = 3;
+
   /** A statement with this fraction of the work behind its keys adds nothing to that exposure. */
   private static final double NEGLIGIBLE_WORK_FRACTION = 0.02;
 
@@ -88,6 +91,14 @@ final class SourcePlanner {
             .min()
             .orElse(0);
     double negligibleSeconds = computeNegligibleWork(reductions);
+    Dataset best = createStatement(relation, location, List.of());
+    double secondsPerHalving =
+        reductions.isEmpty()
+            ? 0
+            : Math.min(
+                SECONDS_PER_HALVING,
+                MAX_WAIT_RATIO
+                    * timeline.predictDelivery(best, 1, firstSequenceNumber).workSeconds());
     ToDoubleFunction<Dataset> scorer =
         dataset -> {
           Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
@@ -96,12 +107,10 @@ final class SourcePlanner {
                   dataset, query.request.catalog(), builder.costModel);
           return Math.max(0, delivery.seconds() - savedSeconds - horizonSeconds)
               + Timeline.WORK_WEIGHT * delivery.workSeconds()
-              + SECONDS_PER_HALVING
-                  * DoubleMath.log2(1 + delivery.workSeconds() / negligibleSeconds);
+              + secondsPerHalving * DoubleMath.log2(1 + delivery.workSeconds() / negligibleSeconds);
         };
 
     List<KeyFilter> applied = new ArrayList<>();
-    Dataset best = createStatement(relation, location, List.of());
 
     for (int round = 0; round < MAX_REDUCTION_COUNT && !reductions.isEmpty(); round++) {
       Dataset current = best;

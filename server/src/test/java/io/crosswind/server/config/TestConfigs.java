@@ -5,22 +5,20 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Builds configurations of loopback nodes for tests. */
 public final class TestConfigs {
-  private static final int PORT_COUNT_PER_FORK = 2_500;
+  private static final int FIRST_PORT = 11_000;
+  private static final int BLOCK_SIZE = 50;
+  private static final int BLOCK_COUNT = 400;
 
-  /**
-   * Each of up to 8 test JVMs has its own range, because a port is unbound while its node is down.
-   */
-  private static final int MIN_PORT =
-      10_000 + Integer.getInteger("crosswind.forkNumber", 0) % 8 * PORT_COUNT_PER_FORK;
+  /** A socket on a block's first port reserves the block against other test JVMs and testbeds. */
+  private static final List<ServerSocket> BLOCK_LOCKS = new ArrayList<>();
 
-  /** A port is still free between its choice and its use, so it could be chosen twice. */
-  private static final Set<Integer> CHOSEN_PORTS = ConcurrentHashMap.newKeySet();
+  private static int nextPort = FIRST_PORT;
 
   private TestConfigs() {}
 
@@ -44,13 +42,21 @@ public final class TestConfigs {
   }
 
   /** The range is below the ephemeral ports, which outgoing connections may take at any time. */
-  public static int findFreePort() {
+  public static synchronized int findFreePort() {
     while (true) {
-      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MIN_PORT + PORT_COUNT_PER_FORK);
-      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        if (CHOSEN_PORTS.add(port)) {
+      boolean isNewBlock = nextPort % BLOCK_SIZE == 0;
+      int port =
+          isNewBlock
+              ? FIRST_PORT + BLOCK_SIZE * ThreadLocalRandom.current().nextInt(BLOCK_COUNT)
+              : nextPort++;
+      try {
+        var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+        if (!isNewBlock) {
+          socket.close();
           return port;
         }
+        BLOCK_LOCKS.add(socket);
+        nextPort = port + 1;
       } catch (IOException inUse) {
         // The next iteration tries another port.
       }
