@@ -1,5 +1,7 @@
 package io.crosswind.testbed.benchmark;
 
+import java.util.TreeSet;
+import com.google.common.collect.Lists;
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
 import io.crosswind.testbed.benchmark.QueryRecord.Status;
@@ -125,12 +127,9 @@ record ReportPrinter(PrintStream output) {
       List<QueryRecord> phaseQueries = selectQueries(queries, query -> query.phase() == phase);
       if (!phaseQueries.isEmpty()) {
         output.printf("%s: %s%n", phase, formatLatency(phaseQueries));
-        if (phase == Phase.BURST && result.estimateAccuracy().sampleCount() > 0) {
-          printAccuracy("estimate in bursts", EstimateAccuracy.evaluateEstimates(phaseQueries));
-          printAccuracy(
-              "estimate outside bursts",
-              EstimateAccuracy.evaluateEstimates(
-                  selectQueries(queries, query -> query.phase() != phase)));
+        if (phase == Phase.BURST) {
+          formatClasses(phaseQueries).forEach(output::println);
+          printOutsideBursts(queries, phaseQueries);
         }
       }
     }
@@ -144,6 +143,20 @@ record ReportPrinter(PrintStream output) {
         computePercentile(99, queries, QueryRecord::computeIdealSlowdown));
     formatClasses(queries).forEach(output::println);
     printMainNumber(result);
+  }
+
+  private void printOutsideBursts(List<QueryRecord> queries, List<QueryRecord> burstQueries) {
+    var burstSeconds = new TreeSet<>(Lists.transform(burstQueries, QueryRecord::arrivalSeconds));
+    List<QueryRecord> outside =
+        selectQueries(
+            queries,
+            query -> {
+              Double lastBurstSeconds = burstSeconds.floor(query.arrivalSeconds());
+              return lastBurstSeconds == null
+                  || query.arrivalSeconds() - lastBurstSeconds > DEFAULT_MAX_QUEUE_SECONDS;
+            });
+    output.printf("Over %.0f s after a burst: %s%n", DEFAULT_MAX_QUEUE_SECONDS, formatLatency(outside));
+    formatClasses(outside).forEach(output::println);
   }
 
   /** Returns a table with a line for all queries, for each class, and for first and later runs. */
