@@ -1,15 +1,15 @@
 package io.crosswind.testbed.benchmark;
 
-import java.util.TreeSet;
-import com.google.common.collect.Lists;
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
+import com.google.common.collect.Lists;
 import io.crosswind.testbed.benchmark.QueryRecord.Status;
 import io.crosswind.testbed.benchmark.Trace.Phase;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Prints benchmark results as text. */
@@ -155,7 +155,8 @@ record ReportPrinter(PrintStream output) {
               return lastBurstSeconds == null
                   || query.arrivalSeconds() - lastBurstSeconds > DEFAULT_MAX_QUEUE_SECONDS;
             });
-    output.printf("Over %.0f s after a burst: %s%n", DEFAULT_MAX_QUEUE_SECONDS, formatLatency(outside));
+    output.printf(
+        "Over %.0f s after a burst: %s%n", DEFAULT_MAX_QUEUE_SECONDS, formatLatency(outside));
     formatClasses(outside).forEach(output::println);
   }
 
