@@ -1,12 +1,11 @@
 package io.crosswind.server.concurrent;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,23 +32,25 @@ public final class Timeouts {
   private static final long ALIGNMENT_MARGIN_NANOS = 20_000_000;
 
   private static final long ORIGIN_NANOS = System.nanoTime();
-  private static final NavigableSet<Timeout> PENDING = new TreeSet<>();
+
+  /**
+   * No lock guards it: a virtual thread that waits for a carrier would hold up the lock's queue.
+   */
+  private static final ConcurrentSkipListMap<Timeout, Runnable> PENDING =
+      new ConcurrentSkipListMap<>();
+
+  private static final AtomicLong LAST_SEQUENCE_NUMBER = new AtomicLong();
+  private static final AtomicLong WAKE_UP_NANOS = new AtomicLong();
   private static final Thread THREAD =
       Thread.ofPlatform().daemon().name("timeouts").start(Timeouts::runExpiredTasks);
-
-  // Guarded by PENDING.
-  private static long lastSequenceNumber;
-  private static long wakeUpNanos;
 
   /** A scheduled task. Closing it cancels the task, unless that is about to run. */
   public static final class Timeout implements AutoCloseable, Comparable<Timeout> {
     private final long deadlineNanos;
-    private final long sequenceNumber = ++lastSequenceNumber;
-    private final Runnable task;
+    private final long sequenceNumber = LAST_SEQUENCE_NUMBER.incrementAndGet();
 
-    private Timeout(long deadlineNanos, Runnable task) {
+    private Timeout(long deadlineNanos) {
       this.deadlineNanos = deadlineNanos;
-      this.task = task;
     }
 
     @Override
@@ -61,9 +62,7 @@ public final class Timeouts {
 
     @Override
     public void close() {
-      synchronized (PENDING) {
-        PENDING.remove(this);
-      }
+      PENDING.remove(this);
     }
   }
 
@@ -73,16 +72,12 @@ public final class Timeouts {
   public static Timeout scheduleTask(Duration delay, Runnable task) {
     long deadlineNanos =
         readNanos() + (delay.compareTo(MAX_DELAY) > 0 ? MAX_DELAY : delay).toNanos();
-    Timeout timeout;
-    synchronized (PENDING) {
-      timeout = new Timeout(deadlineNanos, task);
-      PENDING.add(timeout);
-      if (deadlineNanos >= wakeUpNanos - MIN_SLEEP_NANOS) {
-        return timeout;
-      }
-      wakeUpNanos = deadlineNanos;
+    var timeout = new Timeout(deadlineNanos);
+    PENDING.put(timeout, task);
+    if (precedesWakeUp(deadlineNanos)) {
+      WAKE_UP_NANOS.accumulateAndGet(deadlineNanos, Math::min);
+      LockSupport.unpark(THREAD);
     }
-    LockSupport.unpark(THREAD);
     return timeout;
   }
 
@@ -127,32 +122,39 @@ public final class Timeouts {
     return System.nanoTime() - ORIGIN_NANOS;
   }
 
+  private static boolean precedesWakeUp(long deadlineNanos) {
+    return deadlineNanos < WAKE_UP_NANOS.get() - MIN_SLEEP_NANOS;
+  }
+
+  private static long getFirstDeadlineNanos() {
+    Map.Entry<Timeout, Runnable> first = PENDING.firstEntry();
+    return first == null ? Long.MAX_VALUE : first.getKey().deadlineNanos;
+  }
+
   private static void runExpiredTasks() {
     while (true) {
-      List<Timeout> expired = new ArrayList<>();
-      long nextNanos;
-      synchronized (PENDING) {
-        long nowNanos = readNanos();
-        while (!PENDING.isEmpty() && PENDING.first().deadlineNanos <= nowNanos) {
-          expired.add(PENDING.removeFirst());
-        }
-        nextNanos = PENDING.isEmpty() ? Long.MAX_VALUE : PENDING.first().deadlineNanos;
-        // Keeping a cancelled deadline spares the timeouts that follow it a wake-up.
-        nextNanos = wakeUpNanos > nowNanos ? Math.min(nextNanos, wakeUpNanos) : nextNanos;
-        wakeUpNanos = Math.max(nextNanos, nowNanos + MIN_SLEEP_NANOS);
-        nextNanos = wakeUpNanos;
-      }
-      for (Timeout timeout : expired) {
+      long nowNanos = readNanos();
+      Map.Entry<Timeout, Runnable> first = PENDING.firstEntry();
+      if (first == null || first.getKey().deadlineNanos > nowNanos) {
+        awaitDeadline(nowNanos);
+      } else if (PENDING.remove(first.getKey()) != null) {
         try {
-          timeout.task.run();
-        } catch (RuntimeException failure) {
+          first.getValue().run();
+        } catch (RuntimeException | Error failure) {
           LOG.error("the task of a timeout failed", failure);
         }
       }
-      // A task may have consumed the permit of an unpark, so only a pass without tasks may park.
-      if (expired.isEmpty()) {
-        LockSupport.parkNanos(nextNanos - readNanos());
-      }
+    }
+  }
+
+  private static void awaitDeadline(long nowNanos) {
+    long nextNanos = Math.max(getFirstDeadlineNanos(), nowNanos + MIN_SLEEP_NANOS);
+    // Keeping a cancelled deadline spares the timeouts that follow it a wake-up.
+    long wakeUpNanos =
+        WAKE_UP_NANOS.updateAndGet(old -> old > nowNanos ? Math.min(old, nextNanos) : nextNanos);
+    // A timeout that was added meanwhile may have been compared with the previous wake-up.
+    if (!precedesWakeUp(getFirstDeadlineNanos())) {
+      LockSupport.parkNanos(wakeUpNanos - nowNanos);
     }
   }
 }
