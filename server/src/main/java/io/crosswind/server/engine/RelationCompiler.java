@@ -208,11 +208,11 @@ final class RelationCompiler {
               new TopN(
                   context,
                   rows,
-                  rankText(new Rows(rows, layout), knownOrder).keys(),
+                  rankText(new Rows(rows, layout), List.of(), knownOrder).keys(),
                   (int) maxRowCount,
                   true));
     }
-    SortInput sortInput = rankText(new Rows(rows, layout), order);
+    SortInput sortInput = rankText(new Rows(rows, layout), List.of(), order);
     RowSource unsorted = sortInput.rows().source();
     return new Rows(
         isTopN
@@ -229,16 +229,13 @@ final class RelationCompiler {
             required.stream().filter(variable -> !results.contains(variable)).toList(),
             Relations.listUsedVariables(window));
     ExpressionCompiler compiler = createCompiler(layout);
-    SortInput input =
-        rankText(new Rows(compileRelation(window.input(), layout, false), layout), window.order());
+    List<KeyColumn> partitionKeys = window.partitionKeys().stream().map(key -> new KeyColumn(compiler.findColumn(key), VectorType.of(key.type()))).toList();
+SortInput input = rankText(new Rows(compileRelation(window.input(), layout, false), layout), partitionKeys,
+   window.order().stream().filter(key -> !window.partitionKeys().contains(key.variable())).toList());
     return new Rows(
         new WindowOperator(
             context,
-            input.rows().source(),
-            window.partitionKeys().stream()
-                .map(key -> new KeyColumn(compiler.findColumn(key), VectorType.of(key.type())))
-                .toList(),
-            input.keys(),
+            input.rows().source(), partitionKeys, input.keys(),
             window.calls().stream()
                 .map(call -> WindowFunctions.compileCall(call, window.frame(), compiler))
                 .toList(),
@@ -276,7 +273,8 @@ final class RelationCompiler {
   }
 
   /** Replaces each key whose order only PostgreSQL knows by a further column of its ranks. */
-  private SortInput rankText(Rows rows, List<SortKey> order) {
+  private SortInput rankText(Rows rows, List<KeyColumn> partitionKeys, List<SortKey> order) {
+List<KeyColumn> leadingKeys = new ArrayList<>(partitionKeys);
     List<Variable> layout = new ArrayList<>(rows.layout());
     List<KeyColumn> keys = new ArrayList<>();
     List<Integer> textColumns = new ArrayList<>();
@@ -296,12 +294,15 @@ final class RelationCompiler {
               VectorType.of(layout.get(column).type()),
               key.isDescending(),
               key.areNullsFirst()));
+if (ranks.isEmpty()) {
+leadingKeys.add(keys.getLast());
+}
     }
     return new SortInput(
         ranks.isEmpty()
             ? rows
             : new Rows(
-                gate.holdUntilEnd(new RankAppender(context, rows.source(), textColumns, ranks)),
+                gate.holdUntilEnd(new RankAppender(context, rows.source(), leadingKeys, textColumns, ranks)),
                 layout),
         keys);
   }

@@ -1,5 +1,7 @@
 package io.crosswind.server.engine.summary;
 
+import io.crosswind.server.engine.key.BloomFilter;
+
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ColumnVector;
@@ -21,7 +23,7 @@ import java.util.stream.LongStream;
 /** Runs an {@link Operation.KeySummaryBuild}. It reads its input twice if the keys are sparse. */
 public record KeySummaryBuilder(StageContext context, List<Spool> input, List<VectorType> keyTypes)
     implements RowSource {
-  /** A larger key set gets a filter of this size, which passes more of the other keys. */
+  /** A larger bitmap becomes a Bloom filter. */
   private static final int MAX_BYTE_COUNT = 64 << 20;
 
   /** At one key in 128, a bitmap still compresses to less than a Bloom filter. */
@@ -69,13 +71,8 @@ public record KeySummaryBuilder(StageContext context, List<Spool> input, List<Ve
 
   private void buildBloomFilter(
       SpoolScan scan, long keyCount, MemoryReservation memory, Consumer<Batch> sink) {
-    int wordCount =
-        Math.clamp(
-            Math.ceilDiv(keyCount, BloomFilter.KEYS_PER_WORD), 1, MAX_BYTE_COUNT / Long.BYTES);
-    while (!memory.tryGrow((long) Long.BYTES * wordCount)) {
-      wordCount /= 2;
-    }
-    var filter = new BloomFilter(new long[wordCount]);
+    var filter = BloomFilter.create(keyCount, memory::tryGrow);
+int wordCount = filter.words().length;
     List<KeyColumn> keys = KeyColumn.listLeadingColumns(keyTypes);
     scan.produceRows(batch -> {
       long[] hashes = Keys.encodeRows(batch, keys).computeHashes();

@@ -1,5 +1,7 @@
 package io.crosswind.server.engine.summary;
 
+import io.crosswind.server.engine.key.BloomFilter;
+
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.TextColumn;
