@@ -16,6 +16,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Cost;
+import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Engine;
@@ -40,6 +41,9 @@ final class JoinPlacer {
   static final double MAX_GATHERED_BYTES = 100e3;
 
   private static final int GATHER_OPTION_COUNT = 3;
+
+  /** Reducing fewer rows takes about a millisecond anywhere. */
+  private static final double MIN_REDUCED_ROW_COUNT = 10_000;
 
   private final PlanBuilder builder;
   private final LogicalQuery query;
@@ -99,7 +103,22 @@ final class JoinPlacer {
         options,
         index -> isLarge || (isInOneRegion && index < GATHER_OPTION_COUNT),
         dataset ->
-            dataflow.getTimeline().scoreDataset(dataset, outputFraction, firstSequenceNumber));
+            dataflow
+                .getTimeline()
+                .scoreDataset(
+                    addPartialStep(dataset, outputFraction), outputFraction, firstSequenceNumber));
+  }
+
+  /** The step that reduces a join's rows runs where the join does, and often takes longer. */
+  private Dataset addPartialStep(Dataset joined, double outputFraction) {
+    return outputFraction == 1 || joined.rowCount() < MIN_REDUCED_ROW_COUNT
+        ? joined
+        : dataflow.reviseEstimate(
+            joined,
+            each ->
+                each.addSeconds(
+                    WorkFormulas.estimateAggregateSeconds(
+                        each.rowCount(), each.rowCount() * outputFraction, 2)));
   }
 
   private Dataset gatherInputs(Join join, Dataset left, Dataset right, String node) {

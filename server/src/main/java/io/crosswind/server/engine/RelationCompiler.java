@@ -229,13 +229,23 @@ final class RelationCompiler {
             required.stream().filter(variable -> !results.contains(variable)).toList(),
             Relations.listUsedVariables(window));
     ExpressionCompiler compiler = createCompiler(layout);
-    List<KeyColumn> partitionKeys = window.partitionKeys().stream().map(key -> new KeyColumn(compiler.findColumn(key), VectorType.of(key.type()))).toList();
-SortInput input = rankText(new Rows(compileRelation(window.input(), layout, false), layout), partitionKeys,
-   window.order().stream().filter(key -> !window.partitionKeys().contains(key.variable())).toList());
+    List<KeyColumn> partitionKeys =
+        window.partitionKeys().stream()
+            .map(key -> new KeyColumn(compiler.findColumn(key), VectorType.of(key.type())))
+            .toList();
+    SortInput input =
+        rankText(
+            new Rows(compileRelation(window.input(), layout, false), layout),
+            partitionKeys,
+            window.order().stream()
+                .filter(key -> !window.partitionKeys().contains(key.variable()))
+                .toList());
     return new Rows(
         new WindowOperator(
             context,
-            input.rows().source(), partitionKeys, input.keys(),
+            input.rows().source(),
+            partitionKeys,
+            input.keys(),
             window.calls().stream()
                 .map(call -> WindowFunctions.compileCall(call, window.frame(), compiler))
                 .toList(),
@@ -274,7 +284,7 @@ SortInput input = rankText(new Rows(compileRelation(window.input(), layout, fals
 
   /** Replaces each key whose order only PostgreSQL knows by a further column of its ranks. */
   private SortInput rankText(Rows rows, List<KeyColumn> partitionKeys, List<SortKey> order) {
-List<KeyColumn> leadingKeys = new ArrayList<>(partitionKeys);
+    List<KeyColumn> leadingKeys = new ArrayList<>(partitionKeys);
     List<Variable> layout = new ArrayList<>(rows.layout());
     List<KeyColumn> keys = new ArrayList<>();
     List<Integer> textColumns = new ArrayList<>();
@@ -294,15 +304,16 @@ List<KeyColumn> leadingKeys = new ArrayList<>(partitionKeys);
               VectorType.of(layout.get(column).type()),
               key.isDescending(),
               key.areNullsFirst()));
-if (ranks.isEmpty()) {
-leadingKeys.add(keys.getLast());
-}
+      if (ranks.isEmpty()) {
+        leadingKeys.add(keys.getLast());
+      }
     }
     return new SortInput(
         ranks.isEmpty()
             ? rows
             : new Rows(
-                gate.holdUntilEnd(new RankAppender(context, rows.source(), leadingKeys, textColumns, ranks)),
+                gate.holdUntilEnd(
+                    new RankAppender(context, rows.source(), leadingKeys, textColumns, ranks)),
                 layout),
         keys);
   }

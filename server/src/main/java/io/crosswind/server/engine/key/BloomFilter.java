@@ -1,37 +1,41 @@
 package io.crosswind.server.engine.key;
 
-import java.util.function.LongPredicate;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.function.LongPredicate;
 
 /** A Bloom filter whose bits for one key lie in one word, so that a probe costs one cache miss. */
 public record BloomFilter(long[] words) {
   /** With 6 bits set for each key, about 0.5% of the other keys pass. */
   private static final int KEYS_PER_WORD = 4;
 
-/** 64 MiB. With more keys, more of the others pass. */
-private static final int MAX_WORD_COUNT = 8 << 20;
+  /** 64 MiB. With more keys, more of the others pass. */
+  private static final int MAX_WORD_COUNT = 8 << 20;
 
   private static final int BITS_PER_KEY = 6;
   private static final int BIT_INDEX_BIT_COUNT = 6;
 
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-/** Returns an empty filter for {@code keyCount} keys, or a smaller one whose bytes {@code tryReserve} grants. */
-public static BloomFilter create(long keyCount, LongPredicate tryReserve) {
-  int wordCount = Math.clamp(Math.ceilDiv(keyCount, KEYS_PER_WORD), 1, MAX_WORD_COUNT);
-  while (wordCount > 1 && !tryReserve.test((long) Long.BYTES * wordCount)) {
-    wordCount /= 2;
+  /**
+   * Returns an empty filter for {@code keyCount} keys, or a smaller one whose bytes {@code
+   * tryReserve} grants.
+   */
+  public static BloomFilter create(long keyCount, LongPredicate tryReserve) {
+    int wordCount = Math.clamp(Math.ceilDiv(keyCount, KEYS_PER_WORD), 1, MAX_WORD_COUNT);
+    while (wordCount > 1 && !tryReserve.test((long) Long.BYTES * wordCount)) {
+      wordCount /= 2;
+    }
+    return new BloomFilter(new long[wordCount]);
   }
-  return new BloomFilter(new long[wordCount]);
-}
 
-/** Returns whether the filter may have contained {@code hash} already. Thread-safe. */
-public boolean addHash(long hash) {
-  long mask = computeMask(hash);
-  int index = computeWordIndex(hash);
-  return (words[index] & mask) == mask || ((long) WORDS.getAndBitwiseOr(words, index, mask) & mask) == mask;
-}
+  /** Returns whether the filter may have contained {@code hash} already. Thread-safe. */
+  public boolean addHash(long hash) {
+    long mask = computeMask(hash);
+    int index = computeWordIndex(hash);
+    return (words[index] & mask) == mask
+        || ((long) WORDS.getAndBitwiseOr(words, index, mask) & mask) == mask;
+  }
 
   public boolean mayContain(long hash) {
     long mask = computeMask(hash);

@@ -1,32 +1,40 @@
 package io.crosswind.server.engine.operator;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
-import java.util.BitSet;
-import io.crosswind.server.engine.key.BloomFilter;
 import io.crosswind.server.batch.ColumnVector;
-import java.util.function.Consumer;
+import io.crosswind.server.batch.LongVector;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.engine.expression.Words;
+import io.crosswind.server.engine.key.BloomFilter;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.Keys;
-import java.util.List;
-import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.engine.runtime.RowSource;
-import io.crosswind.server.batch.Spool;
 import io.crosswind.server.engine.runtime.SpoolScan;
 import io.crosswind.server.engine.runtime.StageContext;
-import io.crosswind.planner.schema.VectorType;
-import io.crosswind.server.engine.expression.Words;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Appends, for each of the text {@code columns}, the rank of its value in its collation. Text decides the order only among rows with equal
- * {@code leadingKeys}, so a row that certainly ties with no other gets NULL, and PostgreSQL need not sort its value.
+ * Appends, for each of the text {@code columns}, the rank of its value in its collation. Text
+ * decides the order only among rows with equal {@code leadingKeys}, so a row that certainly ties
+ * with no other gets NULL, and PostgreSQL need not sort its value.
  */
-public record RankAppender(StageContext context, RowSource input, List<KeyColumn> leadingKeys, List<Integer> columns, List<TextRanks> ranks) implements RowSource {
+public record RankAppender(
+    StageContext context,
+    RowSource input,
+    List<KeyColumn> leadingKeys,
+    List<Integer> columns,
+    List<TextRanks> ranks)
+    implements RowSource {
   @Override
   public void produceRows(Consumer<Batch> sink) {
-    try (Spool rows = context.createSpool(); MemoryReservation memory = context.createReservation()) {
+    try (Spool rows = context.createSpool();
+        MemoryReservation memory = context.createReservation()) {
       input.produceRows(batch -> rows.append(appendHashes(batch)));
       rows.finish();
       var scan = new SpoolScan(context, rows);
@@ -50,7 +58,12 @@ public record RankAppender(StageContext context, RowSource input, List<KeyColumn
   }
 
   private Batch appendHashes(Batch batch) {
-    return batch.appendColumns(List.of(new LongVector(VectorType.INTEGER, Keys.encodeRows(batch, leadingKeys).computeHashes(), new BitSet())));
+    return batch.appendColumns(
+        List.of(
+            new LongVector(
+                VectorType.INTEGER,
+                Keys.encodeRows(batch, leadingKeys).computeHashes(),
+                new BitSet())));
   }
 
   /** Returns a filter that has each hash that occurs more than once. */
@@ -84,15 +97,24 @@ public record RankAppender(StageContext context, RowSource input, List<KeyColumn
     for (int position = 0; position < tiedRows.length; position++) {
       positions[tiedRows[position]] = position;
     }
-    List<ColumnVector> vectors = new ArrayList<>(batch.vectors().subList(0, batch.vectors().size() - 1));
+    List<ColumnVector> vectors =
+        new ArrayList<>(batch.vectors().subList(0, batch.vectors().size() - 1));
     for (int index = 0; index < columns.size(); index++) {
-      vectors.add(ranks.get(index).findRanks(selectValues(batch, index, tiedRows)).gather(positions, positions.length));
+      vectors.add(
+          ranks
+              .get(index)
+              .findRanks(selectValues(batch, index, tiedRows))
+              .gather(positions, positions.length));
     }
     return new Batch(batch.rowCount(), vectors);
   }
 
   private ColumnVector selectValues(Batch batch, int index, int[] rows) {
-    return batch.selectColumns(List.of(columns.get(index))).filterRows(rows, rows.length).vectors().getFirst();
+    return batch
+        .selectColumns(List.of(columns.get(index)))
+        .filterRows(rows, rows.length)
+        .vectors()
+        .getFirst();
   }
 
   private static long[] readHashes(Batch batch) {

@@ -15,10 +15,13 @@ public final class MorselPool implements AutoCloseable {
   /** Bounds the stack of tasks that a thread has suspended in {@link #runEarlierTask}. */
   private static final int MAX_SUSPENDED_TASK_COUNT = 4;
 
-  /** Short queries get three times the weight. A much lower priority would delay safepoints; see journal/vectorized-engine.md. */
-private static final int NICE_INCREMENT = 5;
+  /**
+   * Short queries get three times the weight. A much lower priority would delay safepoints; see
+   * journal/vectorized-engine.md.
+   */
+  private static final int NICE_INCREMENT = 5;
 
-private static final Comparator<Task> DEADLINE_ORDER =
+  private static final Comparator<Task> DEADLINE_ORDER =
       (first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos());
 
   private final PriorityBlockingQueue<Task> tasks = new PriorityBlockingQueue<>(64, DEADLINE_ORDER);
@@ -36,7 +39,7 @@ private static final Comparator<Task> DEADLINE_ORDER =
 
     @Override
     public void run() {
-ThreadPriority.lowerPriority(NICE_INCREMENT);
+      ThreadPriority.lowerPriority(NICE_INCREMENT);
       for (Runnable action = takeAction(); action != null; action = takeAction()) {
         action.run();
       }

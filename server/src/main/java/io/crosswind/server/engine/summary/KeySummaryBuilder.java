@@ -1,12 +1,11 @@
 package io.crosswind.server.engine.summary;
 
-import io.crosswind.server.engine.key.BloomFilter;
-
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.engine.expression.Words;
+import io.crosswind.server.engine.key.BloomFilter;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.runtime.EndOfDemand;
@@ -72,7 +71,7 @@ public record KeySummaryBuilder(StageContext context, List<Spool> input, List<Ve
   private void buildBloomFilter(
       SpoolScan scan, long keyCount, MemoryReservation memory, Consumer<Batch> sink) {
     var filter = BloomFilter.create(keyCount, memory::tryGrow);
-int wordCount = filter.words().length;
+    int wordCount = filter.words().length;
     List<KeyColumn> keys = KeyColumn.listLeadingColumns(keyTypes);
     scan.produceRows(batch -> {
       long[] hashes = Keys.encodeRows(batch, keys).computeHashes();

@@ -1,11 +1,10 @@
 package io.crosswind.server.engine.summary;
 
-import io.crosswind.server.engine.key.BloomFilter;
-
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.engine.expression.Words;
+import io.crosswind.server.engine.key.BloomFilter;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.operator.MapOperator;
