@@ -43,3 +43,16 @@ pauses instead, for up to 30 s. In a fresh JVM, the first plans of four other qu
 | Chained `WITH` queries, each a semi join and a `DISTINCT` | 166 ms | 367 ms |
 
 A chain is slow because each level estimates its input with and without key filters, until a limit on such estimates stops that.
+
+## Chains of joins
+
+That limit of 20,000 estimates applied to each plan, and a query with much work tries 16 more. A chain of 25 semi joins on one key over
+large tables took 1.5 s on a running node of a busy machine.
+
+- A member with more than five scans is now estimated under one set of key filters, not two, so a chain takes quadratic time.
+- Trials end after 4,000 estimates for each second of predicted work.
+
+Together they gave 169 ms; they were not timed apart. With 100 levels it is about 1 s before and after, because each level still estimates
+the chain below it. A limit on the depth that a filter passes was rejected: ordinary chains of outer joins need all of it.
+
+On the same node, six tables took 5.8 ms of CPU after 600 plans, and 25 levels whose keys change at each level took 14 ms.

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a page of a result as JSON. Its batches are decoded and formatted in parallel. */
 final class PageWriter {
-  private static final int MAX_PARALLEL_BATCH_COUNT = 4;
+  private static final int MAX_PARALLEL_BATCH_COUNT = 6;
   private static final byte[] NULL = "null".getBytes(US_ASCII);
 
   /** By unsigned byte: its escape sequence, or null if it stands for itself. */

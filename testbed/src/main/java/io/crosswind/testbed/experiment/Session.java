@@ -179,7 +179,9 @@ final class Session implements AutoCloseable {
   void openConnections(int connectionCount) {
     Parallel.runForEach(
         getFleet().getNodes(),
-        node -> getClient(node, DEFAULT_USER).openIdleConnections(connectionCount));
+        node ->
+            getClient(node, DEFAULT_USER)
+                .openIdleConnections(Math.min(connectionCount, MAX_CONNECTION_COUNT)));
   }
 
   static Connection openConnection(CrosswindNode node, String user) throws SQLException {
