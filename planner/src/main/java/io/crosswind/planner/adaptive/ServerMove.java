@@ -20,7 +20,10 @@ public record ServerMove(Site.Server origin, Site.Server target, Plan plan, Pred
     return costModel.listServers(origin.source()).stream()
         .filter(target ->
             !target.server().equals(origin.server())
-                && !progress.excludedServers().contains(target.server()))
+                && !progress.excludedServers().contains(target.server())
+                // Between two queues the gateways move statements, without a herd.
+                && !(costModel.getLoad(origin).isSaturated()
+                    && costModel.getLoad(target).isSaturated()))
         .map(target -> {
           Plan moved =
               progress.bindPlan(plan.mapSites(site -> site.equals(origin) ? target : site));

@@ -28,6 +28,8 @@ public record LoadState(
     double logDeviation,
     StorageState storage,
     LoadForecast forecast) {
+  private static final double MIN_SATURATED_SECONDS = 0.2;
+
   /** Creates the state of a site with cached data and constant load. */
   public LoadState(
       double coreCount,
@@ -149,6 +151,34 @@ public record LoadState(
             scans.slowdown(),
             scans.maxChunkCount(),
             others.isEmpty() ? 0 : scans.runningChunkCount()));
+  }
+
+  /** Adds the scheduled scans among {@code works}, which the schedule does not list yet. */
+  public LoadState addScans(List<WorkEstimate.Work> works) {
+    DiskState disk = storage.disk();
+    List<DiskState.RunningScan> all = new ArrayList<>(disk.scans().running());
+    for (WorkEstimate.Work work : works) {
+      findScheduledScan(work)
+          .ifPresent(scan ->
+              all.add(
+                  new DiskState.RunningScan(
+                      scan.table(),
+                      (float) disk.predictReadSeconds(scan),
+                      (float) work.idleSeconds())));
+    }
+    return all.size() == disk.scans().running().size()
+        ? this
+        : withScans(
+            new DiskState.Scans(
+                all,
+                disk.scans().slowdown(),
+                disk.scans().maxChunkCount(),
+                disk.scans().runningChunkCount()));
+  }
+
+  /** Returns whether statements wait for slots, for longer than a report takes to arrive. */
+  public boolean isSaturated() {
+    return backlog.countStages() > slotCount && predictDrainSeconds() > MIN_SATURATED_SECONDS;
   }
 
   private LoadState withScans(DiskState.Scans scans) {

@@ -26,7 +26,7 @@ record ScanCost(
     DiskState disk = load.storage().disk();
     DiskState.Scans scans = disk.scans();
     double readSlowdown =
-        scans.running().isEmpty()
+        scans.runningChunkCount() == 0
             ? Math.max(scans.slowdown(), load.storage().slowdown())
             : scans.slowdown();
     double idleSeconds = load.computeIdleSeconds(work);

@@ -70,6 +70,7 @@ public final class ReservationLedger {
     for (Entry entry : entries) {
       groups.add(new Backlog.Group(1, load.computeSlotSeconds(entry.stage.work().expected())));
     }
-    return load.withBacklog(load.backlog().addBacklog(new Backlog(groups)));
+    return load.withBacklog(load.backlog().addBacklog(new Backlog(groups)))
+        .addScans(entries.stream().map(entry -> entry.stage.work().expected()).toList());
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the stages of one server or node. It knows the site's backlog, and it divides each
@@ -54,6 +55,14 @@ public final class SiteMonitor {
 
     /** A chunked scan is no backlog: the scan schedule reports its work. */
     private boolean isChunked;
+
+    /** Whether its inputs are complete, and whether the scan schedule has been read since. */
+    private boolean isReady;
+
+    private boolean isListed;
+
+    /** Equal for the stages that may be merged; null for any other. */
+    private @Nullable Object mergeShape;
 
     private final long dispatchActivityChangeCount;
     private boolean isRunning;
@@ -114,6 +123,7 @@ public final class SiteMonitor {
   private final LoadEstimator load;
   private final LoadProber prober;
   private final StorageEstimator storage = new StorageEstimator();
+  private final MergeEstimator merges = new MergeEstimator();
   private final LoadForecaster forecaster = new LoadForecaster();
 
   private final Set<TrackedStage> stages = new LinkedHashSet<>();
@@ -153,6 +163,7 @@ public final class SiteMonitor {
   public void setDisk(double nowSeconds, DiskState disk) {
     advanceClock(nowSeconds);
     storage.setDisk(disk);
+    stages.forEach(stage -> stage.isListed = stage.isReady);
   }
 
   public TrackedStage addStage(double nowSeconds, WorkEstimate work) {
@@ -171,10 +182,16 @@ public final class SiteMonitor {
 
   /**
    * Notes that {@code stage} will run as one of {@code memberCount} in one statement. It stays in
-   * the backlog with all its work until it ends, and no model learns from it.
+   * the backlog until it ends, and neither the work model nor the load model learns from it.
    */
   public void markMerged(TrackedStage stage, int memberCount) {
     stage.memberCount = memberCount;
+  }
+
+  /** Notes that {@code stage} may be merged with the other stages of {@code shape}. */
+  public void markMergeable(TrackedStage stage, Object shape) {
+    stage.mergeShape = shape;
+    merges.addStage(shape);
   }
 
   /** Notes that {@code stage}, which has not started, will run as one statement. */
@@ -209,6 +226,10 @@ public final class SiteMonitor {
       stage.exposure = stage.exposure.addScaled(exposure, 1);
     }
     stage.isRunning = isRunning;
+    stage.isReady = progress.state() != StageProgress.State.WAITING;
+    if (stage.mergeShape != null && progress.state().isFinal()) {
+      recordMergeable(stage, stage.mergeShape, progress);
+    }
     switch (progress.state()) {
       case WAITING, QUEUED, RUNNING -> {}
       case FAILED, CANCELLED -> stages.remove(stage);
@@ -228,6 +249,20 @@ public final class SiteMonitor {
                   nowSeconds));
         }
       }
+    }
+  }
+
+  private void recordMergeable(TrackedStage stage, Object shape, StageProgress progress) {
+    merges.removeStage(shape);
+    if (progress.state() != StageProgress.State.FINISHED || !stage.hasRun || stage.isChunked) {
+      return;
+    }
+    if (stage.isMerged()) {
+      double idleSeconds =
+          computeServerSeconds(progress) / stage.exposure.computeSlowdown(stage.storageFraction);
+      merges.recordMember(shape, stage.memberCount, idleSeconds / (stage.idleSeconds + 1e-6));
+    } else if (progress.queueSeconds() > stage.idleSeconds) {
+      merges.recordQueuedStatement(shape);
     }
   }
 
@@ -333,18 +368,26 @@ public final class SiteMonitor {
   public LoadState getState(double nowSeconds, int slotCount) {
     advanceClock(nowSeconds);
     List<Backlog.Group> groups = new ArrayList<>(stages.size());
+    List<WorkEstimate.Work> unlistedScans = new ArrayList<>();
     for (TrackedStage stage : stages) {
       if (stage.isChunked) {
+        if (!stage.isListed) {
+          unlistedScans.add(stage.work.expected());
+        }
         continue;
       }
       groups.add(
           new Backlog.Group(
-              1,
+              stage.mergeShape == null
+                  ? 1
+                  : merges.estimateWorkFraction(stage.mergeShape, slotCount),
               RemainingWork.estimateIdleSeconds(
                   Math.min(stage.idleSeconds, MAX_UNPROVEN_SECONDS + 2 * getAttainedService(stage)),
                   getAttainedService(stage))));
     }
-    return getCurrentLoad(nowSeconds, slotCount).withBacklog(Backlog.mergeGroups(groups));
+    return getCurrentLoad(nowSeconds, slotCount)
+        .withBacklog(Backlog.mergeGroups(groups))
+        .addScans(unlistedScans);
   }
 
   private LoadState getCurrentLoad(double nowSeconds, int slotCount) {

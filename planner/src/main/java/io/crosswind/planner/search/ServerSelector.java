@@ -144,18 +144,23 @@ final class ServerSelector {
   /**
    * Takes the best server, unless even that has a queue. An error of a few percent in a predicted
    * wait would then send all queries to one server for a while. Each server instead gets a share in
-   * proportion to its capacity, which is reduced the longer its wait is.
+   * proportion to its capacity, which is reduced the longer its wait is. A query that has started
+   * leaves the choice to the gateways.
    */
   private Site.Server drawServer(List<Site.Server> candidates, Work work) {
     Site.Server best = chooseServer(candidates, work);
-    if (candidates.size() == 1 || drawPoint == 0) {
+    if (candidates.size() == 1) {
       return best;
+    }
+    Site.Server inUse = serversInUse.get(best.source());
+    if (inUse != null && candidates.contains(inUse) && costModel.getLoad(best).isSaturated()) {
+      return inUse;
     }
     LoadState bestLoad = costModel.getLoad(best);
     double bestSeconds = predictRoundTripSeconds(costModel, best, work);
     double waitSeconds =
         bestLoad.predictSeconds(work) - bestLoad.withBacklog(Backlog.EMPTY).predictSeconds(work);
-    if (bestLoad.backlog().countStages() <= bestLoad.slotCount() || waitSeconds < bestSeconds / 2) {
+    if (drawPoint == 0 || !bestLoad.isSaturated() || waitSeconds < bestSeconds / 4) {
       return best;
     }
     hasDrawn = true;

@@ -42,6 +42,11 @@ public final class ScanSchedule {
   /** Reads that are this much slower than on the idle device share it with another session. */
   private static final double MIN_SHARED_SLOWDOWN = 1.5;
 
+  /** A scan waits for one of its user that needs at most this long, unless it is much shorter. */
+  private static final double MAX_BLOCKING_SECONDS = 2;
+
+  private static final double MIN_OVERTAKING_RATIO = 4;
+
   /** A chunk lasts at least this many round trips. */
   private static final int CHUNK_ROUND_TRIP_COUNT = 4;
 
@@ -80,6 +85,7 @@ public final class ScanSchedule {
     private @Nullable CompletableFuture<Chunk> request;
     private int runningCount;
     private long lastGrant;
+    private int memberCount = 1;
 
     private Scan(TableName table, String user, ScanCursor cursor, @Nullable ScanGroup group) {
       this.table = table;
@@ -99,6 +105,17 @@ public final class ScanSchedule {
         grantChunks();
         return Optional.of(future);
       }
+    }
+
+    /** Notes that the scan runs the merged statements of {@code count} queries. */
+    public void setMemberCount(int count) {
+      synchronized (ScanSchedule.this) {
+        memberCount = count;
+      }
+    }
+
+    private double estimateMemberSeconds() {
+      return cursor.estimateRemainingSeconds() / memberCount;
     }
 
     public double getFinishedFraction() {
@@ -366,9 +383,11 @@ public final class ScanSchedule {
       double readSeconds =
           predictReadSeconds(scan.table, cursor.tablePageCount)
               * (1 - cursor.getFinishedFraction());
-      running.add(
-          new DiskState.RunningScan(
-              scan.table, (float) readSeconds, (float) cursor.estimateRemainingSeconds()));
+      running.addAll(
+          Collections.nCopies(
+              scan.memberCount,
+              new DiskState.RunningScan(
+                  scan.table, (float) readSeconds, (float) scan.estimateMemberSeconds())));
     }
     return disk.getState()
         .withScans(
@@ -450,9 +469,32 @@ public final class ScanSchedule {
       } else if (arrivalOrderSeconds <= 0) {
         arrivalOrderSeconds += grantChunk(ready.getFirst());
       } else {
-        arrivalOrderSeconds -= grantChunk(chooseInTurn(ready.subList(1, ready.size())));
+        List<Scan> candidates = listUnblockedScans(ready);
+        arrivalOrderSeconds -=
+            grantChunk(candidates.isEmpty() ? ready.getFirst() : chooseInTurn(candidates));
       }
     }
+  }
+
+  /**
+   * Returns the scans after the first that wait behind no short scan of their own user. Taking
+   * turns with one of similar length would delay both, and a scan that has not started can be
+   * merged.
+   */
+  private static List<Scan> listUnblockedScans(List<Scan> ready) {
+    Map<String, Double> shortestSecondsByUser = new HashMap<>();
+    List<Scan> unblocked = new ArrayList<>();
+    for (Scan scan : ready) {
+      double seconds = scan.estimateMemberSeconds();
+      double shortestSeconds =
+          shortestSecondsByUser.getOrDefault(scan.user, Double.POSITIVE_INFINITY);
+      if (!shortestSecondsByUser.isEmpty()
+          && shortestSeconds > Math.min(MAX_BLOCKING_SECONDS, MIN_OVERTAKING_RATIO * seconds)) {
+        unblocked.add(scan);
+      }
+      shortestSecondsByUser.put(scan.user, Math.min(seconds, shortestSeconds));
+    }
+    return unblocked;
   }
 
   /** Users take turns, and a user's scans likewise. */

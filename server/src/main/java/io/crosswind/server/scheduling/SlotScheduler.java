@@ -84,7 +84,7 @@ public final class SlotScheduler {
     private final long sequence = nextSequence++;
     private long startNanos;
     private DrainRateMeter.@Nullable Reading startReading;
-    private int finishedCount;
+    private boolean isFinished;
     private boolean isChunk;
 
     private Slot(String user, double idleSeconds, double connectionShare, long queryStartNanos) {
@@ -94,12 +94,9 @@ public final class SlotScheduler {
       deadlineNanos = queryStartNanos + (long) (computeDeadlineSeconds(this.idleSeconds) * 1e9);
     }
 
-    /**
-     * Notes, before {@link #close}, that {@code statementCount} such statements have run to their
-     * end.
-     */
-    public void markFinished(int statementCount) {
-      finishedCount = statementCount;
+    /** Notes, before {@link #close}, that the statement has run alone and to its end. */
+    public void markFinished() {
+      isFinished = true;
     }
 
     private boolean isExpectedLong() {
@@ -229,11 +226,9 @@ public final class SlotScheduler {
       if (slot.isChunk) {
         runningChunkCount--;
         chunkEndNanos.add(clock.getAsLong());
-      } else if (slot.finishedCount > 0) {
+      } else if (slot.isFinished) {
         drainRate.recordCompletion(
-            requireNonNull(slot.startReading),
-            slot.idleSeconds * slot.finishedCount,
-            queuedSlots.size());
+            requireNonNull(slot.startReading), slot.idleSeconds, queuedSlots.size());
         getTransferBudget(slot.isExpectedLong()).recordCompletion(clock.getAsLong());
       }
       user.runningCount--;

@@ -83,6 +83,7 @@ final class ChunkedScan implements Turn {
       StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
+    scan.setMemberCount(memberCount);
     try (var statements = new ParallelStatements(executor, listener, output, cancellation)) {
       if (fixedBoundaries.isEmpty()) {
         startChunk(statements, statement, firstChunk, listener);

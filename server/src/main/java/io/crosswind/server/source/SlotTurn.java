@@ -38,7 +38,9 @@ record SlotTurn(
       listener.markRunning();
       SourceTiming timing =
           snapshot.executeStatement(statement, listener, trackedOutput, cancellation);
-      slot.markFinished(memberCount);
+      if (memberCount == 1) {
+        slot.markFinished();
+      }
       return new SourceTiming(
           (double) (System.nanoTime() - requestNanos) / 1e9 - timing.executionSeconds(),
           timing.executionSeconds(),

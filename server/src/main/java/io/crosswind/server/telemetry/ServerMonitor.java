@@ -10,12 +10,14 @@ import io.crosswind.planner.estimation.LoadEstimator;
 import io.crosswind.planner.estimation.LoadProber;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.SiteMonitor;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.source.ProbeSample;
 import io.crosswind.server.source.SaturatedTransfer;
 import io.crosswind.server.source.ServerActivity;
 import io.crosswind.server.source.SourceGateway;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,10 @@ final class ServerMonitor {
 
   synchronized StageTracker trackStage(Stage stage) {
     SiteMonitor.TrackedStage tracked = site.addStage(MonotonicClock.readSeconds(), stage.work());
+    if (stage.operation() instanceof Operation.SourceSql sql && sql.keyedScan() != null) {
+      site.markMergeable(
+          tracked, List.of(sql.keyedScan().scanSql(), sql.keyedScan().columnTypes()));
+    }
     int partCount = StatementParts.countParts(stage, 0, path.getState(server).roundTripSeconds());
     return new StageTracker() {
       @Override

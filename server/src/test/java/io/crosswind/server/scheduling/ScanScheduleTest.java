@@ -148,6 +148,20 @@ class ScanScheduleTest {
   }
 
   @Test
+  void shortScansOfOneUserRunInArrivalOrder() {
+    schedule.updateServer(2, 0, 0);
+    for (int index = 0; index < 30; index++) {
+      addScanAt(0.001 * index, new TableName("public", "cached"), 5_000, 1, 1_000);
+    }
+    runUntilIdle();
+
+    // Three users take turns, so the scans end three at a time.
+    for (int index = 0; index < clients.size(); index++) {
+      assertThat(clients.get(index).seconds).isLessThan(index + 5);
+    }
+  }
+
+  @Test
   void usesLessThanHalfOfTheDeviceWhileItDelaysOtherSessions() {
     hasOtherSession = true;
     addScanAt(0, TABLE, PAGE_COUNT, 1, 1_000);

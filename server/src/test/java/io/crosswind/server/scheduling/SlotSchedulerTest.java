@@ -106,7 +106,7 @@ class SlotSchedulerTest {
 
   private void finishSlot(Slot slot, long elapsedMillis) {
     clock.addAndGet(Duration.ofMillis(elapsedMillis).toNanos());
-    slot.markFinished(1);
+    slot.markFinished();
     slot.close();
   }
 

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures the cluster's capacity, then offers multiples of it from all nodes. Goodput is relative
- * to the peak: the highest of all goodputs, and of the capacities before and after the overloads.
+ * to the peak: the highest of all goodputs, and of the capacities before and after the overloads,
+ * but at most the offered rate.
  */
 record OverloadExperiment(Session session) {
   private static final int CAPACITY_CLIENT_COUNT = 100;
@@ -74,7 +75,10 @@ record OverloadExperiment(Session session) {
         "capacity afterwards %.1f queries/s; peak %.1f; goodput in percent of the peak: %s%n",
         finalCapacity,
         peak,
-        Maps.transformValues(goodputsByMultiple, goodput -> Math.round(100 * goodput / peak)));
+        Maps.transformEntries(
+            goodputsByMultiple,
+            (multiple, goodput) ->
+                Math.round(100 * goodput / Math.min(peak, multiple * capacity))));
   }
 
   private double measureCapacity(List<CrosswindNode> nodes, double seconds) {
