@@ -75,10 +75,13 @@ record OverloadExperiment(Session session) {
         "capacity afterwards %.1f queries/s; peak %.1f; goodput in percent of the peak: %s%n",
         finalCapacity,
         peak,
-        Maps.transformEntries(
-            goodputsByMultiple,
-            (multiple, goodput) ->
-                Math.round(100 * goodput / Math.min(peak, multiple * capacity))));
+        Maps.toMap(
+            multiples,
+            multiple ->
+                Math.round(
+                    100
+                        * goodputsByMultiple.getOrDefault(multiple, 0.0)
+                        / Math.min(peak, multiple * capacity))));
   }
 
   private double measureCapacity(List<CrosswindNode> nodes, double seconds) {
