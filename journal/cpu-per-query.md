@@ -28,11 +28,13 @@ Unless stated, the gain is the part's share of the profile before and after, bec
 
 | Change | Gain alone |
 |---|---|
-| `Timeouts` replaces the JDK's timers on a query's path. The JDK wakes its timer thread for each timeout and again for the cancellation, also in every timed wait of a virtual thread. | 7 wake-ups a query became 0.7, and 3.2% of the CPU 0.4%, apart from the callers' system calls |
+| `Timeouts` replaces the JDK's timers on a query's path. The JDK wakes its timer thread for each timeout and again for the cancellation, also in every timed wait of a virtual thread. | 7.3 wake-ups of timer and pool threads for a query became 3.5 |
 | One generated class reads and constructs each record, instead of reflection | The codec had 16% of a gateway with 60 sources; it has 4.5% of a lookup. The same load was not profiled twice. |
 | Huge pages for the heap and the compiled code | 3%: 18.2 against 18.8 ms in simultaneous runs |
 | Sockets are polled by a platform thread (`jdk.pollerMode=1`), not by a virtual thread that a platform thread wakes | One switch for each read; not timed alone |
-| A save needs no thread of its own; a stage's description is formatted once, not three times; Caffeine does its upkeep on the caller | About 1% each |
+| Caffeine does its maintenance on the caller | 3.5 became 0.7. With `Timeouts`, 3.2% of the CPU became 0.5%. |
+| A save needs no thread of its own, and a stage's description is formatted once, not three times | Under 1% each; not timed alone |
+| Batches of log commands are 2 ms apart even when none is in flight, as on a fast disk in one region | At most 500 entries a second from a node; not timed alone |
 | A wait over HTTP for this node's own query no longer asks the leader, or simulates the plan, twice | Two to four calls of each lookup; not timed alone |
 
 The first version of `Timeouts` had a lock. A monitor wakes one successor, and if that is a virtual thread without a carrier, the platform threads

@@ -13,7 +13,7 @@ import java.util.function.Function;
 
 /**
  * Commits this node's commands in groups, so that a burst costs the voters few log entries. The
- * pause between two batches grows with the batches in flight: it is zero for an idle node, and a
+ * pause between two batches grows with the batches in flight: an idle node sends at once, and a
  * slow leader gets fewer and larger entries instead of a longer queue. See journal/scale-bursts.md.
  */
 final class CommandBatcher {
@@ -22,7 +22,9 @@ final class CommandBatcher {
 
   private static final long PAUSE_NANOS_PER_BATCH_IN_FLIGHT = 500_000;
 
-  /** Applies while any batch is in flight. A query's execution usually outlasts it. */
+  /**
+   * An entry costs the voters about 30 thread switches. A query's execution usually outlasts this.
+   */
   private static final long MIN_PAUSE_NANOS = 2_000_000;
 
   private static final long MAX_DEFERRAL_NANOS = 25_000_000;
@@ -84,9 +86,7 @@ final class CommandBatcher {
 
   private synchronized void sendBatches() {
     long spacingNanos =
-        inFlightBatchCount == 0
-            ? 0
-            : Math.max(MIN_PAUSE_NANOS, inFlightBatchCount * PAUSE_NANOS_PER_BATCH_IN_FLIGHT);
+        Math.max(MIN_PAUSE_NANOS, inFlightBatchCount * PAUSE_NANOS_PER_BATCH_IN_FLIGHT);
     long pauseNanos = spacingNanos - (System.nanoTime() - lastSendNanos);
     isPaused = pauseNanos > 0;
     if (isPaused) {
