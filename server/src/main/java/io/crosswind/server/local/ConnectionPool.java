@@ -16,7 +16,7 @@ final class ConnectionPool implements AutoCloseable {
   private static final int MAX_USE_COUNT = 10_000;
 
   private final ConnectionOptions options;
-  private final BackendMemoryMonitor memoryMonitor;
+  private final @Nullable BackendMemoryMonitor memoryMonitor;
   private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
   private final Deque<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
   private int freeSlotCount;
@@ -24,7 +24,9 @@ final class ConnectionPool implements AutoCloseable {
 
   private record IdleConnection(PostgresConnection connection, int useCount) {}
 
-  ConnectionPool(ConnectionOptions options, int slotCount, BackendMemoryMonitor memoryMonitor) {
+  /** {@code memoryMonitor} is null for statements that need no memory, which spares its thread. */
+  ConnectionPool(
+      ConnectionOptions options, int slotCount, @Nullable BackendMemoryMonitor memoryMonitor) {
     this.options = options;
     this.memoryMonitor = memoryMonitor;
     freeSlotCount = slotCount;
@@ -38,7 +40,9 @@ final class ConnectionPool implements AutoCloseable {
       PostgresConnection connection =
           idle != null ? idle.connection() : PostgresConnection.open(options);
       try {
-        return memoryMonitor.runMonitored(connection, action);
+        return memoryMonitor == null
+            ? action.apply(connection)
+            : memoryMonitor.runMonitored(connection, action);
       } finally {
         returnConnection(connection, idle != null ? idle.useCount() + 1 : 1);
       }

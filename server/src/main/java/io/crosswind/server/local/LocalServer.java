@@ -79,7 +79,7 @@ final class LocalServer implements AutoCloseable {
             options.slotCount(),
             Map.of("enable_nestloop", "off", "search_path", STAGE_SEARCH_PATH));
     readerPool = createPool(READER_LOGIN, READER_SLOT_COUNT, Map.of());
-    probePool = createPool(READER_LOGIN, 1, Map.of());
+    probePool = new ConnectionPool(createOptions(DATABASE, READER_LOGIN, Map.of()), 1, null);
     try {
       createDatabase();
     } catch (RuntimeException failure) {

@@ -48,6 +48,12 @@ final class Gossip {
     }
     peer.scheduler
         .chooseUpdate(MonotonicClock.readSeconds(), linkBytesPerSecond, changeCount, reports)
-        .ifPresent(update -> exchange.send(node, update, Exchange.Priority.BACKGROUND));
+        .ifPresent(update ->
+            exchange.send(
+                node,
+                update,
+                update.reports().isEmpty()
+                    ? Exchange.Priority.PERIODIC
+                    : Exchange.Priority.BACKGROUND));
   }
 }
