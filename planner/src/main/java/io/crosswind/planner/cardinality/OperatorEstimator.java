@@ -63,8 +63,7 @@ public final class OperatorEstimator {
           input
               .withRows(window.columns(), rowCount)
               .addSeconds(
-                  WorkFormulas.estimateSortSeconds(rowCount, rowCount)
-                      + WorkFormulas.estimateAggregateSeconds(rowCount, 2, window.calls().size()));
+                  WorkFormulas.estimateWindowSeconds(rowCount, window.partitionKeys().size() + window.order().size(), window.calls().size()));
       case DistinctOn distinct ->
           input
               .withRowCount(input.countGroups(distinct.keys(), 1))

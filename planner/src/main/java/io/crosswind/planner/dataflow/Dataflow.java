@@ -364,7 +364,7 @@ public final class Dataflow {
                     : OperatorEstimator.estimateOperator(operator, estimates))
                 .addSeconds(
                     engine == Engine.JAVA
-                        ? estimateIdleCoreSeconds(operator, estimates.getFirst(), placements)
+                        ? correctWindowSeconds(operator, estimates.getFirst(), placements)
                         : 0),
             shape,
             logicalKey);
@@ -398,10 +398,8 @@ public final class Dataflow {
     return new Relation.Input(-1, dataset.columns());
   }
 
-  /**
-   * Java evaluates a window partition on one core, so few partitions leave the other cores idle.
-   */
-  private double estimateIdleCoreSeconds(
+  /** Returns what a window costs more in Java: it hashes the partition keys, but few partitions leave cores idle. */
+  private double correctWindowSeconds(
       Relation operator, Estimate input, List<Placement> placements) {
     if (!(operator instanceof Relation.Window window)
         || input.rowCount() <= Fusion.MAX_FUSED_ROW_COUNT) {
@@ -409,8 +407,9 @@ public final class Dataflow {
     }
     double coreCount =
         placements.size() * costModel.getLoad(placements.getFirst().site()).coreCount();
-    return WorkFormulas.estimateSortSeconds(input.rowCount(), input.rowCount())
-        * Math.max(0, coreCount / input.countGroups(window.partitionKeys(), 1) - 1);
+    return WorkFormulas.estimateWindowSeconds(input.rowCount(), window.order().size(), window.partitionKeys().size() + window.calls().size())
+ * Math.max(1, coreCount / input.countGroups(window.partitionKeys(), 1))
+ - OperatorEstimator.estimateOperator(window, List.of(input.withCost(Cost.ZERO))).cost().cpuSeconds();
   }
 
   private Operand createOperand(Read read, List<Placement> placements, Engine engine) {

@@ -1,5 +1,7 @@
 package io.crosswind.server.planning;
 
+import java.util.function.Predicate;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.algebra.Relation;
@@ -117,6 +119,16 @@ class PlanChoiceTest {
   }
 
   @Test
+void dividesOnlyALargeWindowWithFewPartitionsIntoRanges() {
+  String sql = "SELECT sum(n) FROM (SELECT rank() OVER (%s ORDER BY price, item, id) n FROM sales %s) t";
+  Predicate<Stage> assignsRanges = stage -> stage.operation() instanceof Operation.RangeAssignment;
+
+  assertThat(createPlan(sql.formatted("", "")).stages()).anyMatch(assignsRanges);
+  assertThat(createPlan(sql.formatted("PARTITION BY user_id", "")).stages()).noneMatch(assignsRanges);
+  assertThat(createPlan(sql.formatted("", "WHERE user_id = 1")).stages()).noneMatch(assignsRanges);
+}
+
+@Test
   void givesEachVolatileBranchItsOwnStages() {
     Plan plan = createPlan("SELECT random() FROM users UNION ALL SELECT random() FROM users");
     assertThat(plan.result().producerIds()).hasSize(2).doesNotHaveDuplicates();

@@ -31,17 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Builds a table of the right input, or of the left one if that is much smaller or arrives first,
  * and streams the other input through it. Inputs that do not fit are partitioned by hash, and a
  * partition that is one frequent key is joined block by block.
- *
- * @param depth the number of times that the inputs have already been partitioned
  */
-public record HashJoin(
-    StageContext context,
-    JoinDefinition definition,
-    Set<Output> outputs,
-    RowSource left,
-    RowSource right,
-    int depth)
-    implements RowSource {
+public final class HashJoin implements RowSource {
   private static final int MAX_DEPTH = 3;
 
   /**
@@ -59,8 +50,56 @@ public record HashJoin(
   /** A smaller table fits the caches, so it is not worth replacing with the other input. */
   private static final long MIN_SWAPPED_ROW_COUNT = 65_536;
 
-  @Override
-  public void produceRows(Consumer<Batch> sink) {
+  private final StageContext context;
+private final JoinDefinition definition;
+private final Set<Output> outputs;
+private final RowSource left;
+private final RowSource right;
+private final int depth;
+private boolean hasStartedEarlyBuilds;
+private @Nullable EarlyBuild earlyBuild;
+
+/** {@code depth} is the number of times that the inputs have already been partitioned. */
+public HashJoin(StageContext context, JoinDefinition definition, Set<Output> outputs, RowSource left, RowSource right, int depth) {
+this.context = context;
+this.definition = definition;
+this.outputs = outputs;
+this.left = left;
+this.right = right;
+this.depth = depth;
+}
+
+@Override
+public void startEarlyBuilds(Consumer<Runnable> releaseCollector) {
+  hasStartedEarlyBuilds = true;
+  if (right.isRescannable()) {
+    var build = new EarlyBuild(context, definition, right);
+    earlyBuild = build;
+    releaseCollector.accept(build::close);
+    right.onCompletion(build::handleCompletion);
+  }
+  left.startEarlyBuilds(releaseCollector);
+}
+
+@Override
+public void produceRows(Consumer<Batch> sink) {
+  List<Runnable> releases = new ArrayList<>();
+  try (EarlyBuild build = earlyBuild) {
+    JoinTable table = build == null ? null : build.awaitTable();
+    if (table == null) {
+      if (!hasStartedEarlyBuilds && right.getMaxRowCount() > context.scaleThreshold(MIN_SWAPPED_ROW_COUNT)) {
+        left.startEarlyBuilds(releases::add);
+      }
+      chooseTableAndJoin(sink);
+    } else if (table.rows.rowCount() > 0 || returnsUnmatchedRows(true)) {
+      probeTable(table, false, left, outputs, sink);
+    }
+  } finally {
+    releases.forEach(Runnable::run);
+  }
+}
+
+private void chooseTableAndJoin(Consumer<Batch> sink) {
     if (depth == MAX_DEPTH || (depth > 0 && definition.leftKeys().isEmpty())) {
       joinBlocks(sink);
       return;
@@ -145,7 +184,10 @@ public record HashJoin(
       RowSource probeInput,
       Set<Output> selectedOutputs,
       Consumer<Batch> sink) {
-    var table = new JoinTable(context, definition, isTableLeft, tableRows);
+    probeTable(new JoinTable(context, definition, isTableLeft, tableRows), isTableLeft, probeInput, selectedOutputs, sink);
+}
+
+private void probeTable(JoinTable table, boolean isTableLeft, RowSource probeInput, Set<Output> selectedOutputs, Consumer<Batch> sink) {
     Supplier<JoinProbe> factory =
         () -> new JoinProbe(context, definition, selectedOutputs, table, isTableLeft, sink);
     JoinProbe probe =

@@ -4,6 +4,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.engine.runtime.RowSource;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 
 /** A filter or a projection: {@code function} maps each row to at most one row. */
@@ -24,7 +25,17 @@ public record MapOperator(RowSource input, UnaryOperator<Batch> function) implem
     return input.isRescannable();
   }
 
-  /** The rows before a failing one are passed on first, because they may satisfy a LIMIT. */
+  @Override
+public void onCompletion(LongConsumer action) {
+  input.onCompletion(action);
+}
+
+@Override
+public void startEarlyBuilds(Consumer<Runnable> releaseCollector) {
+  input.startEarlyBuilds(releaseCollector);
+}
+
+/** The rows before a failing one are passed on first, because they may satisfy a LIMIT. */
   private void mapBatch(Batch batch, Consumer<Batch> sink) {
     Batch mapped;
     try {

@@ -16,7 +16,7 @@ public final class ConcurrentPartitioner implements AutoCloseable {
   private final RowSource input;
   private final List<KeyColumn> keys;
   private final int depth;
-  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> completion = CompletableFuture.completedFuture(null);
   private @Nullable PartitionedRows partitions;
   private boolean isAbandoned;
 
@@ -36,8 +36,10 @@ public final class ConcurrentPartitioner implements AutoCloseable {
     if (partitions == null && !isAbandoned) {
       PartitionedRows rows = PartitionedRows.createForOperator(context, keys, depth);
       partitions = rows;
-      context.changeActiveDriverCount(1);
-      Thread.startVirtualThread(() -> partitionRows(rows));
+      completion = context.startDriver(() -> {
+input.produceRows(rows::addBatch);
+context.runTask(Integer.MAX_VALUE, rows::finish);
+});
     }
   }
 
@@ -50,10 +52,7 @@ public final class ConcurrentPartitioner implements AutoCloseable {
   /** Waits for the partitions of all rows. Only the main driver calls this. */
   public PartitionedRows finish() {
     start();
-    context.changeActiveDriverCount(-1);
-    completion.join();
-    context.changeActiveDriverCount(1);
-    context.getCancellation().throwIfCancelled();
+    context.awaitDriver(completion);
     return Objects.requireNonNull(findPartitions());
   }
 
@@ -74,15 +73,5 @@ public final class ConcurrentPartitioner implements AutoCloseable {
     return partitions;
   }
 
-  private void partitionRows(PartitionedRows rows) {
-    try {
-      input.produceRows(rows::addBatch);
-      context.runTask(Integer.MAX_VALUE, rows::finish);
-    } catch (RuntimeException | Error failure) {
-      context.getCancellation().cancel(QueryError.fromThrowable(failure));
-    } finally {
-      context.changeActiveDriverCount(-1);
-      completion.complete(true);
-    }
-  }
+  
 }

@@ -2,6 +2,7 @@ package io.crosswind.server.engine.runtime;
 
 import io.crosswind.server.batch.Batch;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** An operator with its inputs. */
 public interface RowSource {
@@ -20,4 +21,10 @@ public interface RowSource {
   default boolean isRescannable() {
     return false;
   }
+
+/** Passes {@link #getMaxRowCount} to {@code action}, which must take no lock, once all rows have arrived. Only a rescannable source does. */
+default void onCompletion(LongConsumer action) {}
+
+/** Lets the joins of this pipeline build their tables before {@link #produceRows}, and passes on an action for each that releases it. */
+default void startEarlyBuilds(Consumer<Runnable> releaseCollector) {}
 }

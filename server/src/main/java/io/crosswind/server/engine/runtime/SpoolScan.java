@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The rows of some spools, as they arrive. The tasks decode and read back the batches.
@@ -67,4 +68,9 @@ public record SpoolScan(StageContext context, List<Spool> spools, boolean isOrde
   public boolean isRescannable() {
     return true;
   }
+
+@Override
+public void onCompletion(LongConsumer action) {
+  var _ = CompletableFuture.allOf(spools.stream().map(Spool::getCompletion).toArray(CompletableFuture<?>[]::new)).thenRun(() -> action.accept(spools.stream().mapToLong(spool -> spool.getCompletion().join()).sum()));
+}
 }
