@@ -63,7 +63,10 @@ public final class OperatorEstimator {
           input
               .withRows(window.columns(), rowCount)
               .addSeconds(
-                  WorkFormulas.estimateWindowSeconds(rowCount, window.partitionKeys().size() + window.order().size(), window.calls().size()));
+                  WorkFormulas.estimateWindowSeconds(
+                      rowCount,
+                      window.partitionKeys().size() + window.order().size(),
+                      window.calls().size()));
       case DistinctOn distinct ->
           input
               .withRowCount(input.countGroups(distinct.keys(), 1))

@@ -95,12 +95,16 @@ public final class WorkFormulas {
     return rowCount * comparisonCount * COMPARISON_SECONDS;
   }
 
-  /** A window over {@code keyCount} keys. Most comparisons tie on the leading ones, and each row is compared with its neighbor again. */
-public static double estimateWindowSeconds(double rowCount, int keyCount, int callCount) {
-  return Math.max(1, keyCount) * estimateSortSeconds(rowCount, rowCount) + estimateAggregateSeconds(rowCount, 2, keyCount + callCount);
-}
+  /**
+   * A window over {@code keyCount} keys. Most comparisons tie on the leading ones, and each row is
+   * compared with its neighbor again.
+   */
+  public static double estimateWindowSeconds(double rowCount, int keyCount, int callCount) {
+    return Math.max(1, keyCount) * estimateSortSeconds(rowCount, rowCount)
+        + estimateAggregateSeconds(rowCount, 2, keyCount + callCount);
+  }
 
-/** Formatting and sending the result of a statement in PostgreSQL. */
+  /** Formatting and sending the result of a statement in PostgreSQL. */
   public static double estimateOutputSeconds(double rowCount, int columnCount) {
     return rowCount * (OUTPUT_ROW_SECONDS + columnCount * OUTPUT_VALUE_SECONDS);
   }

@@ -398,7 +398,10 @@ public final class Dataflow {
     return new Relation.Input(-1, dataset.columns());
   }
 
-  /** Returns what a window costs more in Java: it hashes the partition keys, but few partitions leave cores idle. */
+  /**
+   * Returns what a window costs more in Java: it hashes the partition keys, but few partitions
+   * leave cores idle.
+   */
   private double correctWindowSeconds(
       Relation operator, Estimate input, List<Placement> placements) {
     if (!(operator instanceof Relation.Window window)
@@ -407,9 +410,14 @@ public final class Dataflow {
     }
     double coreCount =
         placements.size() * costModel.getLoad(placements.getFirst().site()).coreCount();
-    return WorkFormulas.estimateWindowSeconds(input.rowCount(), window.order().size(), window.partitionKeys().size() + window.calls().size())
- * Math.max(1, coreCount / input.countGroups(window.partitionKeys(), 1))
- - OperatorEstimator.estimateOperator(window, List.of(input.withCost(Cost.ZERO))).cost().cpuSeconds();
+    return WorkFormulas.estimateWindowSeconds(
+                input.rowCount(),
+                window.order().size(),
+                window.partitionKeys().size() + window.calls().size())
+            * Math.max(1, coreCount / input.countGroups(window.partitionKeys(), 1))
+        - OperatorEstimator.estimateOperator(window, List.of(input.withCost(Cost.ZERO)))
+            .cost()
+            .cpuSeconds();
   }
 
   private Operand createOperand(Read read, List<Placement> placements, Engine engine) {

@@ -174,7 +174,12 @@ final class GroupPlanner {
             options.size(),
             (reducesJoin && reduction == Reduction.NONE)
                 || !isWorthCosting(operator, steps, input, reduction, destination));
-        options.add(() -> reduceAndMove(operator, steps, input, reduction, destination));
+        options.add(() ->
+            operator instanceof Window window
+                    && reduction == Reduction.NONE
+                    && destination == Destination.ALL_NODES_SPLITTING_GROUPS
+                ? new WindowSplitPlanner(builder).planWindow(window, input, outputFraction)
+                : reduceAndMove(operator, steps, input, reduction, destination));
       }
     }
     return builder.chooseDataset(
@@ -335,7 +340,7 @@ final class GroupPlanner {
   private @Nullable Dataset splitGroups(Relation operator, Dataset input) {
     return switch (operator) {
       case Sort sort -> new RangePartitioner(builder, sort, sort.order()).sortRanges(input);
-      case Window window -> new WindowSplitPlanner(builder).planWindow(window, input);
+
       case Aggregate aggregate -> splitDistinctValues(aggregate, input);
       default -> null;
     };

@@ -29,10 +29,11 @@ final class WindowSplitPlanner {
   }
 
   /** Returns null if the window cannot be split, or is the local part of a split. */
-  @Nullable Dataset planWindow(Window window, Dataset input) {
+  @Nullable Dataset planWindow(Window window, Dataset input, double outputFraction) {
     var ranges = new RangePartitioner(builder, window, window.order());
     boolean isOrdered = !window.order().isEmpty();
     if (window.input() instanceof Relation.Input
+        || input.getProperties().isOrdered()
         || (isOrdered && !ranges.hasKeys())
         || !window.partitionKeys().stream()
             .map(Variable::type)
@@ -72,7 +73,7 @@ final class WindowSplitPlanner {
     Dataset local =
         split.local() == null
             ? rows
-            : builder.groupPlanner.placeOperator(split.local(), null, rows, 1);
+            : builder.groupPlanner.placeOperator(split.local(), null, rows, outputFraction);
     Dataset joined =
         dataflow.evaluate(
             new Join(

@@ -1,7 +1,5 @@
 package io.crosswind.server.planning;
 
-import java.util.function.Predicate;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.algebra.Relation;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -119,16 +118,20 @@ class PlanChoiceTest {
   }
 
   @Test
-void dividesOnlyALargeWindowWithFewPartitionsIntoRanges() {
-  String sql = "SELECT sum(n) FROM (SELECT rank() OVER (%s ORDER BY price, item, id) n FROM sales %s) t";
-  Predicate<Stage> assignsRanges = stage -> stage.operation() instanceof Operation.RangeAssignment;
+  void dividesOnlyALargeWindowWithFewPartitionsIntoRanges() {
+    String sql =
+        "SELECT sum(n) FROM (SELECT rank() OVER (%s ORDER BY price, item, id) n FROM sales %s) t";
+    Predicate<Stage> assignsRanges =
+        stage -> stage.operation() instanceof Operation.RangeAssignment;
 
-  assertThat(createPlan(sql.formatted("", "")).stages()).anyMatch(assignsRanges);
-  assertThat(createPlan(sql.formatted("PARTITION BY user_id", "")).stages()).noneMatch(assignsRanges);
-  assertThat(createPlan(sql.formatted("", "WHERE user_id = 1")).stages()).noneMatch(assignsRanges);
-}
+    assertThat(createPlan(sql.formatted("", "")).stages()).anyMatch(assignsRanges);
+    assertThat(createPlan(sql.formatted("PARTITION BY user_id", "")).stages())
+        .noneMatch(assignsRanges);
+    assertThat(createPlan(sql.formatted("", "WHERE user_id = 1")).stages())
+        .noneMatch(assignsRanges);
+  }
 
-@Test
+  @Test
   void givesEachVolatileBranchItsOwnStages() {
     Plan plan = createPlan("SELECT random() FROM users UNION ALL SELECT random() FROM users");
     assertThat(plan.result().producerIds()).hasSize(2).doesNotHaveDuplicates();

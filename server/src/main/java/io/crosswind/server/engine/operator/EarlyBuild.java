@@ -1,13 +1,16 @@
 package io.crosswind.server.engine.operator;
 
-import java.util.concurrent.CompletableFuture;
 import io.crosswind.server.engine.runtime.EndOfDemand;
-import org.jspecify.annotations.Nullable;
 import io.crosswind.server.engine.runtime.RowCollector;
 import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.StageContext;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Builds a join's table of its right input once that is complete, while a join above it still waits for its own. Thread-safe. */
+/**
+ * Builds a join's table of its right input once that is complete, while a join above it still waits
+ * for its own. Thread-safe.
+ */
 final class EarlyBuild implements AutoCloseable {
   /** A smaller table takes about a millisecond. */
   private static final long MIN_ROW_COUNT = 65_536;
@@ -28,12 +31,12 @@ final class EarlyBuild implements AutoCloseable {
   }
 
   void handleCompletion(long rowCount) {
-if (rowCount >= context.scaleThreshold(MIN_ROW_COUNT)) {
-Thread.startVirtualThread(this::start);
-}
-}
+    if (rowCount >= context.scaleThreshold(MIN_ROW_COUNT)) {
+      Thread.startVirtualThread(this::start);
+    }
+  }
 
-private synchronized void start() {
+  private synchronized void start() {
     if (mayStart) {
       driver = context.startDriver(this::buildTable);
     }
@@ -65,7 +68,7 @@ private synchronized void start() {
   }
 
   private void buildTable() {
-    
+
     try {
       input.produceRows(batch -> {
         collector.addBatch(batch);

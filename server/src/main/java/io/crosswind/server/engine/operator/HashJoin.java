@@ -51,55 +51,62 @@ public final class HashJoin implements RowSource {
   private static final long MIN_SWAPPED_ROW_COUNT = 65_536;
 
   private final StageContext context;
-private final JoinDefinition definition;
-private final Set<Output> outputs;
-private final RowSource left;
-private final RowSource right;
-private final int depth;
-private boolean hasStartedEarlyBuilds;
-private @Nullable EarlyBuild earlyBuild;
+  private final JoinDefinition definition;
+  private final Set<Output> outputs;
+  private final RowSource left;
+  private final RowSource right;
+  private final int depth;
+  private boolean hasStartedEarlyBuilds;
+  private @Nullable EarlyBuild earlyBuild;
 
-/** {@code depth} is the number of times that the inputs have already been partitioned. */
-public HashJoin(StageContext context, JoinDefinition definition, Set<Output> outputs, RowSource left, RowSource right, int depth) {
-this.context = context;
-this.definition = definition;
-this.outputs = outputs;
-this.left = left;
-this.right = right;
-this.depth = depth;
-}
-
-@Override
-public void startEarlyBuilds(Consumer<Runnable> releaseCollector) {
-  hasStartedEarlyBuilds = true;
-  if (right.isRescannable()) {
-    var build = new EarlyBuild(context, definition, right);
-    earlyBuild = build;
-    releaseCollector.accept(build::close);
-    right.onCompletion(build::handleCompletion);
+  /** {@code depth} is the number of times that the inputs have already been partitioned. */
+  public HashJoin(
+      StageContext context,
+      JoinDefinition definition,
+      Set<Output> outputs,
+      RowSource left,
+      RowSource right,
+      int depth) {
+    this.context = context;
+    this.definition = definition;
+    this.outputs = outputs;
+    this.left = left;
+    this.right = right;
+    this.depth = depth;
   }
-  left.startEarlyBuilds(releaseCollector);
-}
 
-@Override
-public void produceRows(Consumer<Batch> sink) {
-  List<Runnable> releases = new ArrayList<>();
-  try (EarlyBuild build = earlyBuild) {
-    JoinTable table = build == null ? null : build.awaitTable();
-    if (table == null) {
-      if (!hasStartedEarlyBuilds && right.getMaxRowCount() > context.scaleThreshold(MIN_SWAPPED_ROW_COUNT)) {
-        left.startEarlyBuilds(releases::add);
-      }
-      chooseTableAndJoin(sink);
-    } else if (table.rows.rowCount() > 0 || returnsUnmatchedRows(true)) {
-      probeTable(table, false, left, outputs, sink);
+  @Override
+  public void startEarlyBuilds(Consumer<Runnable> releaseCollector) {
+    hasStartedEarlyBuilds = true;
+    if (right.isRescannable()) {
+      var build = new EarlyBuild(context, definition, right);
+      earlyBuild = build;
+      releaseCollector.accept(build::close);
+      right.onCompletion(build::handleCompletion);
     }
-  } finally {
-    releases.forEach(Runnable::run);
+    left.startEarlyBuilds(releaseCollector);
   }
-}
 
-private void chooseTableAndJoin(Consumer<Batch> sink) {
+  @Override
+  public void produceRows(Consumer<Batch> sink) {
+    List<Runnable> releases = new ArrayList<>();
+    try (EarlyBuild build = earlyBuild) {
+      JoinTable table = build == null ? null : build.awaitTable();
+      if (table == null) {
+        if (!hasStartedEarlyBuilds
+            && right.getMaxRowCount() > context.scaleThreshold(MIN_SWAPPED_ROW_COUNT)) {
+          left.startEarlyBuilds(releases::add);
+        }
+        chooseTableAndJoin(sink);
+      } else if (table.rows.rowCount() > 0 || returnsUnmatchedRows(true)) {
+        probeTable(table, false, left, outputs, sink);
+      }
+    } finally {
+      releases.forEach(Runnable::run);
+    }
+  }
+
+  private void chooseTableAndJoin(Consumer<Batch> sink) {
     if (depth == MAX_DEPTH || (depth > 0 && definition.leftKeys().isEmpty())) {
       joinBlocks(sink);
       return;
@@ -184,10 +191,20 @@ private void chooseTableAndJoin(Consumer<Batch> sink) {
       RowSource probeInput,
       Set<Output> selectedOutputs,
       Consumer<Batch> sink) {
-    probeTable(new JoinTable(context, definition, isTableLeft, tableRows), isTableLeft, probeInput, selectedOutputs, sink);
-}
+    probeTable(
+        new JoinTable(context, definition, isTableLeft, tableRows),
+        isTableLeft,
+        probeInput,
+        selectedOutputs,
+        sink);
+  }
 
-private void probeTable(JoinTable table, boolean isTableLeft, RowSource probeInput, Set<Output> selectedOutputs, Consumer<Batch> sink) {
+  private void probeTable(
+      JoinTable table,
+      boolean isTableLeft,
+      RowSource probeInput,
+      Set<Output> selectedOutputs,
+      Consumer<Batch> sink) {
     Supplier<JoinProbe> factory =
         () -> new JoinProbe(context, definition, selectedOutputs, table, isTableLeft, sink);
     JoinProbe probe =

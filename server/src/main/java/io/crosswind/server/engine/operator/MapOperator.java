@@ -26,16 +26,16 @@ public record MapOperator(RowSource input, UnaryOperator<Batch> function) implem
   }
 
   @Override
-public void onCompletion(LongConsumer action) {
-  input.onCompletion(action);
-}
+  public void onCompletion(LongConsumer action) {
+    input.onCompletion(action);
+  }
 
-@Override
-public void startEarlyBuilds(Consumer<Runnable> releaseCollector) {
-  input.startEarlyBuilds(releaseCollector);
-}
+  @Override
+  public void startEarlyBuilds(Consumer<Runnable> releaseCollector) {
+    input.startEarlyBuilds(releaseCollector);
+  }
 
-/** The rows before a failing one are passed on first, because they may satisfy a LIMIT. */
+  /** The rows before a failing one are passed on first, because they may satisfy a LIMIT. */
   private void mapBatch(Batch batch, Consumer<Batch> sink) {
     Batch mapped;
     try {

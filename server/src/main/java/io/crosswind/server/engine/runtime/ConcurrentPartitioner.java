@@ -36,10 +36,11 @@ public final class ConcurrentPartitioner implements AutoCloseable {
     if (partitions == null && !isAbandoned) {
       PartitionedRows rows = PartitionedRows.createForOperator(context, keys, depth);
       partitions = rows;
-      completion = context.startDriver(() -> {
-input.produceRows(rows::addBatch);
-context.runTask(Integer.MAX_VALUE, rows::finish);
-});
+      completion =
+          context.startDriver(() -> {
+            input.produceRows(rows::addBatch);
+            context.runTask(Integer.MAX_VALUE, rows::finish);
+          });
     }
   }
 
@@ -72,6 +73,4 @@ context.runTask(Integer.MAX_VALUE, rows::finish);
   private synchronized @Nullable PartitionedRows findPartitions() {
     return partitions;
   }
-
-  
 }

@@ -22,9 +22,15 @@ public interface RowSource {
     return false;
   }
 
-/** Passes {@link #getMaxRowCount} to {@code action}, which must take no lock, once all rows have arrived. Only a rescannable source does. */
-default void onCompletion(LongConsumer action) {}
+  /**
+   * Passes {@link #getMaxRowCount} to {@code action}, which must take no lock, once all rows have
+   * arrived. Only a rescannable source does.
+   */
+  default void onCompletion(LongConsumer action) {}
 
-/** Lets the joins of this pipeline build their tables before {@link #produceRows}, and passes on an action for each that releases it. */
-default void startEarlyBuilds(Consumer<Runnable> releaseCollector) {}
+  /**
+   * Lets the joins of this pipeline build their tables before {@link #produceRows}, and passes on
+   * an action for each that releases it.
+   */
+  default void startEarlyBuilds(Consumer<Runnable> releaseCollector) {}
 }

@@ -69,8 +69,13 @@ public record SpoolScan(StageContext context, List<Spool> spools, boolean isOrde
     return true;
   }
 
-@Override
-public void onCompletion(LongConsumer action) {
-  var _ = CompletableFuture.allOf(spools.stream().map(Spool::getCompletion).toArray(CompletableFuture<?>[]::new)).thenRun(() -> action.accept(spools.stream().mapToLong(spool -> spool.getCompletion().join()).sum()));
-}
+  @Override
+  public void onCompletion(LongConsumer action) {
+    var _ =
+        CompletableFuture.allOf(
+                spools.stream().map(Spool::getCompletion).toArray(CompletableFuture<?>[]::new))
+            .thenRun(() ->
+                action.accept(
+                    spools.stream().mapToLong(spool -> spool.getCompletion().join()).sum()));
+  }
 }

@@ -1,12 +1,11 @@
 package io.crosswind.server.engine.runtime;
 
-import java.util.concurrent.CompletableFuture;
 import io.crosswind.planner.error.QueryError;
-
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
@@ -119,29 +118,34 @@ public final class StageContext implements TaskRunner {
     return 2 * pool.getThreadCount();
   }
 
-  /** Runs {@code action} on a further driver. Its failure ends the stage, and the future completes normally in any case. */
-public CompletableFuture<Void> startDriver(Runnable action) {
-  changeActiveDriverCount(1);
-  return CompletableFuture.runAsync(() -> {
-    try {
-      action.run();
-    } catch (RuntimeException | Error failure) {
-      cancellation.cancel(QueryError.fromThrowable(failure));
-    } finally {
-      changeActiveDriverCount(-1);
-    }
-  }, Thread::startVirtualThread);
-}
+  /**
+   * Runs {@code action} on a further driver. Its failure ends the stage, and the future completes
+   * normally in any case.
+   */
+  public CompletableFuture<Void> startDriver(Runnable action) {
+    changeActiveDriverCount(1);
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            action.run();
+          } catch (RuntimeException | Error failure) {
+            cancellation.cancel(QueryError.fromThrowable(failure));
+          } finally {
+            changeActiveDriverCount(-1);
+          }
+        },
+        Thread::startVirtualThread);
+  }
 
-/** Waits for a result of {@link #startDriver}, and throws if the stage has ended. */
-public void awaitDriver(CompletableFuture<Void> driver) {
-  changeActiveDriverCount(-1);
-  driver.join();
-  changeActiveDriverCount(1);
-  cancellation.throwIfCancelled();
-}
+  /** Waits for a result of {@link #startDriver}, and throws if the stage has ended. */
+  public void awaitDriver(CompletableFuture<Void> driver) {
+    changeActiveDriverCount(-1);
+    driver.join();
+    changeActiveDriverCount(1);
+    cancellation.throwIfCancelled();
+  }
 
-/** A stage waits for input while none of its drivers is active. */
+  /** A stage waits for input while none of its drivers is active. */
   void changeActiveDriverCount(int change) {
     synchronized (this) {
       boolean wasWaiting = activeDriverCount == 0;
