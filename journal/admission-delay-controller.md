@@ -44,8 +44,24 @@ would add to its first two seconds.
 
 That is not enough for scans of about a second on one core. At three times the capacity, 79% ended within `max_queue_ms` plus twice
 their estimate, and p99 was 51 s. Scaling a new scan by the median error of the running ones gave 85% and 48 s, which one run cannot
-tell apart, so it was not kept. The likely cause is that scans take turns, so later arrivals delay one that has been accepted. The
-next step is to serve CPU-bound scans by arrival for a bounded time, as slots do.
+tell apart, so it was not kept. Taking turns was blamed, and was not the main cause. `overload --scale 4` at 3x and 10x without merged
+scans, one run each:
+
+| Change | Within the bound | p99 |
+|---|---|---|
+| None | 74%, 66% | 46 s, 51 s |
+| The oldest scan gets half of the chunks | 71%, 70% | 51 s, 44 s |
+| Chunks keep half of the slots | 100%, 100% | 17 s, 16 s |
+
+One template ran in chunks and the other as ordinary statements. When a chunk ended, its slot went to a queued statement before the scan
+had asked for its next, so scans got a fifth of the core, while admission kept accepting statements. Chunks now wait only for a connection,
+and their slots are kept between them.
+
+With merged scans, 10x then had only 55% within the bound. A merged scan counted as one competitor, and a scan was invisible until its
+inputs had arrived, during which 15 more were accepted. Each member now counts, and so does a scan that is planned or waits for inputs.
+
+The experiment had two biases. It measured the capacity while the JVMs compiled, which gave goodputs of up to 137%; goodput is now relative to
+the best rate of the whole run. Its retrying clients started in the last 5 s; they now start throughout.
 
 ## All experiments
 

@@ -48,3 +48,11 @@ coordinator, so it does not replace fresh reports.
 ## Decision
 
 All of them run. `planner.herd_remedies` keeps each as a switch, so that the comparison can be repeated.
+
+## Shares by capacity
+
+The shares still left their band in a third of the seconds. Taking the shorter of two queues of 5 s turns an error of 10% in either
+prediction into half a second in which one server gets everything. Once even the best server is saturated, each server now gets a share in
+proportion to its capacity, reduced linearly to nothing at three times the best wait. The draws of a coordinator follow a Kronecker
+sequence, since independent ones would move a second's share by 8 points at 40 queries a second. A queued query moves only if it gains a
+quarter of its wait, and the replanner leaves moves between two saturated servers to the gateways.

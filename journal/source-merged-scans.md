@@ -52,3 +52,28 @@ admission, and made replicas' shares settle in 10 s instead of 3. Its only known
 key has no index: with a replica, 194 queries a second against 47 (44.5 after the removal). It was not timed on the analyst workloads.
 [Shared scans](source-scan-schedule.md) share the reading of pages, not the CPU time of a filter, so they do not recover that gain.
 Bringing it back needs stages that state their key condition.
+
+## On the typed plan
+
+The planner now states a statement's key condition (`KeyedScan`): the scan for an array of keys, and the statement over that scan's rows.
+The gateway only concatenates them. It applies to a full scan of a stored table with an equality or `= ANY` condition, if no index starts
+with a filtered column. What changed from the first design:
+
+| Then | Now |
+|---|---|
+| Sixteen members | Up to 32, fewer if the members together would reread over twice the table's rows. Each member reads the rows of all keys, so the cost is quadratic. |
+| Only a query's single statement, of at most 0.15 s | Any first statement of a query, also a chunked scan. The members share an exported snapshot. |
+| Claimed members left the backlog | They stay until they end. |
+
+Bursts of 200 with a replica, alternating on one build: 4.9 to 6.8 s and 9.0 to 10.2 CPU seconds at the sources without merging, 2.1 to
+2.7 s and 3.2 to 4.2 with it. Two hundred closed-loop clients got 38 and 129 answers a second; five nodes shared four cores, which probably
+limited the second figure.
+
+The analyst benchmark (`logistics` at scale 0.1 on five sources, one node, bursts of 100, two runs each, alternating) has indexes on its
+keys. Its p50 was 0.73 and 0.59 s with merging and 0.60 and 0.59 s with a planner that states no key condition; its p99 was 2.64 and 2.65 s
+against 2.31 and 2.49 s. Two runs cannot tell that from noise, and how many statements were merged was not recorded.
+
+**Counting members at their full work was wrong the other way.** On a slower machine, three bursts of five had 49 to 73 queries refused for a
+predicted wait of 10 to 14 s, and ended after 2 to 4 s. The drain rate was meant to correct that, but it is unknown when a burst starts, and
+it swung with the size of the statements: replicas' shares went from 0 to 92%, with 900 plan switches. The gateway now measures what one more
+member adds to a shape's statement, and discounts its backlog by that. A shape that has not been measured, or saves nothing, counts in full.

@@ -56,8 +56,10 @@ slow query that was examined, the statement with the keys waited 36 s for I/O.
 ## Left
 
 - Starting a new scan where the previous one left pages in the cache would save up to a third of it.
-- Views and partitioned parents are not chunked.
-- Without `pg_read_all_stats`, a session that is always busy counts as delayed, whatever it does.
+- A view has no row addresses, so it is not chunked. Replacing a simple view with its definition needs a grant on its table, which a
+  view often exists to avoid.
+- A plan switch that drops a scan drops its finished ranges.
+- A partitioned table is priced as if no partition were pruned.
 
 ## Times on both set-ups
 
@@ -69,3 +71,46 @@ One machine has sources of 2 GB with 400 MB of memory and 100 MB/s, and no WAN. 
 | Day query, p50 and p99: idle; beside a scan | 0.41, 0.61 s; 0.48, 0.55 s | 0.16, 0.38 s; 0.29, 0.51 s | 1.3x, 2x |
 | Month query, likewise (3 to 5 samples) | 5.2, 5.2 s; 5.4, 5.8 s | 2.9, 18 s; 2.8, 5.1 s | 1.3x, 2x |
 | The source's own lookups, p50: beside one plain scan; beside ten of Crosswind's | 33 ms; 0.6 ms | 174 ms; 0.8 ms | Half |
+
+## Passes go downward
+
+A day query beside a scan waited for the read in flight, and for the kernel's readahead beyond it: 8 MB on these machines, which the
+pacer neither sees nor can pause. If a pass goes from the table's end to its start, with each range read upward, that readahead finds
+cached pages. One machine, sources of 1 GB at 100 MB/s, one run each:
+
+| Pass | One scan | Slowest of ten, 3 s apart | Day query, p50: idle; beside a scan |
+|---|---|---|---|
+| Upward | 10.7 s | 11.3 s | 0.03 s; 0.17 s |
+| Downward | 11.3 s | 11.5 s | 0.03 s; 0.10 s |
+
+The remaining 70 ms are probably the 100 ms in which the kernel's throttle hands out its allowance: an idle day query fits in one
+allowance, and beside a scan it waits for the next. On 20 GB sources a day query took 0.40 s both idle and beside a scan, and the scans
+71 to 84 s while they paused for those queries.
+
+## Partitioned tables
+
+| Option | Verdict |
+|---|---|
+| One range of addresses in all partitions at once | Not built. It needs no list of partitions, but reading ahead cannot know which are pruned, and 100 partitions make each read 100 small ones. |
+| Through the parent, with each partition's constraint | Not built. The constraint is evaluated for every row, and does not prune hash partitions. |
+| Each partition by its own name | Chosen. It needs a grant on the partitions, and falls back to one statement without it. |
+
+The gateway asks for the plan of the whole statement, in the query's snapshot, and scans the partitions that are in it as one table. Three
+scans of ten partitions (1 GB, 100 MB/s, 3 s apart) took 26 to 27 s before, and 11.0 to 11.5 s after; one alone takes 10.7 and 12.0 s.
+PostgreSQL's synchronized scans do not start a later scan at another partition.
+
+The first measurement showed no gain at all. A query that one source could answer whole was never divided, on a heap either, because
+the divided plan has one more stage and the same price. A long undivided scan now counts 30% more work, and in the simulation also the
+time that it would gain by bypassing the schedule.
+
+## Sessions whose waits are hidden
+
+Without `pg_read_all_stats`, an always busy session of another role looked like one that waits for the device, so scans took 2.5 times as
+long. Every role can see a session's virtual transaction ID in `pg_locks`, which counts its transactions. A session stops counting once
+it has started them as fast beside reads as between them, unless the scan's own reads are slow. In the simulated schedule a scan beside
+such a session takes within 15% of its time alone, and still yields to one that reads slow down. It was not timed on a real server.
+
+## Scattered lookups
+
+One customer's orders are up to thousands of random pages, which an index scan reads one at a time. A statement with many such keys is now
+split over up to eight connections, one for each 50 ms of predicted reads, by its real number of keys. A bitmap scan prefetches 16 pages.
