@@ -12,9 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,16 +40,12 @@ public final class ScanSchedule {
   /** Reads that are this much slower than on the idle device share it with another session. */
   private static final double MIN_SHARED_SLOWDOWN = 1.5;
 
-  /** A scan waits for one of its user that needs at most this long, unless it is much shorter. */
-  private static final double MAX_BLOCKING_SECONDS = 2;
-
-  private static final double MIN_OVERTAKING_RATIO = 4;
-
   /** A chunk lasts at least this many round trips. */
   private static final int CHUNK_ROUND_TRIP_COUNT = 4;
 
   private final DoubleSupplier clockSeconds;
   private final DiskEstimator disk = new DiskEstimator();
+  private final ChunkOrder order = new ChunkOrder();
   private final ReadPacer pacer = new ReadPacer();
   private final HiddenSessions hiddenSessions = new HiddenSessions();
   private final MovingAverage meanChunkCount = new MovingAverage(1);
@@ -69,28 +63,17 @@ public final class ScanSchedule {
   private int readCount;
   private double expectedReadEndSeconds;
   private double pollSeconds;
-  private long grantCount;
-
-  /**
-   * The expected time of the chunks granted by arrival, less that of the chunks granted in turn.
-   */
-  private double arrivalOrderSeconds;
 
   /** One scan, from its arrival until it is closed. */
-  public final class Scan implements AutoCloseable {
+  public final class Scan extends ChunkOrder.Entry implements AutoCloseable {
     private final TableName table;
-    private final String user;
-    private final ScanCursor cursor;
+
     private @Nullable ScanGroup group;
     private @Nullable CompletableFuture<Chunk> request;
-    private int runningCount;
-    private long lastGrant;
-    private int memberCount = 1;
 
     private Scan(TableName table, String user, ScanCursor cursor, @Nullable ScanGroup group) {
+      super(user, cursor);
       this.table = table;
-      this.user = user;
-      this.cursor = cursor;
       this.group = group;
     }
 
@@ -112,10 +95,6 @@ public final class ScanSchedule {
       synchronized (ScanSchedule.this) {
         memberCount = count;
       }
-    }
-
-    private double estimateMemberSeconds() {
-      return cursor.estimateRemainingSeconds() / memberCount;
     }
 
     public double getFinishedFraction() {
@@ -454,62 +433,15 @@ public final class ScanSchedule {
     chunkCount += count;
   }
 
-  /**
-   * The oldest ready scan gets half of the time, so later arrivals at most double the time that a
-   * scan would take in arrival order. The other scans share the rest.
-   */
   private void grantChunks() {
     while (!scans.isEmpty()
         && chunkCount < Math.max(1, chunkLimit - (hasQueuedStatements ? 0 : statementCount))) {
       List<Scan> ready = scans.stream().filter(this::isReady).toList();
       if (ready.isEmpty()) {
         return;
-      } else if (ready.size() == 1) {
-        grantChunk(ready.getFirst());
-      } else if (arrivalOrderSeconds <= 0) {
-        arrivalOrderSeconds += grantChunk(ready.getFirst());
-      } else {
-        List<Scan> candidates = listUnblockedScans(ready);
-        arrivalOrderSeconds -=
-            grantChunk(candidates.isEmpty() ? ready.getFirst() : chooseInTurn(candidates));
       }
+      grantChunk(order.chooseScan(ready, scans), ready.size() > 1);
     }
-  }
-
-  /**
-   * Returns the scans after the first that wait behind no short scan of their own user. Taking
-   * turns with one of similar length would delay both, and a scan that has not started can be
-   * merged.
-   */
-  private static List<Scan> listUnblockedScans(List<Scan> ready) {
-    Map<String, Double> shortestSecondsByUser = new HashMap<>();
-    List<Scan> unblocked = new ArrayList<>();
-    for (Scan scan : ready) {
-      double seconds = scan.estimateMemberSeconds();
-      double shortestSeconds =
-          shortestSecondsByUser.getOrDefault(scan.user, Double.POSITIVE_INFINITY);
-      if (!shortestSecondsByUser.isEmpty()
-          && shortestSeconds > Math.min(MAX_BLOCKING_SECONDS, MIN_OVERTAKING_RATIO * seconds)) {
-        unblocked.add(scan);
-      }
-      shortestSecondsByUser.put(scan.user, Math.min(seconds, shortestSeconds));
-    }
-    return unblocked;
-  }
-
-  /** Users take turns, and a user's scans likewise. */
-  private Scan chooseInTurn(List<Scan> candidates) {
-    Map<String, Integer> runningCountsByUser = new HashMap<>();
-    Map<String, Long> lastGrantsByUser = new HashMap<>();
-    for (Scan scan : scans) {
-      runningCountsByUser.merge(scan.user, scan.runningCount, Integer::sum);
-      lastGrantsByUser.merge(scan.user, scan.lastGrant, Math::max);
-    }
-    return Collections.min(
-        candidates,
-        Comparator.<Scan>comparingInt(scan -> runningCountsByUser.getOrDefault(scan.user, 0))
-            .thenComparingLong(scan -> lastGrantsByUser.getOrDefault(scan.user, 0L))
-            .thenComparingLong(scan -> scan.lastGrant));
   }
 
   private boolean isReady(Scan scan) {
@@ -524,8 +456,7 @@ public final class ScanSchedule {
     return isCached(group) || chooseChunkEnd(scan.cursor) <= group.getCachedPosition();
   }
 
-  /** Returns the expected seconds of the chunk, bounded in case its estimate is absurd. */
-  private double grantChunk(Scan scan) {
+  private void grantChunk(Scan scan, boolean isContended) {
     ScanCursor cursor = scan.cursor;
 
     PageRange range = cursor.takeChunk(chooseChunkEnd(cursor));
@@ -536,11 +467,11 @@ public final class ScanSchedule {
       leaveGroup(scan);
     }
     addChunks(scan, 1);
-    scan.lastGrant = ++grantCount;
+
     CompletableFuture<Chunk> request = requireNonNull(scan.request);
     scan.request = null;
     double seconds = cursor.predictSeconds(range.pageCount());
+    order.recordGrant(scan, seconds, isContended);
     request.complete(new Chunk(scan, range, seconds));
-    return Math.min(seconds, 4 * Operation.Chunking.CHUNK_SECONDS);
   }
 }

@@ -73,7 +73,7 @@ public final class ExperimentCommand implements Callable<Integer> {
       names = "--policy",
       split = ",",
       description =
-          "Sets of remedies under which HERDING, OVERLOAD, BURST, NODE_LOSS and FAIRNESS run in turn: ${COMPLETION-CANDIDATES}")
+          "Sets of policies under which HERDING, OVERLOAD, BURST, NODE_LOSS and FAIRNESS run in turn: ${COMPLETION-CANDIDATES}")
   private List<Policy> policies = List.of(Policy.ALL);
 
   @Option(names = "--duration-s", description = "Length of each run.")

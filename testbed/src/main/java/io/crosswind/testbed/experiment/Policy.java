@@ -3,7 +3,7 @@ package io.crosswind.testbed.experiment;
 import java.util.List;
 import java.util.Map;
 
-/** A set of the remedies against herds that are on. */
+/** A set of the load-balancing policies that are on. */
 enum Policy {
   GREEDY("Greedy, on a view up to 2 s old", ""),
   RANDOM_TIES("Old view, random ties", "random_ties"),
@@ -16,15 +16,15 @@ enum Policy {
   UNMERGED(
       "All but merged scans", "live_backlog random_ties drain_rate late_binding shared_snapshots"),
   ALL(
-      "All remedies",
+      "All policies",
       "live_backlog random_ties drain_rate late_binding shared_snapshots merged_scans");
 
   private final String title;
-  private final String remedies;
+  private final String policyNames;
 
-  Policy(String title, String remedies) {
+  Policy(String title, String policyNames) {
     this.title = title;
-    this.remedies = remedies;
+    this.policyNames = policyNames;
   }
 
   String getTitle() {
@@ -34,7 +34,8 @@ enum Policy {
   /** Reconfigures the running cluster, and prints the title. */
   void applyTo(Session session) {
     session.configurePlanner(
-        Map.of("herd_remedies", remedies.isEmpty() ? List.of() : List.of(remedies.split(" "))));
+        Map.of(
+            "herd_remedies", policyNames.isEmpty() ? List.of() : List.of(policyNames.split(" "))));
     System.out.println(title);
   }
 }
