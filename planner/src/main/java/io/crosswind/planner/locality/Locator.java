@@ -69,7 +69,7 @@ public final class Locator {
 
   /** Returns the location of a subtree that reads source tables, and no table of an outer WITH. */
   public Optional<Location> findLocation(Relation relation) {
-    return locate(relation)
+    return locateSubtree(relation)
         .filter(each -> !each.isAnywhere() && listFreeTables(relation).isEmpty());
   }
 
@@ -132,7 +132,7 @@ public final class Locator {
     };
   }
 
-  private Optional<Location> locate(Relation relation) {
+  private Optional<Location> locateSubtree(Relation relation) {
     Optional<Location> location = locations.get(relation);
     if (location == null) {
       location =
@@ -148,7 +148,7 @@ public final class Locator {
   private boolean canEvaluateWithConstants(Relation operator, List<String> sources) {
     return canEvaluate(operator, sources)
         && Relations.listChildren(operator).stream()
-            .filter(child -> locate(child).filter(Location::isAnywhere).isPresent())
+            .filter(child -> locateSubtree(child).filter(Location::isAnywhere).isPresent())
             .noneMatch(child -> Relations.contains(child, each -> !canEvaluate(each, sources)));
   }
 
@@ -165,7 +165,7 @@ public final class Locator {
       case Join join -> locateJoin(join);
       case SetOperation _, With _, Recursion _ -> locateTogether(relation);
       case Filter _, Project _, Aggregate _, Window _, DistinctOn _, Sort _, Limit _ ->
-          locate(Relations.listInputs(relation).getFirst())
+          locateSubtree(Relations.listInputs(relation).getFirst())
               .map(input -> locateUnary(relation, input))
               .orElse(null);
     };
@@ -204,20 +204,20 @@ public final class Locator {
   }
 
   private @Nullable Location locateJoin(Join join) {
-    Location left = locate(join.left()).orElse(null);
+    Location left = locateSubtree(join.left()).orElse(null);
     if (left == null) {
       return null;
     }
     if (left.isPartitioned() && isBoundToSource(join.right(), left)) {
       return left;
     }
-    Location right = locate(join.right()).orElse(null);
+    Location right = locateSubtree(join.right()).orElse(null);
     if (right == null) {
       return null;
     }
     JoinKind kind = join.kind();
     if (!left.isPartitioned() && !right.isPartitioned()) {
-      return merge(left, right);
+      return mergeLocations(left, right);
     }
     if (right.isAnywhere()) {
       return kind == JoinKind.FULL || right.needsOneSource() ? null : left;
@@ -246,7 +246,7 @@ public final class Locator {
   }
 
   /** Returns the one source of both locations, or null if they have none. */
-  private static @Nullable Location merge(Location first, Location second) {
+  private static @Nullable Location mergeLocations(Location first, Location second) {
     if (first.isPartitioned() || second.isPartitioned()) {
       return null;
     }
@@ -263,7 +263,7 @@ public final class Locator {
         operator instanceof SetOperation set && set.operator() == SetOperator.UNION_ALL;
     Location merged = null;
     for (Relation input : Relations.listInputs(operator)) {
-      Location own = locate(input).orElse(null);
+      Location own = locateSubtree(input).orElse(null);
       if (own == null) {
         return null;
       }
@@ -271,7 +271,7 @@ public final class Locator {
           merged == null
                   || (isUnion && own.isPartitioned() && own.sources().equals(merged.sources()))
               ? own
-              : merge(merged, own);
+              : mergeLocations(merged, own);
       if (merged == null) {
         return null;
       }
@@ -283,17 +283,17 @@ public final class Locator {
     Location location = own;
     for (Scalar scalar : Relations.listScalars(operator)) {
       for (Subquery subquery : Scalars.listSubqueries(scalar)) {
-        Location inner = locate(subquery.relation()).orElse(null);
+        Location inner = locateSubtree(subquery.relation()).orElse(null);
         if (location.isPartitioned()) {
           Location outer =
               Relations.listInputs(operator).size() == 1
-                  ? locate(Relations.listInputs(operator).getFirst()).orElse(location)
+                  ? locateSubtree(Relations.listInputs(operator).getFirst()).orElse(location)
                   : location;
           if (!Location.ANYWHERE.equals(inner) && !isBoundToSource(subquery.relation(), outer)) {
             return null;
           }
         } else {
-          location = inner == null ? null : merge(location, inner);
+          location = inner == null ? null : mergeLocations(location, inner);
           if (location == null) {
             return null;
           }

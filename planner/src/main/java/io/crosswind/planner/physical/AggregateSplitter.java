@@ -74,20 +74,20 @@ final class AggregateSplitter {
               isExact ? computeDeviation(mergeVariance(call, argument)) : null;
           default ->
               SELF_MERGING_AGGREGATES.contains(name)
-                  ? merge(call, name, List.of(argument), type, name, type)
+                  ? addPartialCall(call, name, List.of(argument), type, name, type)
                   : null;
         });
   }
 
   private Scalar mergeCount(AggregateCall call) {
     return new Coalesce(
-        List.of(merge(call, "count", call.arguments(), Types.BIGINT, "sum", Types.NUMERIC), ZERO),
+        List.of(addPartialCall(call, "count", call.arguments(), Types.BIGINT, "sum", Types.NUMERIC), ZERO),
         Types.NUMERIC);
   }
 
   private Scalar mergeSum(AggregateCall call, Scalar argument) {
     ValueType partialType = getSumType(argument.type());
-    return merge(call, "sum", List.of(argument), partialType, "sum", getSumType(partialType));
+    return addPartialCall(call, "sum", List.of(argument), partialType, "sum", getSumType(partialType));
   }
 
   private static ValueType getSumType(ValueType type) {
@@ -141,23 +141,23 @@ final class AggregateSplitter {
   private static Scalar computeDeviation(Scalar variance) {
     Scalar scale =
         new Coalesce(
-            List.of(call("scale", Types.INTEGER, variance), new Constant("0", Types.INTEGER)),
+            List.of(createCall("scale", Types.INTEGER, variance), new Constant("0", Types.INTEGER)),
             Types.INTEGER);
     Scalar extendedScale =
         new Call(
             Routine.ofOperator("*", "int4mul", "integer", "integer"),
             List.of(
                 new Constant("3", Types.INTEGER),
-                call("length", Types.INTEGER, Scalars.createCast(variance, Types.TEXT))),
+                createCall("length", Types.INTEGER, Scalars.createCast(variance, Types.TEXT))),
             Types.INTEGER);
-    return call(
+    return createCall(
         "round",
         Types.NUMERIC,
-        call("sqrt", Types.NUMERIC, call("round", Types.NUMERIC, variance, extendedScale)),
+        createCall("sqrt", Types.NUMERIC, createCall("round", Types.NUMERIC, variance, extendedScale)),
         scale);
   }
 
-  private static Scalar call(String name, ValueType type, Scalar... arguments) {
+  private static Scalar createCall(String name, ValueType type, Scalar... arguments) {
     return new Call(createRoutine(name, List.of(arguments)), List.of(arguments), type);
   }
 
@@ -182,7 +182,7 @@ final class AggregateSplitter {
   }
 
   /** Returns the merged value of a partial call with the filter of {@code call}. */
-  private Variable merge(
+  private Variable addPartialCall(
       AggregateCall call,
       String name,
       List<Scalar> arguments,

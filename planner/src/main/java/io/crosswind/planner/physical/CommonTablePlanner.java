@@ -184,7 +184,7 @@ final class CommonTablePlanner {
             && operatorCount[0] <= MAX_COPIED_OPERATOR_COUNT
             && builder.estimator.estimateRows(with.definition()).cost().getSeconds()
                 > MIN_COPIED_SECONDS
-        ? CommonTables.inline(with, query.allocator).map(query::normalize)
+        ? CommonTables.inlineTable(with, query.allocator).map(query::normalize)
         : Optional.empty();
   }
 

@@ -70,7 +70,7 @@ record EagerAggregation(Project result, Aggregate partial) {
         .filter(member -> members.size() > 1 && query.locator.isLocal(member.getKey()))
         .max(comparingDouble(member -> query.estimator.estimateRows(member.getKey()).rowCount()))
         .flatMap(member ->
-            rewrite(query, aggregate, project, values, member.getKey(), member.getValue()));
+            pushBelowJoins(query, aggregate, project, values, member.getKey(), member.getValue()));
   }
 
   /** Maps each member whose rows all count to whether an outer join may replace them with NULLs. */
@@ -97,7 +97,7 @@ record EagerAggregation(Project result, Aggregate partial) {
     }
   }
 
-  private static Optional<EagerAggregation> rewrite(
+  private static Optional<EagerAggregation> pushBelowJoins(
       LogicalQuery query,
       Aggregate aggregate,
       Project project,

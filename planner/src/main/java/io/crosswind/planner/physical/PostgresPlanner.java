@@ -80,15 +80,15 @@ final class PostgresPlanner {
   }
 
   Dataset planOperator(Relation operator, List<KeyFilter> filters) {
-    return evaluate(operator, rewriteOperator(operator, filters), filters);
+    return evaluateLocally(operator, rewriteOperator(operator, filters), filters);
   }
 
   /** Plans a whole query as one stage over the sources' statements. */
   Dataset planRoot(Relation root) {
-    return evaluate(root, rewriteSubtree(root, List.of()), List.of());
+    return evaluateLocally(root, rewriteSubtree(root, List.of()), List.of());
   }
 
-  private Dataset evaluate(Relation original, Relation rewritten, List<KeyFilter> filters) {
+  private Dataset evaluateLocally(Relation original, Relation rewritten, List<KeyFilter> filters) {
     Estimate estimate = builder.estimator.estimateRows(original, filters);
     List<Relation> operands = Relations.listInputs(original);
     Dataset first = operands.isEmpty() ? null : datasets.get(operands.getFirst());

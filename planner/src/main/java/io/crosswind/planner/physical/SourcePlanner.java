@@ -119,7 +119,7 @@ final class SourcePlanner {
       Map<Dataset, List<KeyFilter>> reductionsByOption = new HashMap<>();
       for (List<KeyFilter> reduction : reductions) {
         options.add(() -> {
-          Dataset dataset = createStatement(relation, location, concat(applied, reduction));
+          Dataset dataset = createStatement(relation, location, concatenateFilters(applied, reduction));
           reductionsByOption.put(dataset, reduction);
           return dataset;
         });
@@ -134,7 +134,7 @@ final class SourcePlanner {
                           .containsAll(reductions.get(index - 1).getFirst().listTargetVariables())
                       || isReduced(
                           builder.estimator.estimateRows(
-                              relation, concat(applied, reductions.get(index - 1))),
+                              relation, concatenateFilters(applied, reductions.get(index - 1))),
                           currentEstimate),
               scorer);
       List<KeyFilter> chosen = reductionsByOption.get(best);
@@ -292,7 +292,7 @@ final class SourcePlanner {
             List.of()));
   }
 
-  private static List<KeyFilter> concat(List<KeyFilter> first, List<KeyFilter> second) {
+  private static List<KeyFilter> concatenateFilters(List<KeyFilter> first, List<KeyFilter> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -172,7 +172,7 @@ record WindowSplit(
       for (Variable key : keys) {
         conditions.add(
             new Comparison(
-                key.equals(range) ? Comparator.EQUAL : Comparator.NOT_DISTINCT, key, carry(key)));
+                key.equals(range) ? Comparator.EQUAL : Comparator.NOT_DISTINCT, key, carryValue(key)));
       }
       List<Relation> carries = new ArrayList<>();
       if (range != null) {
@@ -201,7 +201,7 @@ record WindowSplit(
     private Scalar mergeRanges(AggregateCall partial, AggregateCall merge) {
       ValueType type = merge.variable().type();
       if (range == null) {
-        return Scalars.createCast(carry(partial.variable()), type);
+        return Scalars.createCast(carryValue(partial.variable()), type);
       }
       Scalar local =
           Scalars.createCast(
@@ -212,7 +212,7 @@ record WindowSplit(
                   partial.arguments(),
                   partial.filter()),
               type);
-      Scalar earlier = carry(addCall(carryCalls, type, merge.routine(), merge.arguments(), null));
+      Scalar earlier = carryValue(addCall(carryCalls, type, merge.routine(), merge.arguments(), null));
       if (merge.routine().name().equals("sum")) {
         return new Coalesce(
             List.of(AggregateSplitter.computeNumeric("+", local, earlier), local, earlier), type);
@@ -266,7 +266,7 @@ record WindowSplit(
       Variable sum =
           addCall(
               calls, Types.NUMERIC, Routine.ofFunction("sum", "bigint"), List.of(rowCount), null);
-      return carry(
+      return carryValue(
           new Coalesce(
               List.of(Scalars.createCast(sum, Types.BIGINT), Constant.ofBigint(0)), Types.BIGINT));
     }
@@ -281,7 +281,7 @@ record WindowSplit(
       return calls.getLast().variable();
     }
 
-    private Variable carry(Scalar value) {
+    private Variable carryValue(Scalar value) {
       carried.add(new Assignment(allocator.createVariable(value.type()), value));
       return carried.getLast().variable();
     }

@@ -71,23 +71,23 @@ final class ColumnPruner {
 
   private Relation pruneTo(Relation relation, List<Variable> columns, boolean needsOrder) {
     used.addAll(columns);
-    return Relations.project(prune(relation, needsOrder), columns);
+    return Relations.project(pruneSubtree(relation, needsOrder), columns);
   }
 
-  private Relation prune(Relation relation, boolean needsOrder) {
+  private Relation pruneSubtree(Relation relation, boolean needsOrder) {
     return switch (relation) {
       case Scan scan -> {
         List<Integer> positions = listUsedPositions(scan);
         yield markUses(
             scan.withColumns(
-                select(scan.columnNames(), positions), select(scan.columns(), positions)));
+                selectElements(scan.columnNames(), positions), selectElements(scan.columns(), positions)));
       }
       case Values values -> {
         List<Integer> positions = listUsedPositions(values);
         yield markUses(
             new Values(
-                select(values.columns(), positions),
-                values.rows().stream().map(row -> select(row, positions)).toList()));
+                selectElements(values.columns(), positions),
+                values.rows().stream().map(row -> selectElements(row, positions)).toList()));
       }
       case TableFunction _, Input _ -> markUses(relation);
       case CommonTableScan scan -> {
@@ -105,7 +105,7 @@ final class ColumnPruner {
             needsOrder);
       }
       case Filter _ -> pruneInput(relation, needsOrder);
-      case Sort sort -> needsOrder ? pruneInput(sort, false) : prune(sort.input(), false);
+      case Sort sort -> needsOrder ? pruneInput(sort, false) : pruneSubtree(sort.input(), false);
       case Limit limit ->
           pruneInput(limit, limit.order().isEmpty() && (needsOrder || !limit.isBarrier()));
       case DistinctOn distinct -> pruneInput(distinct, distinct.order().isEmpty());
@@ -121,7 +121,7 @@ final class ColumnPruner {
         List<WindowCall> kept =
             calls.stream().filter(call -> used.contains(call.variable())).toList();
         yield kept.isEmpty()
-            ? prune(input, needsOrder)
+            ? pruneSubtree(input, needsOrder)
             : pruneInput(new Window(input, keys, order, frame, kept), order.isEmpty());
       }
       case Join join -> pruneJoin(join);
@@ -130,21 +130,21 @@ final class ColumnPruner {
         yield new SetOperation(
             SetOperator.UNION_ALL,
             operation.inputs().stream()
-                .map(input -> pruneTo(input, select(input.columns(), positions), false))
+                .map(input -> pruneTo(input, selectElements(input.columns(), positions), false))
                 .toList(),
-            select(operation.columns(), positions));
+            selectElements(operation.columns(), positions));
       }
       case SetOperation _, Recursion _ ->
           Relations.mapInputs(relation, input -> pruneTo(input, input.columns(), false));
       case With(int id, var definition, var body) -> {
-        Relation prunedBody = prune(body, needsOrder);
+        Relation prunedBody = pruneSubtree(body, needsOrder);
         Set<Integer> positions = usedPositions.get(id);
         if (positions == null) {
           yield prunedBody;
         }
         prunedTableIds.add(id);
         yield new With(
-            id, pruneTo(definition, select(definition.columns(), positions), true), prunedBody);
+            id, pruneTo(definition, selectElements(definition.columns(), positions), true), prunedBody);
       }
     };
   }
@@ -165,19 +165,19 @@ final class ColumnPruner {
   }
 
   private Relation pruneInput(Relation operator, boolean needsOrder) {
-    return Relations.mapInputs(markUses(operator), input -> prune(input, needsOrder));
+    return Relations.mapInputs(markUses(operator), input -> pruneSubtree(input, needsOrder));
   }
 
   private Relation pruneJoin(Join join) {
     if (join.kind() == JoinKind.LEFT
         && join.right().columns().stream().noneMatch(used::contains)
         && matchesAtMostOnce(join)) {
-      return prune(join.left(), false);
+      return pruneSubtree(join.left(), false);
     }
     Scalar condition = ((Join) markUses(join)).condition();
     // The right input may use columns of the left one.
-    Relation right = prune(join.right(), false);
-    return new Join(join.kind(), prune(join.left(), false), right, condition);
+    Relation right = pruneSubtree(join.right(), false);
+    return new Join(join.kind(), pruneSubtree(join.left(), false), right, condition);
   }
 
   private boolean matchesAtMostOnce(Join join) {
@@ -217,7 +217,7 @@ final class ColumnPruner {
 
   private Relation pruneTableScan(Relation operator) {
     return operator instanceof CommonTableScan(int id, var columns) && prunedTableIds.contains(id)
-        ? new CommonTableScan(id, select(columns, requireNonNull(usedPositions.get(id))))
+        ? new CommonTableScan(id, selectElements(columns, requireNonNull(usedPositions.get(id))))
         : operator;
   }
 
@@ -232,7 +232,7 @@ final class ColumnPruner {
     return positions;
   }
 
-  private static <T> List<T> select(List<T> elements, Collection<Integer> positions) {
+  private static <T> List<T> selectElements(List<T> elements, Collection<Integer> positions) {
     List<T> selected = new ArrayList<>(positions.size());
     positions.forEach(position -> selected.add(elements.get(position)));
     return selected;

@@ -36,7 +36,7 @@ public final class CommonTables {
   /**
    * Returns the body with a copy of the definition for each scan, if all copies give equal rows.
    */
-  public static Optional<Relation> inline(With with, VariableAllocator allocator) {
+  public static Optional<Relation> inlineTable(With with, VariableAllocator allocator) {
     if (!Determinism.isDeterministic(with.definition())) {
       return Optional.empty();
     }

@@ -96,7 +96,7 @@ final class Decorrelator {
   }
 
   /** Returns a relation with the join's columns, or empty if a correlation cannot move. */
-  Optional<Relation> decorrelate() {
+  Optional<Relation> decorrelateJoin() {
     Relation right = join.right();
     if (Relations.isVolatile(right) || needsGuard(right)) {
       return Optional.empty();
@@ -112,7 +112,7 @@ final class Decorrelator {
       return Optional.ofNullable(filtersRows ? joinSingleRow(aggregate) : null)
           .map(joined -> Relations.project(Relations.filter(joined, conditions), join.columns()));
     }
-    Pulled pulled = pull(right);
+    Pulled pulled = pullCorrelation(right);
     if (pulled == null) {
       return Optional.empty();
     }
@@ -155,12 +155,12 @@ final class Decorrelator {
             counts);
   }
 
-  private @Nullable Pulled pull(Relation relation) {
+  private @Nullable Pulled pullCorrelation(Relation relation) {
     if (Collections.disjoint(outerColumns, Relations.listFreeVariables(relation))) {
       return new Pulled(relation, List.of());
     }
     return switch (relation) {
-      case Filter(var input, var condition) -> pullCondition(pull(input), condition);
+      case Filter(var input, var condition) -> pullCondition(pullCorrelation(input), condition);
       case Project project -> isCorrelated(project) ? null : pullThroughProject(project);
       case Join nested -> pullThroughJoin(nested);
       case Aggregate aggregate
@@ -195,7 +195,7 @@ final class Decorrelator {
   }
 
   private @Nullable Pulled pullThroughProject(Project project) {
-    Pulled input = pull(project.input());
+    Pulled input = pullCorrelation(project.input());
     if (input == null) {
       return null;
     }
@@ -210,8 +210,8 @@ final class Decorrelator {
   }
 
   private @Nullable Pulled pullThroughJoin(Join nested) {
-    Pulled left = pull(nested.left());
-    Pulled right = pull(nested.right());
+    Pulled left = pullCorrelation(nested.left());
+    Pulled right = pullCorrelation(nested.right());
     if (left == null || right == null || nested.kind() == JoinKind.FULL) {
       return null;
     }
@@ -273,7 +273,7 @@ final class Decorrelator {
     Regrouped groups =
         isCorrelated(operator)
             ? null
-            : regroup(pull(Relations.listInputs(operator).getFirst()), keys);
+            : regroupRows(pullCorrelation(Relations.listInputs(operator).getFirst()), keys);
     if (groups == null) {
       return null;
     }
@@ -288,7 +288,7 @@ final class Decorrelator {
     return new Pulled(regrouped, groups.conditions());
   }
 
-  private @Nullable Regrouped regroup(@Nullable Pulled input, List<Variable> oldKeys) {
+  private @Nullable Regrouped regroupRows(@Nullable Pulled input, List<Variable> oldKeys) {
     if (input == null) {
       return null;
     }
@@ -324,7 +324,7 @@ final class Decorrelator {
     Map<Scalar, Variable> keysByOuterValue = new LinkedHashMap<>();
     List<Relation> inputs = new ArrayList<>();
     for (Relation input : operation.inputs()) {
-      Pulled pulled = pull(input);
+      Pulled pulled = pullCorrelation(input);
       Map<Scalar, Scalar> operands = pulled == null ? null : mapInnerOperands(pulled);
       if (pulled == null || operands == null) {
         return null;

@@ -47,8 +47,8 @@ final class JoinPushdown {
     rightColumns = new HashSet<>(join.right().columns());
   }
 
-  /** See {@link PredicatePushdown#push}. */
-  Relation push(List<Scalar> conjuncts, Set<Variable> nonNull) {
+  /** See {@link PredicatePushdown#pushConjuncts}. */
+  Relation pushConjuncts(List<Scalar> conjuncts, Set<Variable> nonNull) {
     JoinKind kind = join.kind();
     boolean needsLeft = kind != JoinKind.FULL || rejectsNullRow(conjuncts, nonNull, leftColumns);
     boolean isOuter = kind == JoinKind.LEFT || kind == JoinKind.FULL;
@@ -66,12 +66,12 @@ final class JoinPushdown {
     if (kind == JoinKind.LEFT && conjuncts.stream().anyMatch(this::selectsUnmatchedRows)) {
       return pushIntoAntiJoin(conjuncts, nonNull);
     }
-    distribute(conjuncts);
+    distributeConjuncts(conjuncts);
     return rebuildJoin(nonNull);
   }
 
   private Relation pushInto(Join other, List<Scalar> conjuncts, Set<Variable> nonNull) {
-    return new JoinPushdown(pushdown, inference, allocator, other).push(conjuncts, nonNull);
+    return new JoinPushdown(pushdown, inference, allocator, other).pushConjuncts(conjuncts, nonNull);
   }
 
   private static boolean rejectsNullRow(
@@ -99,11 +99,11 @@ final class JoinPushdown {
             join.left(),
             Relations.renameVariables(join.right(), each -> renaming.getOrDefault(each, each)),
             Scalars.substitute(join.condition(), renaming));
-    return pushdown.push(
+    return pushdown.pushConjuncts(
         OperatorSimplifier.appendNulls(anti, join.right().columns()), conjuncts, nonNull);
   }
 
-  private void distribute(List<Scalar> conjuncts) {
+  private void distributeConjuncts(List<Scalar> conjuncts) {
     JoinKind kind = join.kind();
     boolean filtersLeft = kind == JoinKind.INNER || kind == JoinKind.SEMI;
     List<Scalar> premises = new ArrayList<>();
@@ -198,8 +198,8 @@ final class JoinPushdown {
           case LEFT, SEMI, ANTI -> unmatchable;
           case FULL -> Set.of();
         };
-    Relation left = pushdown.push(join.left(), toLeft, leftNonNull);
-    Relation right = pushdown.push(join.right(), toRight, rightNonNull);
+    Relation left = pushdown.pushConjuncts(join.left(), toLeft, leftNonNull);
+    Relation right = pushdown.pushConjuncts(join.right(), toRight, rightNonNull);
     return PredicatePushdown.addFilter(new Join(kind, left, right, condition), above);
   }
 }

@@ -57,7 +57,7 @@ final class PredicatePushdown {
   }
 
   Relation pushPredicates(Relation relation) {
-    return push(relation, List.of(), Set.of());
+    return pushConjuncts(relation, List.of(), Set.of());
   }
 
   /**
@@ -65,7 +65,7 @@ final class PredicatePushdown {
    *
    * @param nonNull variables whose NULL makes an operator above discard the row
    */
-  Relation push(Relation original, List<Scalar> conjuncts, Set<Variable> nonNull) {
+  Relation pushConjuncts(Relation original, List<Scalar> conjuncts, Set<Variable> nonNull) {
     PlanningCancellation.throwIfCancelled();
     if (conjuncts.stream().anyMatch(Conditions::isNeverTrue)) {
       return Values.createEmpty(original.columns());
@@ -73,7 +73,7 @@ final class PredicatePushdown {
     Relation relation = Relations.mapSubqueries(original, this::pushPredicates);
     return switch (relation) {
       case Filter filter -> pushFilter(filter, conjuncts, nonNull);
-      case Join join -> new JoinPushdown(this, inference, allocator, join).push(conjuncts, nonNull);
+      case Join join -> new JoinPushdown(this, inference, allocator, join).pushConjuncts(conjuncts, nonNull);
       case Project project -> pushProject(project, conjuncts, nonNull);
       case Sort _ -> pushAccepted(relation, conjuncts, nonNull, _ -> true);
       case Limit limit ->
@@ -91,9 +91,9 @@ final class PredicatePushdown {
       case DistinctOn distinct -> pushOnKeys(distinct, distinct.keys(), conjuncts);
       case SetOperation operation -> pushSetOperation(operation, conjuncts);
       case With(int id, var definition, var body) -> {
-        Relation pushedBody = push(body, conjuncts, nonNull);
+        Relation pushedBody = pushConjuncts(body, conjuncts, nonNull);
         yield new With(
-            id, push(definition, combineTableFilters(id, definition), Set.of()), pushedBody);
+            id, pushConjuncts(definition, combineTableFilters(id, definition), Set.of()), pushedBody);
       }
       case CommonTableScan scan -> {
         tableFilters
@@ -129,7 +129,7 @@ final class PredicatePushdown {
     Conditions.listFactors(filter.condition())
         .forEach(each -> (isMovable(each) ? moved : kept).add(each));
     moved.addAll(conjuncts);
-    Relation input = push(filter.input(), moved, nonNull);
+    Relation input = pushConjuncts(filter.input(), moved, nonNull);
     boolean needsBarrier =
         !movesFallibleConditions
             && kept.stream().anyMatch(PredicatePushdown::isFallible)
@@ -161,7 +161,7 @@ final class PredicatePushdown {
       }
     }
     return addFilter(
-        Relations.mapInputs(project, input -> push(input, moved, nonNullInputs)), kept);
+        Relations.mapInputs(project, input -> pushConjuncts(input, moved, nonNullInputs)), kept);
   }
 
   /** Returns null if a value must not be repeated, or if the result would be too large. */
@@ -204,7 +204,7 @@ final class PredicatePushdown {
     List<Scalar> moved = new ArrayList<>();
     List<Scalar> kept = new ArrayList<>();
     conjuncts.forEach(each -> (canPass.test(each) ? moved : kept).add(each));
-    return addFilter(Relations.mapInputs(operator, input -> push(input, moved, nonNull)), kept);
+    return addFilter(Relations.mapInputs(operator, input -> pushConjuncts(input, moved, nonNull)), kept);
   }
 
   private Relation pushSetOperation(SetOperation operation, List<Scalar> conjuncts) {
@@ -220,7 +220,7 @@ final class PredicatePushdown {
     }
     return addFilter(
         Relations.mapInputs(
-            operation, input -> push(input, renameColumns(moved, operation, input), Set.of())),
+            operation, input -> pushConjuncts(input, renameColumns(moved, operation, input), Set.of())),
         kept);
   }
 

@@ -76,14 +76,14 @@ final class ProjectionMerger {
     Relation merged =
         switch (operator) {
           case Project project ->
-              Relations.mapInputs(project, input -> lift(input, each -> canMerge(each, project)));
+              Relations.mapInputs(project, input -> liftProjection(input, each -> canMerge(each, project)));
           case Filter _, Aggregate _ ->
-              Relations.mapInputs(operator, input -> lift(input, each -> canPass(each, operator)));
+              Relations.mapInputs(operator, input -> liftProjection(input, each -> canPass(each, operator)));
           case Sort _, Limit _, Window _, DistinctOn _ ->
               Relations.mapInputs(
                   operator,
                   input ->
-                      lift(
+                      liftProjection(
                           input,
                           each -> each.value() instanceof Variable && canPass(each, operator)));
           case Join join -> liftFromJoin(join);
@@ -93,7 +93,7 @@ final class ProjectionMerger {
       return removeIdentity(operator);
     }
     if (!liftedValues.isEmpty()) {
-      merged = Relations.mapScalars(merged, this::substitute);
+      merged = Relations.mapScalars(merged, this::substituteValues);
     }
     if (merged instanceof Project) {
       return removeIdentity(merged);
@@ -106,7 +106,7 @@ final class ProjectionMerger {
     return mergeInputs(new Project(followUp.apply(merged), assignments, false), followUp);
   }
 
-  private Scalar substitute(Scalar scalar) {
+  private Scalar substituteValues(Scalar scalar) {
     return ExpressionSimplifier.simplify(Scalars.substitute(scalar, liftedValues));
   }
 
@@ -120,7 +120,7 @@ final class ProjectionMerger {
 
   private Relation liftFromJoin(Join join) {
     Relation left =
-        lift(
+        liftProjection(
             join.left(),
             each ->
                 canPass(each, join)
@@ -133,7 +133,7 @@ final class ProjectionMerger {
             : Relations.substitute(join.right(), liftedValues);
     boolean isNullable = join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL;
     Relation right =
-        lift(
+        liftProjection(
             dependentRight,
             each -> canPass(each, join) && (!isNullable || isNullForNullRow(each, join.right())));
     return new Join(join.kind(), left, right, join.condition());
@@ -173,7 +173,7 @@ final class ProjectionMerger {
   /**
    * Returns {@code input} without the accepted assignments, but with the columns that they read.
    */
-  private Relation lift(Relation input, Predicate<Assignment> canLift) {
+  private Relation liftProjection(Relation input, Predicate<Assignment> canLift) {
     if (!(input instanceof Project project) || project.returnsSets()) {
       return input;
     }

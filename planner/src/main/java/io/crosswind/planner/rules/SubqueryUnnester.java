@@ -48,7 +48,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
 
   private Relation unnestOperator(Relation operator) {
     if (operator instanceof Join join) {
-      return decorrelate(join).orElse(join);
+      return decorrelateJoin(join).orElse(join);
     }
     if (!(operator instanceof Filter || operator instanceof Project)
         || !Relations.hasSubquery(operator)) {
@@ -90,9 +90,9 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
     };
   }
 
-  private Optional<Relation> decorrelate(Join join) {
+  private Optional<Relation> decorrelateJoin(Join join) {
     return Relations.isDependent(join)
-        ? new Decorrelator(join, constraints, allocator).decorrelate()
+        ? new Decorrelator(join, constraints, allocator).decorrelateJoin()
         : Optional.empty();
   }
 
@@ -142,7 +142,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
         right = new Limit(right, List.of(), Limit.NO_OFFSET, Constant.ofBigint(1), false);
         join = new Join(kind, relation, right, test);
       }
-      relation = decorrelate(join).orElse(join);
+      relation = decorrelateJoin(join).orElse(join);
       hasJoined = true;
       return true;
     }
@@ -172,7 +172,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
       Relation joined =
           form == null
               ? null
-              : decorrelate(new Join(form.kind(), relation, form.right(), Constant.TRUE))
+              : decorrelateJoin(new Join(form.kind(), relation, form.right(), Constant.TRUE))
                   .orElse(null);
       if (form == null || joined == null) {
         return subquery;
@@ -209,7 +209,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
       var join = new Join(JoinKind.INNER, relation, right, Constant.TRUE);
       Optional<Relation> joined =
           Relations.isDependent(join)
-              ? decorrelate(join)
+              ? decorrelateJoin(join)
               : Optional.<Relation>of(join)
                   .filter(_ -> joinsUncorrelated && !Decorrelator.needsGuard(join.right()));
       if (joined.isEmpty() || !(right instanceof Aggregate)) {

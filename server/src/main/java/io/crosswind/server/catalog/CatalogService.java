@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 
 /** Holds this node's catalog, watches the sources that it is the gateway of, and shares them. */
 public final class CatalogService implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(CatalogService.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogService.class);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(30);
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
@@ -271,7 +271,7 @@ public final class CatalogService implements AutoCloseable {
                   || System.nanoTime() - loadStartNanos > LOAD_TIMEOUT.toNanos();
         }
       } catch (RuntimeException failure) {
-        logger.error("cannot update the catalog", failure);
+        LOGGER.error("cannot update the catalog", failure);
       }
       sleeper.sleep(isLoaded ? IDLE_TICK : TICK);
     }
@@ -453,7 +453,7 @@ public final class CatalogService implements AutoCloseable {
         }
         lock.refreshNanos = isRefresh ? startNanos : lock.refreshNanos;
       } catch (QueryException failure) {
-        logger.debug("cannot fetch the schema of source {} from node {}", source, node, failure);
+        LOGGER.debug("cannot fetch the schema of source {} from node {}", source, node, failure);
       }
     }
   }
@@ -493,7 +493,7 @@ public final class CatalogService implements AutoCloseable {
                       SourceSchema.class,
                       CALL_TIMEOUT)));
         } catch (QueryException failure) {
-          logger.debug("cannot import replica {}", server.name(), failure);
+          LOGGER.debug("cannot import replica {}", server.name(), failure);
         }
       }
     }

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * its stale tables sampled.
  */
 final class SourceWatcher implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(SourceWatcher.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(SourceWatcher.class);
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(5);
@@ -192,7 +192,7 @@ final class SourceWatcher implements AutoCloseable {
       checkDeclarations(imported);
     } catch (RuntimeException failure) {
       if (error == null && !shutdown.isCancelled()) {
-        logger.warn("cannot import source {}: {}", source, failure.getMessage());
+        LOGGER.warn("cannot import source {}: {}", source, failure.getMessage());
       }
       error = QueryError.fromThrowable(failure);
       digest = null;
@@ -227,7 +227,7 @@ final class SourceWatcher implements AutoCloseable {
         setSamples(sampler.updateSamples(imported, getSamples()));
       }
     } catch (RuntimeException failure) {
-      logger.debug("cannot check the statistics of source {}", source, failure);
+      LOGGER.debug("cannot check the statistics of source {}", source, failure);
     }
   }
 
@@ -263,7 +263,7 @@ final class SourceWatcher implements AutoCloseable {
     try {
       return readSchema(reader -> declaration.checkAtSource(reader.inspectTable(table), timeZone));
     } catch (QueryException failure) {
-      logger.debug("cannot check {} at source {}", declaration, source, failure);
+      LOGGER.debug("cannot check {} at source {}", declaration, source, failure);
       return Optional.empty();
     }
   }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Creates and runs the parts of this package for one node. */
 public final class Cluster implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
   private static final Duration FAST_INTERVAL = Duration.ofMillis(25);
   private static final Duration SERVER_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(3);
@@ -237,7 +237,7 @@ public final class Cluster implements AutoCloseable {
               task.run(raft);
             }
           } catch (IOException | QueryException failure) {
-            LOG.info("{} will be retried: {}", name, failure.toString());
+            LOGGER.info("{} will be retried: {}", name, failure.toString());
             Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
           }
         };

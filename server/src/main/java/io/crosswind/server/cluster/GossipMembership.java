@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** Builds the {@link Membership} from the exchange's reachability and each node's status. */
 final class GossipMembership implements Membership {
-  private static final Logger LOG = LoggerFactory.getLogger(GossipMembership.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(GossipMembership.class);
 
   /** Just below the second after which a settled node publishes again. */
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
@@ -224,9 +224,9 @@ final class GossipMembership implements Membership {
         exchange.setSuspended(!stalls.isEmpty());
         scheduleNotification();
         if (isStalled) {
-          LOG.error("{}; leaving the cluster until it does", reason);
+          LOGGER.error("{}; leaving the cluster until it does", reason);
         } else {
-          LOG.info("recovered from: {}", reason);
+          LOGGER.info("recovered from: {}", reason);
         }
       }
     }
@@ -372,7 +372,7 @@ final class GossipMembership implements Membership {
     highestCommittedIndex.accumulateAndGet(status.highestCommittedIndex(), Math::max);
     if (previous == null || !isSameProcess || !previous.isUp()) {
       peers.put(node, new Peer(status, System.nanoTime(), true, System.nanoTime()));
-      LOG.info("node {} is up", node);
+      LOGGER.info("node {} is up", node);
       isStatusDue.set(true);
       scheduleNotification();
     } else {
@@ -392,7 +392,7 @@ final class GossipMembership implements Membership {
   private void handleReachabilityChange() {
     peers.forEach((node, peer) -> {
       if (peer.isUp() && !exchange.isReachable(node)) {
-        LOG.warn("node {} is down", node);
+        LOGGER.warn("node {} is down", node);
         peers.put(node, new Peer(peer.status(), peer.statusNanos(), false, System.nanoTime()));
       }
     });

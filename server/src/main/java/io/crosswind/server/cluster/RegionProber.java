@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * before a region needs a gateway from outside. Does nothing if all nodes share a region.
  */
 final class RegionProber {
-  private static final Logger LOG = LoggerFactory.getLogger(RegionProber.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RegionProber.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 900;
   private static final int SAMPLE_COUNT = 3;
 
@@ -62,7 +62,7 @@ final class RegionProber {
       socket.connect(address, CONNECT_TIMEOUT_MILLIS);
       return OptionalInt.of((int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (IOException failure) {
-      LOG.debug("cannot connect to server {}", server.name(), failure);
+      LOGGER.debug("cannot connect to server {}", server.name(), failure);
       return OptionalInt.empty();
     }
   }

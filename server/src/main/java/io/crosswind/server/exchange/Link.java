@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * resumes from a pause does not conclude that the others have failed.
  */
 final class Link {
-  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
 
   /** The jitter of a heartbeat. A false alarm costs a detour, not a failover. */
   private static final long SILENCE_MARGIN_MILLIS = 80;
@@ -155,7 +155,7 @@ final class Link {
       meter.clearPendingAcks();
     }
     if (index == Lane.CONTROL) {
-      LOG.info(
+      LOGGER.info(
           "connected to node {} ({})",
           peer.id(),
           lane.usesBbr() ? "BBR" : "striped, because BBR is not allowed");
@@ -176,7 +176,7 @@ final class Link {
     lanes[index] = null;
     meter.clearPendingAcks();
     if (index == Lane.CONTROL) {
-      LOG.info("disconnected from node {}", peer.id());
+      LOGGER.info("disconnected from node {}", peer.id());
       hasPeerClosed = true;
       closeLanes();
       transport.handleDisconnected();
@@ -201,7 +201,7 @@ final class Link {
     silentTickCount += tickCount;
     // A new connection is faster than TCP's exponential backoff after a partition.
     if (silentTickCount >= RECONNECT_TICK_COUNT && hasLane(Lane.CONTROL)) {
-      LOG.warn("reconnecting to node {}, which has been silent", peer.id());
+      LOGGER.warn("reconnecting to node {}, which has been silent", peer.id());
       closeLanes();
     }
     if (silentTickCount - tickCount + 1 >= BYPASS_TICK_COUNT) {

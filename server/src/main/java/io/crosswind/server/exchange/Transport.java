@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * reachable. One event loop thread owns all links.
  */
 final class Transport implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
   private static final long TICK_MILLIS = 250;
   private static final int IDLE_TICKS_PER_HEARTBEAT = 2;
   private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -154,7 +154,7 @@ final class Transport implements AutoCloseable {
     try {
       eventLoop.execute(() -> runLogged(task));
     } catch (RejectedExecutionException closed) {
-      LOG.debug("dropped a task after shutdown", closed);
+      LOGGER.debug("dropped a task after shutdown", closed);
     }
   }
 
@@ -338,7 +338,7 @@ final class Transport implements AutoCloseable {
     try {
       task.run();
     } catch (RuntimeException failure) {
-      LOG.error("a task on the exchange's event loop failed", failure);
+      LOGGER.error("a task on the exchange's event loop failed", failure);
     }
   }
 }

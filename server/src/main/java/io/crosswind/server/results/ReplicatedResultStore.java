@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /** The {@link ResultStore} of one node. A cursor is the index of a page. */
 public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private static final long FULL_DISK_RETRY_MILLIS = 5_000;
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedResultStore.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedResultStore.class);
   private static final Pattern CURSOR_PATTERN = Pattern.compile("[0-9]{1,9}");
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
@@ -135,7 +135,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
                 .await(exchange.call(node, read, ReadResponse.class, READ_TIMEOUT));
 
       } catch (QueryException failure) {
-        LOG.debug("cannot read result {} from node {}", read.name(), node, failure);
+        LOGGER.debug("cannot read result {} from node {}", read.name(), node, failure);
         silentNodes.add(node);
         continue;
       }
@@ -165,7 +165,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
         return new ReadResponse(
             Optional.of(ResultFile.readExcerpt(directory.getPath(read.name()), read.pageIndex())));
       } catch (IOException failure) {
-        LOG.error("cannot read this node's copy of result {}", read.name(), failure);
+        LOGGER.error("cannot read this node's copy of result {}", read.name(), failure);
       }
     }
     return new ReadResponse(Optional.empty());
@@ -189,7 +189,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
         try {
           directory.deleteResult(name);
         } catch (IOException failure) {
-          LOG.warn("cannot delete the expired result {}", name, failure);
+          LOGGER.warn("cannot delete the expired result {}", name, failure);
         }
       }
     }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * empty disk, or has been down for a minute.
  */
 final class ResultRepairer {
-  private static final Logger LOG = LoggerFactory.getLogger(ResultRepairer.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultRepairer.class);
   private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(60);
   private static final int COPY_THREAD_COUNT = 16;
   private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
@@ -89,7 +89,7 @@ final class ResultRepairer {
         copySingleResults(peers);
         isRepairDue = false;
       } catch (QueryException failure) {
-        LOG.info("the repair of stored results will be retried: {}", failure.toString());
+        LOGGER.info("the repair of stored results will be retried: {}", failure.toString());
       }
     }
   }
@@ -116,7 +116,7 @@ final class ResultRepairer {
     try (FileChannel file = FileChannel.open(directory.getPath(name))) {
       replicator.replicateFile(name, file, directory.findAge(name).orElse(Duration.ZERO));
     } catch (NoSuchFileException expired) {
-      LOG.debug("result {} expired before it was copied", name, expired);
+      LOGGER.debug("result {} expired before it was copied", name, expired);
     } catch (IOException failure) {
       throw ResultDirectory.createStorageError(failure);
     }

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** One server for as long as this node is its gateway: reconnects, and tracks replica lag. */
 final class OwnedServer implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(OwnedServer.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(OwnedServer.class);
   private static final String SYSTEM_USER = "";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(2);
@@ -224,7 +224,7 @@ final class OwnedServer implements AutoCloseable {
       CompletableFuture<ServerSession> attempt = nextAttempt.getAndSet(new CompletableFuture<>());
       try (ServerSession opened = connector.get();
           var _ = shutdown.onCancel(opened::close)) {
-        logger.info("connected to server {} at epoch {}", config.name(), epoch);
+        LOGGER.info("connected to server {} at epoch {}", config.name(), epoch);
         delay = MIN_RECONNECT_DELAY;
         publishSession(opened);
         attempt.complete(opened);
@@ -234,7 +234,7 @@ final class OwnedServer implements AutoCloseable {
       } catch (RuntimeException failure) {
         QueryError error = QueryError.fromThrowable(failure);
         if (!hasConnectionFailed()) {
-          logger.warn("server {} is unreachable: {}", config.name(), error.message());
+          LOGGER.warn("server {} is unreachable: {}", config.name(), error.message());
         }
         publishFailure(error.message());
         // Classes 28 and 3D are a rejected login and an unknown database.
@@ -289,7 +289,7 @@ final class OwnedServer implements AutoCloseable {
     isOutageLasting = opened.getSilenceNanos() > LASTING_OUTAGE.toNanos();
     session = new CompletableFuture<>();
     if (!shutdown.isCancelled()) {
-      logger.warn("lost server {}: {}", config.name(), outageCause);
+      LOGGER.warn("lost server {}: {}", config.name(), outageCause);
     }
   }
 
@@ -311,7 +311,7 @@ final class OwnedServer implements AutoCloseable {
       try {
         lag.recordReplica(awaitSession(shutdown).readLogPosition());
       } catch (QueryException failure) {
-        logger.debug("cannot measure the lag of replica {}", config.name(), failure);
+        LOGGER.debug("cannot measure the lag of replica {}", config.name(), failure);
       }
       double sessionSeconds = (double) (System.nanoTime() - sessionStartNanos) / 1e9;
       double intervalSeconds =

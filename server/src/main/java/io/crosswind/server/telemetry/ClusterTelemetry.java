@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs this node's monitors and keeps its view of the cluster. */
 public final class ClusterTelemetry implements Telemetry, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ClusterTelemetry.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterTelemetry.class);
   private static final Duration COST_MODEL_REFRESH_AGE = Duration.ofMillis(10);
   private static final Duration MAX_COST_MODEL_AGE = Duration.ofMillis(250);
   private static final int MAX_PRIVATE_WORK_MODEL_COUNT = 2_000;
@@ -227,7 +227,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   @Override
   public synchronized void recordQuery(QueryEstimate estimate, double actualSeconds) {
     calibrator.recordQuery(estimate, actualSeconds);
-    LOG.debug("a query took {} s; {}", actualSeconds, estimate);
+    LOGGER.debug("a query took {} s; {}", actualSeconds, estimate);
   }
 
   @Override
@@ -255,7 +255,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
     try {
       task.run();
     } catch (RuntimeException failure) {
-      LOG.error("a telemetry task failed", failure);
+      LOGGER.error("a telemetry task failed", failure);
     }
   }
 

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** Measures the direct link to each other node, passively where real transfers allow it. */
 final class LinkMonitor implements LinkObserver {
-  private static final Logger LOG = LoggerFactory.getLogger(LinkMonitor.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinkMonitor.class);
   private static final double MAX_SILENT_SECONDS = 1.2;
 
   /** Padding that only its acknowledgement makes useful. */
@@ -81,8 +81,8 @@ final class LinkMonitor implements LinkObserver {
     if (peer.prober.isUrgent(nowSeconds, estimator) || estimator.getChangeCount() != changeCount) {
       onActivity.run();
     }
-    if (LOG.isTraceEnabled()) {
-      LOG.trace(
+    if (LOGGER.isTraceEnabled()) {
+      LOGGER.trace(
           "{} acknowledged {} bytes after {} ms; {}",
           node,
           wireByteCount,

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** Measures the load of one server whose gateway is this node, and the path to it. */
 final class ServerMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerMonitor.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerMonitor.class);
 
   private static final int MIN_CLOCK_READ_COUNT = 2000;
   private static final int MAX_CLOCK_READ_COUNT = 500_000;
@@ -86,8 +86,8 @@ final class ServerMonitor {
       isMerged = tracked.isMerged();
     }
     if (progress.state() == StageProgress.State.FINISHED && progress.scan() == null && !isMerged) {
-      if (LOG.isDebugEnabled()) {
-        LOG.debug(
+      if (LOGGER.isDebugEnabled()) {
+        LOGGER.debug(
             "a stage at {} attained {} idle seconds; {}; {}; {}; {}",
             server,
             attainedSeconds,
@@ -187,7 +187,7 @@ final class ServerMonitor {
       path.recordProbe(server, paddingByteCount, sample.roundTripSeconds());
       recordProbe(kind, sample, startSeconds, startStageSeconds);
     } catch (QueryException failure) {
-      LOG.debug("cannot probe server {}: {}", server, failure.getMessage());
+      LOGGER.debug("cannot probe server {}: {}", server, failure.getMessage());
     } finally {
       synchronized (this) {
         isProbing = false;
