@@ -89,11 +89,12 @@ Scale 0.2, five sources in five regions. Rows fetched are exact; the times are i
 | `row_number()`, `lag` or a running sum under LIMIT, or `rn BETWEEN 41 AND 60`: 300,000 to 330,000 rows | A row goal stopped at a window | The window's input gets a limit with ties: 100 to 1,437 rows |
 | `JOIN s ON s.id = (SELECT ... LIMIT 1)`, nested scalar lookups and `= ANY ((SELECT array ...))`: 184,000 to 239,000 rows of logistics | A value with a subquery was no key | It becomes a column of the input that has its variables: 4 to 404 rows |
 | `max` over a join: 307,000 rows; `DISTINCT ON` under LIMIT: 384,000 | No row goal | An extremum is the first row of an indexed order: 652 rows. `DISTINCT ON` takes whole groups: 135,000 rows, because the first customer had 990 orders and the guard failed once |
+| `sum(quantity * price)` and `count(*) FILTER (WHERE dimension...)` fetched the fact table | An early aggregate needed all arguments in one member | Conditions and finite numeric factors of other members apply to the partial sums. Differences are left out, because a NULL in either term drops both. |
 | Query 15 waited 100 ms for one key to spare reading 2,000 suppliers, after scanning 1.2 million rows | The wait for a halving ignored the rest of the query | Work below 2% of that behind the keys is not worth a wait |
-| Six freight templates took 1.3 to 2.3 times as long as in 0.1.0, each waiting a WAN hop for keys to a table of 3,000 to 8,000 rows | The wait for a halving had no scale | It is at most three times the work of reading the table whole, which changes nothing from 20 ms of work on |
+| Six freight templates took 1.3 to 2.3 times as long as in 0.1.0, each waiting a WAN hop for keys to a table of 3,000 to 8,000 rows | The wait for a halving had no scale | It is at most three times the work of reading the table whole, which changes nothing from 20 ms of work on. Taking that work from the timeline mended one template only, because it counts TCP's ramp-up (42 ms for 115 kB). |
 | TPC-DS 25 and 26 failed a guard, and took 2.3 and 2.7 times as long as in 0.1.0 | A batch was cut to half of its table even if more was expected to be needed | Such a batch is left to random plans |
 
-Of 108 queries, those that still fetch a whole table are aggregates whose arguments span two tables or divide, a key that is the
+Of 108 queries, those that still fetch a whole table are sums of a difference of two tables or of a quotient, a key that is the
 product of an outer column and a series, and an OR above a full join.
 
 ## Removed

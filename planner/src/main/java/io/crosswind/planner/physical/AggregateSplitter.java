@@ -81,16 +81,19 @@ final class AggregateSplitter {
 
   private Scalar mergeCount(AggregateCall call) {
     return new Coalesce(
-        List.of(addPartialCall(call, "count", call.arguments(), Types.BIGINT, "sum", Types.NUMERIC), ZERO),
+        List.of(
+            addPartialCall(call, "count", call.arguments(), Types.BIGINT, "sum", Types.NUMERIC),
+            ZERO),
         Types.NUMERIC);
   }
 
   private Scalar mergeSum(AggregateCall call, Scalar argument) {
     ValueType partialType = getSumType(argument.type());
-    return addPartialCall(call, "sum", List.of(argument), partialType, "sum", getSumType(partialType));
+    return addPartialCall(
+        call, "sum", List.of(argument), partialType, "sum", getSumType(partialType));
   }
 
-  private static ValueType getSumType(ValueType type) {
+  static ValueType getSumType(ValueType type) {
     if (type.equals(Types.BIGINT)) {
       return Types.NUMERIC;
     }
@@ -153,7 +156,8 @@ final class AggregateSplitter {
     return createCall(
         "round",
         Types.NUMERIC,
-        createCall("sqrt", Types.NUMERIC, createCall("round", Types.NUMERIC, variance, extendedScale)),
+        createCall(
+            "sqrt", Types.NUMERIC, createCall("round", Types.NUMERIC, variance, extendedScale)),
         scale);
   }
 

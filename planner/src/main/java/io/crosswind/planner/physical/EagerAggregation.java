@@ -3,6 +3,7 @@ package io.crosswind.planner.physical;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
@@ -112,10 +113,14 @@ record EagerAggregation(Project result, Aggregate partial) {
               && !Scalars.needsGuard(value)
               && (!isNullable || value instanceof Variable);
         };
+    var sums = new LinearSums(query.allocator, columns, values);
+    List<AggregateCall> otherCalls = new ArrayList<>(aggregate.calls());
+    otherCalls.removeIf(call -> !isNullable && sums.trySplit(call));
     PartialSteps.SplitCalls calls =
         PartialSteps.SplitCalls.split(
                 query,
-                aggregate,
+                new Aggregate(
+                    aggregate.input(), aggregate.keys(), aggregate.groupingSets(), otherCalls),
                 call ->
                     !call.isDistinct()
                         && !call.routine().equals(Routine.GROUPING)
@@ -123,6 +128,7 @@ record EagerAggregation(Project result, Aggregate partial) {
                         && !(isNullable && (call.arguments().isEmpty() || call.filter() != null))
                         && call.arguments().stream().allMatch(isPushable)
                         && (call.filter() == null || isPushable.test(call.filter())))
+            .map(split -> split.addCalls(sums.partialCalls, sums.mergeCalls, sums.finalValues))
             .orElse(null);
     if (calls == null) {
       return Optional.empty();
@@ -132,7 +138,7 @@ record EagerAggregation(Project result, Aggregate partial) {
     usedAbove.retainAll(values.keySet());
     Set<Variable> keys = new LinkedHashSet<>();
     List<Assignment> below = new ArrayList<>();
-    List<Assignment> above = new ArrayList<>();
+    List<Assignment> above = new ArrayList<>(sums.terms);
     for (Variable variable : usedAbove) {
       Scalar value = requireNonNull(values.get(variable));
       if (!isNullable

@@ -218,6 +218,17 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
               splitter.listPartialCalls(), splitter.listMergeCalls(), kept, finalValues));
     }
 
+    SplitCalls addCalls(
+        List<AggregateCall> partial, List<AggregateCall> merge, Map<Variable, Scalar> values) {
+      Map<Variable, Scalar> allValues = new HashMap<>(finalValues);
+      allValues.putAll(values);
+      return new SplitCalls(
+          Stream.concat(partialCalls.stream(), partial.stream()).toList(),
+          Stream.concat(mergeCalls.stream(), merge.stream()).toList(),
+          keptCalls,
+          allValues);
+    }
+
     Set<Variable> listKeptVariables() {
       return Relations.listUsedVariables(
           new Aggregate(Values.SINGLE_ROW, List.of(), List.of(), keptCalls));

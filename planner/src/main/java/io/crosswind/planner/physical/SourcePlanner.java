@@ -91,14 +91,11 @@ final class SourcePlanner {
             .min()
             .orElse(0);
     double negligibleSeconds = computeNegligibleWork(reductions);
-    Dataset best = createStatement(relation, location, List.of());
+
     double secondsPerHalving =
-        reductions.isEmpty()
-            ? 0
-            : Math.min(
-                SECONDS_PER_HALVING,
-                MAX_WAIT_RATIO
-                    * timeline.predictDelivery(best, 1, firstSequenceNumber).workSeconds());
+        Math.min(
+            SECONDS_PER_HALVING,
+            MAX_WAIT_RATIO * builder.estimator.estimateRows(relation).estimateFetchSeconds());
     ToDoubleFunction<Dataset> scorer =
         dataset -> {
           Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
@@ -111,6 +108,7 @@ final class SourcePlanner {
         };
 
     List<KeyFilter> applied = new ArrayList<>();
+    Dataset best = createStatement(relation, location, List.of());
 
     for (int round = 0; round < MAX_REDUCTION_COUNT && !reductions.isEmpty(); round++) {
       Dataset current = best;
@@ -119,7 +117,8 @@ final class SourcePlanner {
       Map<Dataset, List<KeyFilter>> reductionsByOption = new HashMap<>();
       for (List<KeyFilter> reduction : reductions) {
         options.add(() -> {
-          Dataset dataset = createStatement(relation, location, concatenateFilters(applied, reduction));
+          Dataset dataset =
+              createStatement(relation, location, concatenateFilters(applied, reduction));
           reductionsByOption.put(dataset, reduction);
           return dataset;
         });

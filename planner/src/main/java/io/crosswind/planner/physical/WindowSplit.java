@@ -172,7 +172,9 @@ record WindowSplit(
       for (Variable key : keys) {
         conditions.add(
             new Comparison(
-                key.equals(range) ? Comparator.EQUAL : Comparator.NOT_DISTINCT, key, carryValue(key)));
+                key.equals(range) ? Comparator.EQUAL : Comparator.NOT_DISTINCT,
+                key,
+                carryValue(key)));
       }
       List<Relation> carries = new ArrayList<>();
       if (range != null) {
@@ -212,7 +214,8 @@ record WindowSplit(
                   partial.arguments(),
                   partial.filter()),
               type);
-      Scalar earlier = carryValue(addCall(carryCalls, type, merge.routine(), merge.arguments(), null));
+      Scalar earlier =
+          carryValue(addCall(carryCalls, type, merge.routine(), merge.arguments(), null));
       if (merge.routine().name().equals("sum")) {
         return new Coalesce(
             List.of(AggregateSplitter.computeNumeric("+", local, earlier), local, earlier), type);

@@ -80,7 +80,8 @@ final class ColumnPruner {
         List<Integer> positions = listUsedPositions(scan);
         yield markUses(
             scan.withColumns(
-                selectElements(scan.columnNames(), positions), selectElements(scan.columns(), positions)));
+                selectElements(scan.columnNames(), positions),
+                selectElements(scan.columns(), positions)));
       }
       case Values values -> {
         List<Integer> positions = listUsedPositions(values);
@@ -144,7 +145,9 @@ final class ColumnPruner {
         }
         prunedTableIds.add(id);
         yield new With(
-            id, pruneTo(definition, selectElements(definition.columns(), positions), true), prunedBody);
+            id,
+            pruneTo(definition, selectElements(definition.columns(), positions), true),
+            prunedBody);
       }
     };
   }

@@ -71,7 +71,8 @@ final class JoinPushdown {
   }
 
   private Relation pushInto(Join other, List<Scalar> conjuncts, Set<Variable> nonNull) {
-    return new JoinPushdown(pushdown, inference, allocator, other).pushConjuncts(conjuncts, nonNull);
+    return new JoinPushdown(pushdown, inference, allocator, other)
+        .pushConjuncts(conjuncts, nonNull);
   }
 
   private static boolean rejectsNullRow(

@@ -73,7 +73,8 @@ final class PredicatePushdown {
     Relation relation = Relations.mapSubqueries(original, this::pushPredicates);
     return switch (relation) {
       case Filter filter -> pushFilter(filter, conjuncts, nonNull);
-      case Join join -> new JoinPushdown(this, inference, allocator, join).pushConjuncts(conjuncts, nonNull);
+      case Join join ->
+          new JoinPushdown(this, inference, allocator, join).pushConjuncts(conjuncts, nonNull);
       case Project project -> pushProject(project, conjuncts, nonNull);
       case Sort _ -> pushAccepted(relation, conjuncts, nonNull, _ -> true);
       case Limit limit ->
@@ -93,7 +94,9 @@ final class PredicatePushdown {
       case With(int id, var definition, var body) -> {
         Relation pushedBody = pushConjuncts(body, conjuncts, nonNull);
         yield new With(
-            id, pushConjuncts(definition, combineTableFilters(id, definition), Set.of()), pushedBody);
+            id,
+            pushConjuncts(definition, combineTableFilters(id, definition), Set.of()),
+            pushedBody);
       }
       case CommonTableScan scan -> {
         tableFilters
@@ -204,7 +207,8 @@ final class PredicatePushdown {
     List<Scalar> moved = new ArrayList<>();
     List<Scalar> kept = new ArrayList<>();
     conjuncts.forEach(each -> (canPass.test(each) ? moved : kept).add(each));
-    return addFilter(Relations.mapInputs(operator, input -> pushConjuncts(input, moved, nonNull)), kept);
+    return addFilter(
+        Relations.mapInputs(operator, input -> pushConjuncts(input, moved, nonNull)), kept);
   }
 
   private Relation pushSetOperation(SetOperation operation, List<Scalar> conjuncts) {
@@ -220,7 +224,8 @@ final class PredicatePushdown {
     }
     return addFilter(
         Relations.mapInputs(
-            operation, input -> pushConjuncts(input, renameColumns(moved, operation, input), Set.of())),
+            operation,
+            input -> pushConjuncts(input, renameColumns(moved, operation, input), Set.of())),
         kept);
   }
 

@@ -76,9 +76,11 @@ final class ProjectionMerger {
     Relation merged =
         switch (operator) {
           case Project project ->
-              Relations.mapInputs(project, input -> liftProjection(input, each -> canMerge(each, project)));
+              Relations.mapInputs(
+                  project, input -> liftProjection(input, each -> canMerge(each, project)));
           case Filter _, Aggregate _ ->
-              Relations.mapInputs(operator, input -> liftProjection(input, each -> canPass(each, operator)));
+              Relations.mapInputs(
+                  operator, input -> liftProjection(input, each -> canPass(each, operator)));
           case Sort _, Limit _, Window _, DistinctOn _ ->
               Relations.mapInputs(
                   operator,

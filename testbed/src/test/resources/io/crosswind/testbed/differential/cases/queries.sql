@@ -155,6 +155,14 @@ SELECT max(k) FROM people JOIN items USING (id);
 SELECT min(i.id) FROM items i JOIN orders o ON o.id = i.id + 30000;
 SELECT DISTINCT ON (branch) branch, id FROM orders JOIN items USING (id) ORDER BY branch DESC, id DESC LIMIT 1;
 
+-- A sum or count over two tables is split at their join.
+SELECT item, sum(weight * price), sum(price * n), sum(factor), sum(price), count(price), count(*) FILTER (WHERE factor > 0 AND n > 0)
+  FROM quantities JOIN prices USING (item) GROUP BY 1;
+SELECT factor, sum(CASE WHEN price > 0 THEN weight WHEN price = 0 THEN 1 ELSE 0.0 END), sum(n) FILTER (WHERE rate < 3), count(n) FILTER (WHERE price IS NULL)
+  FROM quantities LEFT JOIN prices USING (item) GROUP BY ROLLUP (1);
+SELECT sum(abs(n) * rate) FROM quantities JOIN prices USING (item) WHERE item = 1;
+SELECT count(price), sum(factor), sum(weight * factor) FROM quantities JOIN prices USING (item) WHERE n > 9;
+
 -- A window under a LIMIT sees the rows that its calls read.
 SELECT id, row_number() OVER w, lag(id) OVER w, sum(id) OVER w FROM orders WINDOW w AS (ORDER BY id) ORDER BY id OFFSET 2 LIMIT 5;
 SELECT id, lead(id) OVER w, lag(id, -1) OVER w, ntile(2) OVER w FROM orders WINDOW w AS (ORDER BY id) ORDER BY id LIMIT 5;

@@ -70,6 +70,14 @@ ALTER TABLE attributes ADD PRIMARY KEY (id);
 CREATE TABLE later_events AS
   SELECT timestamptz '2026-12-01 00:00+00' + i * interval '20 min' AS ts FROM generate_series(1, 2000) i;
 
+-- at a
+CREATE TABLE quantities AS
+  SELECT i % 6 AS item, nullif(i % 5, 4) - 1 AS n, CASE WHEN i % 6 > 0 THEN round(i / 7.0, i % 3) END AS weight FROM generate_series(1, 3000) i;
+
+-- at b
+CREATE TABLE prices (item int, price numeric(6,2), rate numeric, factor int);
+INSERT INTO prices VALUES (0, 1.5, 1, 2), (1, NULL, 'Infinity', NULL), (2, 0, 2.50, 2147483647), (2, 'NaN', 3, -1), (3, -2.25, NULL, 0);
+
 -- at a d
 CREATE TABLE readings (n numeric, at timestamptz, zone text, spelled text);
 
