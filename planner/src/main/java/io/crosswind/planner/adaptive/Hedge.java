@@ -28,6 +28,9 @@ public record Hedge(Plan running, ServerMove move, String reason) {
   /** That of a scan whose own chunks have corrected its estimate. */
   private static final double MEASURED_LOG_DEVIATION = 0.1;
 
+  /** A hedge loses by being late too, which for poorly known work must not waste more than this. */
+  private static final double MAX_REFUTATION_SECONDS = 10;
+
   /** The state of a race. */
   public enum Outcome {
     UNDECIDED,
@@ -52,10 +55,15 @@ public record Hedge(Plan running, ServerMove move, String reason) {
               Comparison.comparePlans(running, remainder, move.plan(), progress, costModel, 0);
           return lateSeconds > 0
               ? comparison.gainSeconds() + 2 * lateSeconds > 0
-              : comparison.gainSeconds() > comparison.uncertaintySeconds();
+              : comparison.gainSeconds() > (isLoaded(move, costModel) ? 0 : comparison.uncertaintySeconds());
         })
         .findFirst()
         .map(move -> new Hedge(running, move, reason + "; also run on " + move.target().server()));
+  }
+
+  private static boolean isLoaded(ServerMove move, CostModel costModel) {
+    return costModel.getLoad(move.origin()).backgroundProcessCount()
+        > costModel.getLoad(move.target()).backgroundProcessCount() + costModel.getLoad(move.origin()).coreCount();
   }
 
   /** Returns whether a statement is late at a server whose source has another copy. */
@@ -133,25 +141,23 @@ public record Hedge(Plan running, ServerMove move, String reason) {
 
       double logDeviation = stage.work().logDeviation();
       double fraction = RemainingWork.getFinishedFraction(dispatched.progress());
-      if (fraction > 0) {
+      if (fraction > RemainingWork.MIN_SCAN_SAMPLE_FRACTION) {
         expectedSeconds *=
             Math.min(1, fraction + Operation.Chunking.CHUNK_SECONDS / work.idleSeconds());
         logDeviation = Math.min(logDeviation, MEASURED_LOG_DEVIATION);
       }
-      double seconds = dispatched.progress().executionSeconds();
       // The less the work is known, the heavier is the tail of its errors.
-      if (seconds
-          > ValidityRanges.addMaxSlip(
-                  expectedSeconds
-                      * Math.exp(LATENESS_DEVIATION_COUNT * logDeviation * (1 + 2 * logDeviation)))
-              + Comparison.REPORT_AGE_SECONDS) {
+      double maxSeconds = expectedSeconds * Math.exp(LATENESS_DEVIATION_COUNT * logDeviation * (1 + 2 * logDeviation));
+      double seconds = dispatched.progress().executionSeconds();
+      if (maxSeconds < 2 * expectedSeconds + MAX_REFUTATION_SECONDS
+          && seconds > ValidityRanges.addMaxSlip(maxSeconds) + Comparison.REPORT_AGE_SECONDS) {
         return seconds;
       }
     }
     return 0;
   }
 
-  private static boolean isFinishedAt(Plan plan, Site.Server server, ExecutionProgress progress) {
+private static boolean isFinishedAt(Plan plan, Site.Server server, ExecutionProgress progress) {
     return plan.stages().stream()
         .filter(stage ->
             stage.site() instanceof Site.Server own && own.server().equals(server.server()))

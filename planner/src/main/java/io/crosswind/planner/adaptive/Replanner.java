@@ -72,8 +72,8 @@ public final class Replanner {
         reestimatedPlan != null && reestimatedPlan.result().equals(plan.result())
             ? reestimatedPlan
             : plan;
-    Optional<String> reason =
-        schedule.findReason(
+    boolean hasRowViolation = schedule.hasRowViolation();
+ Optional<String> reason = schedule.findReason(
             costModel.predictPlan(current, progress),
             mayHedge && Hedge.hasLateStatement(current, progress, costModel),
             elapsedSeconds);
@@ -92,8 +92,7 @@ public final class Replanner {
             remainder,
             closeEndingSites(plan, remainder, progress, costModel),
             costModel,
-            reason.get(),
-            hedgeStarter);
+            reason.get(), hedgeStarter, best -> schedule.confirmSwitch(best, elapsedSeconds) || hasRowViolation);
     if (planSwitch.isPresent()) {
       switchCount++;
       schedule.expectRemainder(planSwitch.get().prediction(), elapsedSeconds);
@@ -106,8 +105,7 @@ public final class Replanner {
       Prediction remainder,
       ExecutionProgress progress,
       CostModel costModel,
-      String reason,
-      Predicate<Hedge> hedgeStarter) {
+      String reason, Predicate<Hedge> hedgeStarter, Predicate<Optional<Comparison>> isConfirmed) {
     boolean isForced = forceSwitches && switchCount < MAX_FORCED_SWITCH_COUNT;
 
     Set<Long> pinnedIds = pinnedStageIds;
@@ -139,7 +137,7 @@ public final class Replanner {
         return Optional.empty();
       }
     }
-    return best.map(each -> each.toSwitch(plan, reason));
+    return isConfirmed.test(best) ? best.map(each -> each.toSwitch(plan, reason)) : Optional.empty();
   }
 
   /** A server releases its snapshot with its last stage, which may end before a switch arrives. */

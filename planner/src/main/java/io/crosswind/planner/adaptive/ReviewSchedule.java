@@ -31,6 +31,12 @@ public final class ReviewSchedule {
   /** A change that no model reports is noticed within this fraction of the remaining time. */
   private static final double INTERVAL_FRACTION = 0.1;
 
+  /**
+   * A model can be wrong for a moment, so a switch that only time suggests must still win after this
+   * fraction of the work that it would abandon.
+   */
+  private static final double CONFIRMATION_FRACTION = 0.05;
+
   private final boolean reviewsEachStage;
 
   /** The row count of each stage at its last violation, which is the centre of its new range. */
@@ -44,6 +50,7 @@ public final class ReviewSchedule {
   private double searchSeconds;
   private double earliestReviewSeconds;
   private double nextReviewSeconds;
+ private double confirmationSeconds = Double.POSITIVE_INFINITY;
 
   ReviewSchedule(boolean reviewsEachStage) {
     this.reviewsEachStage = reviewsEachStage;
@@ -52,6 +59,7 @@ public final class ReviewSchedule {
   /** Records the prediction of a plan that starts now. */
   public void expectRemainder(Prediction prediction, double elapsedSeconds) {
     recordSearch(prediction, elapsedSeconds);
+ confirmationSeconds = Double.POSITIVE_INFINITY;
     earliestReviewSeconds = elapsedSeconds + RESERVATION_SECONDS;
     nextReviewSeconds = earliestReviewSeconds;
   }
@@ -117,8 +125,7 @@ public final class ReviewSchedule {
     if (reason == null
         && (hasLateStatement
             || (canBeOvertaken
-                && (hasSlipped
-                    || hasModelChanged
+                && (hasSlipped || hasModelChanged || elapsedSeconds >= confirmationSeconds
                     || elapsedSeconds - searchSeconds >= MAX_INTERVAL_SECONDS)))) {
       reason =
           String.format(
@@ -132,6 +139,14 @@ public final class ReviewSchedule {
     hasModelChanged = false;
 
     return Optional.ofNullable(reason);
+  }
+
+  /** Returns whether every search has found a switch for long enough; {@code best} is this one's. */
+  boolean confirmSwitch(Optional<Comparison> best, double elapsedSeconds) {
+    confirmationSeconds = best
+        .map(each -> Math.min(confirmationSeconds, elapsedSeconds + CONFIRMATION_FRACTION * Math.min(elapsedSeconds, each.lostSeconds())))
+        .orElse(Double.POSITIVE_INFINITY);
+    return confirmationSeconds < elapsedSeconds + MIN_INTERVAL_SECONDS;
   }
 
   void recordSearch(Prediction remainder, double elapsedSeconds) {

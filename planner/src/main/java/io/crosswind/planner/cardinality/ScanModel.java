@@ -49,7 +49,7 @@ final class ScanModel {
   private final VariableStatistics statistics;
   private final QueryCorrections corrections;
   private final ScanQuantities quantities;
-  private final int conjunctCount;
+  private final int operatorCount;
   private final boolean isFilterOnOneColumn;
   private final SourceTable largest;
   private final int partitionCount;
@@ -109,7 +109,7 @@ final class ScanModel {
     this.scan = scan;
     this.corrections = corrections;
     this.statistics = statistics;
-    conjunctCount = conjuncts.size();
+    operatorCount = conjuncts.stream().mapToInt(each -> 1 + ScanQuantities.countRowCalls(each)).sum();
     List<SourceTable> partitions =
         scan.partitionIndexes().stream()
             .map(index -> table.partitions().get(index).table())
@@ -283,7 +283,7 @@ final class ScanModel {
 
   private double getPlannerSeconds(Path path) {
     return path.accessSeconds()
-        + WorkFormulas.estimateExpressionSeconds(path.examinedRowCount(), conjunctCount)
+        + WorkFormulas.estimateExpressionSeconds(path.examinedRowCount(), operatorCount)
         + PLANNER_PAGE_SECONDS
             * path.sizeFactor()
             * (path.reads().sequentialPageCount()
@@ -345,7 +345,7 @@ final class ScanModel {
         List.of(
             corrections.correctTerm(path.accessSeconds(), quantities.getAccessSeconds(isFullScan)),
             corrections.correctTerm(
-                WorkFormulas.estimateExpressionSeconds(filteredCount, conjunctCount),
+                WorkFormulas.estimateExpressionSeconds(filteredCount, operatorCount),
                 quantities.filterSeconds));
     return new Cost(
         Term.sumAmounts(cpuSeconds),

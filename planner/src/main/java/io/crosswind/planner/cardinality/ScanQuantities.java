@@ -32,8 +32,7 @@ final class ScanQuantities {
         (conjuncts.isEmpty() ? Quantity.Kind.TABLE_ROWS : Quantity.Kind.FILTERED_ROWS)
             .of(Fingerprints.mix(filterHash, Math.round(Math.log10(matchedRowCount))));
     filterSeconds =
-        (conjuncts.stream().anyMatch(ScanQuantities::callsFunctionOnRow)
-                ? Quantity.Kind.FUNCTION_SECONDS
+        (conjuncts.stream().anyMatch(each -> countRowCalls(each) > 0) ? Quantity.Kind.FUNCTION_SECONDS
                 : Quantity.Kind.COMPARISON_SECONDS)
             .of(filterHash);
   }
@@ -50,9 +49,11 @@ final class ScanQuantities {
             names));
   }
 
-  private static boolean callsFunctionOnRow(Scalar scalar) {
-    return (scalar instanceof Call || scalar instanceof Template)
-        ? !Scalars.listVariables(scalar).isEmpty()
-        : Scalars.listOperands(scalar).stream().anyMatch(ScanQuantities::callsFunctionOnRow);
+  /** Returns the function calls that depend on the row. */
+  static int countRowCalls(Scalar scalar) {
+    boolean isCall = scalar instanceof Call || scalar instanceof Template;
+    return (isCall && Scalars.listVariables(scalar).isEmpty())
+        ? 0
+        : (isCall ? 1 : 0) + Scalars.listOperands(scalar).stream().mapToInt(ScanQuantities::countRowCalls).sum();
   }
 }

@@ -14,7 +14,7 @@ public final class RemainingWork {
   private static final double MIN_REMAINING_RATIO = 0.15;
 
   /** The part of a scan whose measured CPU time weighs as much as the estimate. */
-  private static final double MIN_SCAN_SAMPLE_FRACTION = 0.01;
+  public static final double MIN_SCAN_SAMPLE_FRACTION = 0.01;
 
   /** After 1% of a scan, a surplus of rows is believed by 63% of its logarithm. */
   private static final double SURPLUS_TRUST_EXPONENT = 0.1;

@@ -120,8 +120,10 @@ final class Feedback {
       double fraction = RemainingWork.getFinishedFraction(progress);
       hasPendingStage |= fraction == 0;
       if (seconds != null && progress.attainedSeconds() > 0 && fraction > 0) {
-        expectedSeconds += seconds * fraction;
-        actualSeconds += RemainingWork.getAttainedSeconds(costModel, each.stage(), progress);
+        // The first chunks of a large table are mostly start-up.
+        double priorSeconds = seconds * RemainingWork.MIN_SCAN_SAMPLE_FRACTION * (1 - fraction);
+        expectedSeconds += priorSeconds + seconds * fraction;
+        actualSeconds += priorSeconds + RemainingWork.getAttainedSeconds(costModel, each.stage(), progress);
         StageProgress.ScanProgress scan = progress.scan();
         finishedSeconds +=
             progress.state() == StageProgress.State.FINISHED ? progress.attainedSeconds() : 0;

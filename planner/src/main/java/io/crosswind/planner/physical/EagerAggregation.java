@@ -47,6 +47,9 @@ record EagerAggregation(Project result, Aggregate partial) {
     Estimate rows = estimator.estimateRows(partial.input());
     Estimate groups =
         OperatorEstimator.estimatePartial(partial, rows, Math.max(1, rows.sourceShares().size()));
+    if (groups.rowCount() > GroupPlanner.MAX_KEPT_FRACTION * rows.rowCount()) {
+      return new double[] {0, Chooser.UNCOSTED};
+    }
     double joinedRowCount = estimator.estimateRows(((Aggregate) result.input()).input()).rowCount();
     double readFraction = Math.min(1, joinedRowCount / groups.rowCount());
     return new double[] {

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupPlanner {
   /** A step that keeps more than this fraction of its rows is not worth its time. */
-  private static final double MAX_KEPT_FRACTION = 0.5;
+  static final double MAX_KEPT_FRACTION = 0.5;
 
   private final PlanBuilder builder;
   private final LogicalQuery query;

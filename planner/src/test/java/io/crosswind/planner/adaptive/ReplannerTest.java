@@ -129,6 +129,15 @@ class ReplannerTest {
   }
 
   @Test
+  void abandonsMuchWorkOnlyIfTheSwitchStillWinsLater() {
+    attainedSeconds = 20;
+    assertThat(reviewPlan(20, 200, 10, 0)).isEmpty();
+    assertThat(reviewPlan(21, 9, 10, 0)).isEmpty();
+    assertThat(reviewPlan(23, 200, 10, 0)).isEmpty();
+    assertThat(reviewPlan(24, 200, 10, 0)).isPresent();
+  }
+
+  @Test
   void noticesFasterPlanWithoutViolation() {
     assertThat(reviewPlan(1.0, 9, 1, 0)).isPresent();
   }

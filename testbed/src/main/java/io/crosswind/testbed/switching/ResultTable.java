@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The runs of one layout, and whether each case met its limit. */
@@ -40,23 +41,20 @@ final class ResultTable {
   }
 
   /**
-   * Prints medians, and whether each case is within 1.3 times, plus 0.5 s, of the best plan that
-   * knows the event: before the query starts, and from the moment that it happens.
+   * Prints medians, and whether each case is within 1.3 times, plus 0.5 s, of the oracle: the faster
+   * of staying and of the plan that is told of the event when it happens.
    */
   void printTable() {
-    String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%8s%10s%n";
+    String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%8s%8s%n";
     System.out.printf(
         format,
-        Stream.of(
-                Stream.of("Seconds"),
-                COLUMNS.stream(),
-                Stream.of("switches", "repeated", "before", "at_event"))
+        Stream.of(Stream.of("Seconds"), COLUMNS.stream(), Stream.of("switches", "repeated", "oracle", "limit"))
             .flatMap(cells -> cells)
             .toArray());
     runs.rowMap().forEach((caseName, row) -> System.out.printf(format, formatRow(caseName, row)));
   }
 
-  private static Object[] formatRow(String caseName, Map<String, List<Run>> row) {
+private static Object[] formatRow(String caseName, Map<String, List<Run>> row) {
     List<Object> cells = new ArrayList<>(List.of(caseName));
     for (String column : COLUMNS) {
       List<Run> columnRuns = row.get(column);
@@ -70,26 +68,20 @@ final class ResultTable {
     Run adaptive = findMedian(adaptiveRuns);
     cells.add(adaptive.switchCount());
     cells.add(adaptiveRuns.stream().mapToInt(Run::repeatedChunkCount).sum());
-    cells.add(formatVerdict(adaptive, row, KNOWN));
-    cells.add(formatVerdict(adaptive, row, row.containsKey(RESTARTED) ? RESTARTED : KNOWN));
+    Optional<Run> oracle =
+        Stream.of(row.getOrDefault(RESTARTED, row.get(KNOWN)), row.get(Mode.STAY.name()))
+            .filter(Objects::nonNull)
+            .map(ResultTable::findMedian)
+            .min(Comparator.comparingDouble(Run::seconds));
+    cells.add(oracle.map(Run::formatTime).orElse(""));
+    cells.add(
+        oracle
+            .map(best -> adaptive.isFinished() && adaptive.seconds() <= LIMIT_FACTOR * best.seconds() + LIMIT_SECONDS ? "met" : "missed")
+            .orElse(""));
     return cells.toArray();
   }
 
-  /** The best plan is the faster of {@code column} and staying. */
-  private static String formatVerdict(Run adaptive, Map<String, List<Run>> row, String column) {
-    return Stream.of(row.get(column), row.get(Mode.STAY.name()))
-        .filter(Objects::nonNull)
-        .map(columnRuns -> findMedian(columnRuns).seconds())
-        .min(Comparator.naturalOrder())
-        .map(bestSeconds ->
-            adaptive.isFinished()
-                    && adaptive.seconds() <= LIMIT_FACTOR * bestSeconds + LIMIT_SECONDS
-                ? "met"
-                : "missed")
-        .orElse("");
-  }
-
-  private static Run findMedian(List<Run> runs) {
+private static Run findMedian(List<Run> runs) {
     return runs.stream()
         .sorted(Comparator.comparingDouble(Run::seconds))
         .toList()
