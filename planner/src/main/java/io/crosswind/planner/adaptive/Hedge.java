@@ -55,7 +55,8 @@ public record Hedge(Plan running, ServerMove move, String reason) {
               Comparison.comparePlans(running, remainder, move.plan(), progress, costModel, 0);
           return lateSeconds > 0
               ? comparison.gainSeconds() + 2 * lateSeconds > 0
-              : comparison.gainSeconds() > (isLoaded(move, costModel) ? 0 : comparison.uncertaintySeconds());
+              : comparison.gainSeconds()
+                  > (isLoaded(move, costModel) ? 0 : comparison.uncertaintySeconds());
         })
         .findFirst()
         .map(move -> new Hedge(running, move, reason + "; also run on " + move.target().server()));
@@ -63,7 +64,8 @@ public record Hedge(Plan running, ServerMove move, String reason) {
 
   private static boolean isLoaded(ServerMove move, CostModel costModel) {
     return costModel.getLoad(move.origin()).backgroundProcessCount()
-        > costModel.getLoad(move.target()).backgroundProcessCount() + costModel.getLoad(move.origin()).coreCount();
+        > costModel.getLoad(move.target()).backgroundProcessCount()
+            + costModel.getLoad(move.origin()).coreCount();
   }
 
   /** Returns whether a statement is late at a server whose source has another copy. */
@@ -147,7 +149,9 @@ public record Hedge(Plan running, ServerMove move, String reason) {
         logDeviation = Math.min(logDeviation, MEASURED_LOG_DEVIATION);
       }
       // The less the work is known, the heavier is the tail of its errors.
-      double maxSeconds = expectedSeconds * Math.exp(LATENESS_DEVIATION_COUNT * logDeviation * (1 + 2 * logDeviation));
+      double maxSeconds =
+          expectedSeconds
+              * Math.exp(LATENESS_DEVIATION_COUNT * logDeviation * (1 + 2 * logDeviation));
       double seconds = dispatched.progress().executionSeconds();
       if (maxSeconds < 2 * expectedSeconds + MAX_REFUTATION_SECONDS
           && seconds > ValidityRanges.addMaxSlip(maxSeconds) + Comparison.REPORT_AGE_SECONDS) {
@@ -157,7 +161,7 @@ public record Hedge(Plan running, ServerMove move, String reason) {
     return 0;
   }
 
-private static boolean isFinishedAt(Plan plan, Site.Server server, ExecutionProgress progress) {
+  private static boolean isFinishedAt(Plan plan, Site.Server server, ExecutionProgress progress) {
     return plan.stages().stream()
         .filter(stage ->
             stage.site() instanceof Site.Server own && own.server().equals(server.server()))

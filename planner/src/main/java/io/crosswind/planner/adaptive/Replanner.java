@@ -73,7 +73,8 @@ public final class Replanner {
             ? reestimatedPlan
             : plan;
     boolean hasRowViolation = schedule.hasRowViolation();
- Optional<String> reason = schedule.findReason(
+    Optional<String> reason =
+        schedule.findReason(
             costModel.predictPlan(current, progress),
             mayHedge && Hedge.hasLateStatement(current, progress, costModel),
             elapsedSeconds);
@@ -92,7 +93,9 @@ public final class Replanner {
             remainder,
             closeEndingSites(plan, remainder, progress, costModel),
             costModel,
-            reason.get(), hedgeStarter, best -> schedule.confirmSwitch(best, elapsedSeconds) || hasRowViolation);
+            reason.get(),
+            hedgeStarter,
+            best -> schedule.confirmSwitch(best, elapsedSeconds) || hasRowViolation);
     if (planSwitch.isPresent()) {
       switchCount++;
       schedule.expectRemainder(planSwitch.get().prediction(), elapsedSeconds);
@@ -105,7 +108,9 @@ public final class Replanner {
       Prediction remainder,
       ExecutionProgress progress,
       CostModel costModel,
-      String reason, Predicate<Hedge> hedgeStarter, Predicate<Optional<Comparison>> isConfirmed) {
+      String reason,
+      Predicate<Hedge> hedgeStarter,
+      Predicate<Optional<Comparison>> isConfirmed) {
     boolean isForced = forceSwitches && switchCount < MAX_FORCED_SWITCH_COUNT;
 
     Set<Long> pinnedIds = pinnedStageIds;
@@ -137,7 +142,9 @@ public final class Replanner {
         return Optional.empty();
       }
     }
-    return isConfirmed.test(best) ? best.map(each -> each.toSwitch(plan, reason)) : Optional.empty();
+    return isConfirmed.test(best)
+        ? best.map(each -> each.toSwitch(plan, reason))
+        : Optional.empty();
   }
 
   /** A server releases its snapshot with its last stage, which may end before a switch arrives. */

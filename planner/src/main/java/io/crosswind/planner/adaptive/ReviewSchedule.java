@@ -32,8 +32,8 @@ public final class ReviewSchedule {
   private static final double INTERVAL_FRACTION = 0.1;
 
   /**
-   * A model can be wrong for a moment, so a switch that only time suggests must still win after this
-   * fraction of the work that it would abandon.
+   * A model can be wrong for a moment, so a switch that only time suggests must still win after
+   * this fraction of the work that it would abandon.
    */
   private static final double CONFIRMATION_FRACTION = 0.05;
 
@@ -50,7 +50,7 @@ public final class ReviewSchedule {
   private double searchSeconds;
   private double earliestReviewSeconds;
   private double nextReviewSeconds;
- private double confirmationSeconds = Double.POSITIVE_INFINITY;
+  private double confirmationSeconds = Double.POSITIVE_INFINITY;
 
   ReviewSchedule(boolean reviewsEachStage) {
     this.reviewsEachStage = reviewsEachStage;
@@ -59,7 +59,7 @@ public final class ReviewSchedule {
   /** Records the prediction of a plan that starts now. */
   public void expectRemainder(Prediction prediction, double elapsedSeconds) {
     recordSearch(prediction, elapsedSeconds);
- confirmationSeconds = Double.POSITIVE_INFINITY;
+    confirmationSeconds = Double.POSITIVE_INFINITY;
     earliestReviewSeconds = elapsedSeconds + RESERVATION_SECONDS;
     nextReviewSeconds = earliestReviewSeconds;
   }
@@ -125,7 +125,9 @@ public final class ReviewSchedule {
     if (reason == null
         && (hasLateStatement
             || (canBeOvertaken
-                && (hasSlipped || hasModelChanged || elapsedSeconds >= confirmationSeconds
+                && (hasSlipped
+                    || hasModelChanged
+                    || elapsedSeconds >= confirmationSeconds
                     || elapsedSeconds - searchSeconds >= MAX_INTERVAL_SECONDS)))) {
       reason =
           String.format(
@@ -141,11 +143,17 @@ public final class ReviewSchedule {
     return Optional.ofNullable(reason);
   }
 
-  /** Returns whether every search has found a switch for long enough; {@code best} is this one's. */
+  /**
+   * Returns whether every search has found a switch for long enough; {@code best} is this one's.
+   */
   boolean confirmSwitch(Optional<Comparison> best, double elapsedSeconds) {
-    confirmationSeconds = best
-        .map(each -> Math.min(confirmationSeconds, elapsedSeconds + CONFIRMATION_FRACTION * Math.min(elapsedSeconds, each.lostSeconds())))
-        .orElse(Double.POSITIVE_INFINITY);
+    confirmationSeconds =
+        best.map(each ->
+                Math.min(
+                    confirmationSeconds,
+                    elapsedSeconds
+                        + CONFIRMATION_FRACTION * Math.min(elapsedSeconds, each.lostSeconds())))
+            .orElse(Double.POSITIVE_INFINITY);
     return confirmationSeconds < elapsedSeconds + MIN_INTERVAL_SECONDS;
   }
 

@@ -109,7 +109,8 @@ final class ScanModel {
     this.scan = scan;
     this.corrections = corrections;
     this.statistics = statistics;
-    operatorCount = conjuncts.stream().mapToInt(each -> 1 + ScanQuantities.countRowCalls(each)).sum();
+    operatorCount =
+        conjuncts.stream().mapToInt(each -> 1 + ScanQuantities.countRowCalls(each)).sum();
     List<SourceTable> partitions =
         scan.partitionIndexes().stream()
             .map(index -> table.partitions().get(index).table())

@@ -32,7 +32,8 @@ final class ScanQuantities {
         (conjuncts.isEmpty() ? Quantity.Kind.TABLE_ROWS : Quantity.Kind.FILTERED_ROWS)
             .of(Fingerprints.mix(filterHash, Math.round(Math.log10(matchedRowCount))));
     filterSeconds =
-        (conjuncts.stream().anyMatch(each -> countRowCalls(each) > 0) ? Quantity.Kind.FUNCTION_SECONDS
+        (conjuncts.stream().anyMatch(each -> countRowCalls(each) > 0)
+                ? Quantity.Kind.FUNCTION_SECONDS
                 : Quantity.Kind.COMPARISON_SECONDS)
             .of(filterHash);
   }
@@ -54,6 +55,7 @@ final class ScanQuantities {
     boolean isCall = scalar instanceof Call || scalar instanceof Template;
     return (isCall && Scalars.listVariables(scalar).isEmpty())
         ? 0
-        : (isCall ? 1 : 0) + Scalars.listOperands(scalar).stream().mapToInt(ScanQuantities::countRowCalls).sum();
+        : (isCall ? 1 : 0)
+            + Scalars.listOperands(scalar).stream().mapToInt(ScanQuantities::countRowCalls).sum();
   }
 }

@@ -123,7 +123,8 @@ final class Feedback {
         // The first chunks of a large table are mostly start-up.
         double priorSeconds = seconds * RemainingWork.MIN_SCAN_SAMPLE_FRACTION * (1 - fraction);
         expectedSeconds += priorSeconds + seconds * fraction;
-        actualSeconds += priorSeconds + RemainingWork.getAttainedSeconds(costModel, each.stage(), progress);
+        actualSeconds +=
+            priorSeconds + RemainingWork.getAttainedSeconds(costModel, each.stage(), progress);
         StageProgress.ScanProgress scan = progress.scan();
         finishedSeconds +=
             progress.state() == StageProgress.State.FINISHED ? progress.attainedSeconds() : 0;

@@ -41,20 +41,23 @@ final class ResultTable {
   }
 
   /**
-   * Prints medians, and whether each case is within 1.3 times, plus 0.5 s, of the oracle: the faster
-   * of staying and of the plan that is told of the event when it happens.
+   * Prints medians, and whether each case is within 1.3 times, plus 0.5 s, of the oracle: the
+   * faster of staying and of the plan that is told of the event when it happens.
    */
   void printTable() {
     String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%8s%8s%n";
     System.out.printf(
         format,
-        Stream.of(Stream.of("Seconds"), COLUMNS.stream(), Stream.of("switches", "repeated", "oracle", "limit"))
+        Stream.of(
+                Stream.of("Seconds"),
+                COLUMNS.stream(),
+                Stream.of("switches", "repeated", "oracle", "limit"))
             .flatMap(cells -> cells)
             .toArray());
     runs.rowMap().forEach((caseName, row) -> System.out.printf(format, formatRow(caseName, row)));
   }
 
-private static Object[] formatRow(String caseName, Map<String, List<Run>> row) {
+  private static Object[] formatRow(String caseName, Map<String, List<Run>> row) {
     List<Object> cells = new ArrayList<>(List.of(caseName));
     for (String column : COLUMNS) {
       List<Run> columnRuns = row.get(column);
@@ -76,12 +79,16 @@ private static Object[] formatRow(String caseName, Map<String, List<Run>> row) {
     cells.add(oracle.map(Run::formatTime).orElse(""));
     cells.add(
         oracle
-            .map(best -> adaptive.isFinished() && adaptive.seconds() <= LIMIT_FACTOR * best.seconds() + LIMIT_SECONDS ? "met" : "missed")
+            .map(best ->
+                adaptive.isFinished()
+                        && adaptive.seconds() <= LIMIT_FACTOR * best.seconds() + LIMIT_SECONDS
+                    ? "met"
+                    : "missed")
             .orElse(""));
     return cells.toArray();
   }
 
-private static Run findMedian(List<Run> runs) {
+  private static Run findMedian(List<Run> runs) {
     return runs.stream()
         .sorted(Comparator.comparingDouble(Run::seconds))
         .toList()
