@@ -1,0 +1,53 @@
+# One rule for switching
+
+## Problem
+
+`Replanner` had 12 constants and 14 mutable fields: a margin, a margin for each switch, a limit of switches, two dwell times, two
+deferrals and a confirmation. `Hedge` decided by five more, and workers kept a deadline for each stage. [The earlier
+entries](execution-plan-switches.md) show why each was added. Most compensated for estimates that a candidate did not share with the
+running plan, which [the new estimator](cost-quantities.md) removes.
+
+## The rule
+
+`Comparison` switches if the gain exceeds the cost of switching plus its uncertainty.
+
+| Part | Value | Replaces |
+|---|---|---|
+| Gain | The smaller of the gains in time and in the objective | Two separate tests |
+| Cost | 15% of the most work that is abandoned at one server | The dwell after a switch |
+| Uncertainty | 50 ms, 15% of the remainder for each plan so far, half of the candidate's extra spread, and twice the overrun of a running statement that the candidate repeats | The minimum gain, the limit of 6 switches, the deferral near the planned end |
+
+If a move to another server does not also repay all abandoned work, it races instead. A race then costs what the switch would have
+abandoned anyway, plus the little that a slow server does meanwhile, and it is right whether or not the load lasts. The same comparison ends it.
+
+## Deleted
+
+| Mechanism | Why |
+|---|---|
+| Stage deadlines at the workers, with their timer and report flag | The coordinator predicts the plan after each tenth of its remaining time, which finds the same stages. |
+| The deferral near the planned end, and the dwell after a switch | No plan with under 0.3 s left is searched. |
+| Separate hedges for load, for a late statement and for a blocked path | One test of elapsed time against all three models, and the comparison |
+| The correction of rows inside `SourcePlanner` | The estimator does it for every fragment. |
+
+None of these was timed alone. The suite was run before and after the whole change; see below.
+
+## What failed
+
+- **Deleting the confirmation.** A join of 20 GB sources switched at 50 s on one prediction of 225 s against 80 s, and sent everything
+  again (88 s against 79). A switch that only time suggests must now still win after 5% of the work that it abandons.
+- **Believing the first chunk.** A chunk of 0.1% of a 20 GB table is mostly start-up. Its time was taken for the whole scan's, and after 0.6 s
+  the query moved to grouping 98 million rows by a unique key at the source: 135 s against 80. The estimate now weighs as much as 1% of the table, and such a
+  grouping is never costed. The cause was inferred from the report, not reproduced.
+- **A plan competed with itself.** Until its first report, a scan was in its server's list and in the plan. The remainder doubled (2.7 s for 1.3), and idle queries moved at 0.3 s. The simulation now removes the query's own scans.
+- **A switch raced with a snapshot's release.** It added a stage at a source whose last stage was just ending, the retry discarded
+  everything, and planned the same again: 8 switches and 1.6 s against 0.3. A source that ends within a round trip now counts as closed.
+- **Hedging unknown work.** A first run with a costly function was 200 times late after 62 s, and its hedge ran for 58 s, which also emptied the budget for later races. A statement is hedged only if
+  refuting the hedge costs at most 10 s beyond twice its estimate. Each function call now also counts in the prior, so such a scan runs in chunks.
+- **Ending a race on the reverse comparison.** One noisy probe dropped a winning copy after 0.3 s. A hedge now loses only if it is behind the original's 90th percentile.
+- **A recovered server was noticed after 1.5 to 2.5 s**, because gap probes had spent their budget. When the busy sessions that explained a load are gone, the load now counts as ended.
+
+## Not built
+
+Continuing a scan's remaining pages under another statement, such as one with a key filter that arrived late. The gateway would have to
+add the finished ranges' rows to a stage of another ID, and partial groups for keys outside the filter could reach an expression that fails on them.
+Such a switch is allowed in a scan's first 5%, and to index lookups at any time.
