@@ -26,3 +26,11 @@ Those operators read all their input first, so little overlap is lost. A partiti
 memory for its largest partition.
 
 ## Results
+| Test | Result |
+|---|---|
+| Differential, generated queries, six schemas | DIFFCOUNT executions under random plans; no difference |
+| Fault checker with random plans, 42 faults | 3,116 acknowledged queries; [one wrong answer](execution-ranges-and-hot-keys.md#windows), in a new plan that had restarted in PostgreSQL |
+| The same after the fix, 54 faults | 1,987 acknowledged queries; no violation |
+| 160 random windows, under 6 random plans each | No difference from the plan without rewrites |
+
+The spill paths themselves had no fault.

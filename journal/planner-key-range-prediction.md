@@ -28,3 +28,6 @@ of the range plan itself, and one range for each partition.
 |---|---|---|
 | Scan, then range | 18.6, over 20, 16.1 | |
 | Predicted range | 11.2, of which the scan took 10.0 | 69 of 58,680 |
+
+On separate machines with 20 GB sources, the query went from 7.1 and 8.3 s to 4.0, 4.1, 2.8 and 2.9 s. One source's 600 MB take 2.4 s on
+its disk.

@@ -88,8 +88,26 @@ A node on 4 cores ran two joins of 250 million pairs without pause, while `pgben
 | `SCHED_IDLE` | 12.9 / 42 | 12.9 / 37 |
 
 Lower priority restores the median but leaves p99 at 1.7 times idle; collections, of 4 to 8 ms several times a second, stop every
-thread. It was not adopted: on a machine with other busy processes, a starved thread delays every safepoint of the JVM, and the
-difference is small beside one WAN round trip.
+thread. Neither was adopted: on a machine with other busy processes, a starved thread delays every safepoint of the JVM.
+
+A second experiment alternated the variants every 1.5 s for 130 s, so that the machine's other load hit all alike. It sent 80 six-source
+lookups a second, about 1,500 for each row:
+
+| The pool's threads | p50 | p90 | p99 | The join, s |
+|---|---|---|---|---|
+| No join running | 8.1 | 12.4 | 62 | |
+| Normal priority | 11.8 | 22.5 | 90 | 1.47 |
+| `SCHED_BATCH` with slices of 30 ms | 11.9 | 24.0 | 199 | 1.41 |
+| **Nice 5** | 9.9 | 21.5 | 117 | 1.47 |
+| Nice 5 and such slices | 10.0 | 21.2 | 66 | 1.37 |
+
+Nice 5 was adopted for its median, 1.2 times idle instead of 1.5. The p99 column is the machine's noise, as the idle row shows. The p90
+stays at 1.7 times idle whatever the priority, which fits the collections: 4 to 9 ms every 230 ms.
+
+## Equal joins starved each other
+Tasks were deferred by their stage's total CPU time, up to 200 ms. With 48 clients that each ran joins of 0.4 s, every new join
+overtook the older ones for half of its work: the median stage took 0.8 s and the slowest 10 s. The deferral is now a debt that waiting
+repays, and a new stage is ahead only for its first 25 ms.
 
 ## What gained nothing measurable
 | Change | Before | After |
@@ -98,7 +116,3 @@ difference is small beside one WAN round trip.
 | Transparent huge pages (the same) | 630, 1,950, 1,580 | 640, 1,800, 1,110 |
 
 The machine's load varied more between these runs than the figures do. Huge pages may help large text joins, and are not set.
-
-## Not built
-Partitions between nodes are by hash only. A frequent key goes to one node, where its probe rows still spread over all cores, and a
-sort runs on one node.

@@ -23,20 +23,10 @@ final class MessageReader {
   private static final int STREAMING_CAPACITY = 128 * 1024;
   private static final int MAX_ROW_BYTE_COUNT = 128 * 1024 * 1024;
 
-  /**
-   * PostgreSQL sends 8 KiB at a time, and a wake-up for each costs as much as decoding its rows.
-   */
-  private static final long CATCH_UP_PAUSE_NANOS = 1_000_000;
-
-  /** Only a result that has already taken several such pauses to send is read with them. */
-  private static final long MIN_PAUSED_BYTE_COUNT = 1 << 20;
-
   private final InputStream input;
   private ByteBuffer buffer = ByteBuffer.allocate(IDLE_CAPACITY);
   private int messageEnd;
   private int dataEnd;
-  private long streamedByteCount;
-  private boolean isAheadOfServer;
 
   MessageReader(InputStream input) {
     this.input = input;
@@ -47,10 +37,6 @@ final class MessageReader {
     buffer.position(messageEnd);
     bufferBytes(HEADER_BYTE_COUNT);
     char type = (char) buffer.get();
-    if (type != 'D') {
-      streamedByteCount = 0;
-      isAheadOfServer = false;
-    }
     int length = buffer.getInt() - Integer.BYTES;
     if (length > MAX_ROW_BYTE_COUNT && type == 'D') {
       throw new QueryException(
@@ -141,17 +127,11 @@ final class MessageReader {
     buffer = target.position(0);
     dataEnd = unreadCount;
     while (dataEnd < byteCount) {
-      if (isAheadOfServer) {
-        LockSupport.parkNanos(CATCH_UP_PAUSE_NANOS);
-      }
       int readCount = input.read(buffer.array(), dataEnd, buffer.capacity() - dataEnd);
       if (readCount < 0) {
         throw new EOFException("the server closed the connection");
       }
       dataEnd += readCount;
-      streamedByteCount += readCount;
-      isAheadOfServer =
-          streamedByteCount > MIN_PAUSED_BYTE_COUNT && readCount < STREAMING_CAPACITY / 2;
       receivedByteCount.addAndGet(readCount);
     }
   }
