@@ -52,3 +52,16 @@ run queue of the queries, might meet both and was not tried.
   none was refused.
 - A user's wait at a source is bounded by that user's own backlog, which did not include the drain rate's
   correction. The bound then undercut the measured wait. A test with a limit of 3 s saw waits of 4 to 6 s, and this is the likely cause.
+
+## Refusals after 8.8 s
+
+With the [delay controller](admission-delay-controller.md), one run at ten times the capacity had a refusal p99 of 8.8 s. Two causes can give
+seconds, and both were removed; that run was not reproduced, so which it had is unknown.
+
+- The experiment's pool had 900 connections, fewer than a node admits in a burst. An arrival then waited in the client, and that wait was counted. A run at twice the
+  capacity showed it: nothing was refused, and queries still arrived 10 s after the overload. The pool now has 5,000.
+- The node checked its limit before analysis and again before planning, so a query could be refused after its wait. It now checks on arrival only.
+
+A refusal also has no stack trace now, and shares a packet with ReadyForQuery. On four cores of a busy machine, an empty statement sent every 10 ms
+during the overload took 0.5 ms at the median and 25 to 45 ms at p99. That tail matches the node's young collections of 25 to 40 ms, not its run queue, so
+refusing on platform threads would not shorten it. A larger young generation would make them rarer, but longer beside a large join, and was not tried.

@@ -41,6 +41,20 @@ Both together, for 3.3 million rows with the whole testbed on 4 cores, in the se
 | HTTP, s | 6.5, 6.8 | 7.6, 4.5 |
 | Coordinator's CPU, s | 6.5, 6.6 | 5.4, 4.1 |
 
+## The client's limit
+`export` now also times a server that only writes zeros to the same client over the same path. That path, through the relay and the simulated
+link, carries about 500 MB/s, so it and not a link's capacity bounds the regional layout.
+
+## No regression
+The new engine was suspected of slowing exports. With 4.8 million rows and everything on 8 cores of a busy machine, the wire protocol took
+2.6 and 2.4 s against 2.1 and 2.8 s for 0.1.0, and HTTP 5.9 and 4.5 s against 4.4 and 5.0 s.
+
+| Finding in the coordinator's profile | Change | Gain alone |
+|---|---|---|
+| One thread formatted and wrote every row, and formatting was four fifths of its time | Parts of 192 KB are formatted on up to six threads and written in order, for COPY too. The buffer is an array, not a `ByteBuffer`. | 1.9 and 2.3 s in a later run |
+| With a 1 GB heap, a batch of over 512 KB was a humongous object. Marking cycles and the barriers that they re-arm were 14% of a download, and pauses 11%. | Regions of 4 MB | Not timed alone |
+| JSON escapes were counted in numbers and timestamps too | Only in text | At most 2% |
+
 ## What is left
 [docs/benchmarks.md](../docs/benchmarks.md) has the figures. Where a link is the limit, the wire protocol reaches it and HTTP does not,
 because its download of 3 to 4 s starts after the query. Serving pages earlier was not built: a takeover may compute the rows in

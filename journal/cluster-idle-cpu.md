@@ -25,6 +25,21 @@ Five nodes and ten sources, in percent of a core for each node, on a shared mach
 each source every second, and timers in Ratis and Jetty. Heartbeats every second would save about a tenth, but an echo could then take 2 s
 of the 2.5 s after which a node counts as failed.
 
+## Fewer wake-ups
+
+A later profile of five nodes and ten sources had the exchange at 27%, virtual threads at 20%, telemetry at 16%, and twenty threads of 1 to 3% each.
+
+| Change | Saves, for each node |
+|---|---|
+| Pollers whose period is a multiple of half a second wake together, and virtual threads sleep through `Timeouts` | With the platform poller, 16 of 64 wake-ups of carriers a second |
+| An unchanged status is sent every 5 s, and a status or an empty telemetry update waits for the next heartbeat | Four fifths of the statuses, and the packets of both |
+| A source's schema poll, the clients' deadlines, result repair and region probes wait for events | One wake-up a second for each source, and three more |
+| The private PostgreSQL's probe is not watched for memory | A new thread every 2 s |
+
+The first three, with huge pages and the platform poller, gave 1.73% of a core against 2.09% without the compilers, in simultaneous runs at a load average of
+230. They were not timed apart. Nodes are not aligned with each other, because their gap probes would then disturb each other on shared cores. Heartbeats, Raft's
+heartbeats, the watchdogs and the probes of sources keep their intervals, so no failure or load change is noticed later.
+
 ## Key lookups
 
 A log entry costs about nine thread switches in Ratis, and a query had two entries unless many were in flight. Three changes, measured
@@ -42,4 +57,4 @@ messages skip the event loop. Snapshots are written only once the log has grown 
 | In the exchange's event loop | 0.46, 0.48 ms | 0.50, 0.56 ms |
 
 The differences in CPU are within the noise. The exchange gained the message that precedes a streamed query's last row. Most of the time goes
-to thread switches and system calls, not to Java code, so the next step is fewer threads on a query's path.
+to thread switches and system calls, not to Java code, so the next step was [fewer threads on a query's path](cpu-per-query.md).
