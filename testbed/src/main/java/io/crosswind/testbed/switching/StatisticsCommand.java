@@ -102,6 +102,7 @@ public final class StatisticsCommand implements Callable<Integer> {
         deploymentOptions.startDeployment(workload, /* simulatesWan= */ true, outputDirectory)) {
       Map<Query, Double> freshSeconds = Map.of();
       for (StatisticsError error : EnumSet.copyOf(errors)) {
+        updateReference(deployment.fleet(), tables, error, queries);
         startWithError(deployment, tables, error);
         Map<Query, Double> wrongSeconds = timeQueries(deployment.fleet(), queries);
         if (freshSeconds.isEmpty() || error.changesPages()) {
@@ -124,6 +125,21 @@ public final class StatisticsCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Runs before the nodes start, so that each pass finds them equally cold. */
+  private void updateReference(Fleet fleet, List<Table> tables, StatisticsError error, List<Query> queries) throws SQLException {
+    if (error == StatisticsError.SHRUNK) {
+      Parallel.runForEach(
+          tables, table -> fleet.getReference().executeSql(error.formatChangeSql(table)));
+      fleet.getReference().executeSql("VACUUM ANALYZE");
+      expectedOutcomes.clear();
+    }
+    try (var reference = new JdbcClient(fleet.getReference()::openAdminConnection, 1, Duration.ofMinutes(10))) {
+      for (Query query : queries) {
+        expectedOutcomes.computeIfAbsent(query, _ -> reference.executeQuery(query.sql()));
+      }
+    }
+  }
+
   private void startWithError(Deployment deployment, List<Table> tables, StatisticsError error)
       throws InterruptedException {
     Fleet fleet = deployment.fleet();
@@ -134,12 +150,6 @@ public final class StatisticsCommand implements Callable<Integer> {
       startCluster(deployment);
     }
     executeAtSources(fleet, tables, error::formatChangeSql);
-    if (error == StatisticsError.SHRUNK) {
-      Parallel.runForEach(
-          tables, table -> fleet.getReference().executeSql(error.formatChangeSql(table)));
-      fleet.getReference().executeSql("VACUUM ANALYZE");
-      expectedOutcomes.clear();
-    }
     if (error.changesPages()) {
       // Otherwise the first queries would set the hint bits, and compete with the checkpointer.
       executeAtSources(fleet, tables, table -> "SELECT count(t) FROM " + table.getName() + " t");
@@ -177,16 +187,7 @@ public final class StatisticsCommand implements Callable<Integer> {
   /** A query that fails counts as a timeout. Throws if an answer is wrong. */
   private Map<Query, Double> timeQueries(Fleet fleet, List<Query> queries) throws SQLException {
     Map<Query, Double> seconds = new HashMap<>();
-    try (var client =
-            new JdbcClient(
-                fleet.getNodes().getFirst()::openConnection,
-                1,
-                Duration.ofSeconds(timeoutSeconds));
-        var reference =
-            new JdbcClient(fleet.getReference()::openAdminConnection, 1, Duration.ofMinutes(10))) {
-      for (Query query : queries) {
-        expectedOutcomes.computeIfAbsent(query, _ -> reference.executeQuery(query.sql()));
-      }
+    try (var client = new JdbcClient(fleet.getNodes().getFirst()::openConnection, 1, Duration.ofSeconds(timeoutSeconds))) {
       for (Query query : queries) {
         client.openIdleConnections(1);
         long startNanos = System.nanoTime();
