@@ -209,10 +209,7 @@ final class ScanModel {
     Cost cost =
         Cost.ZERO.addSeconds(WorkFormulas.estimateInputSeconds(keyCount * partitionCount, 1));
     for (Path path : paths) {
-      IndexUse indexUse =
-          path.index() != null
-              ? IndexUse.SEARCH
-              : findIndexScan(assumedConditions).isPresent() ? IndexUse.REJECTED : IndexUse.NONE;
+      IndexUse indexUse = classifyIndexUse(path, assumedConditions);
       // A function is called only for the rows that pass the key filters.
       double filteredCount =
           quantities.filterSeconds.kind() == Quantity.Kind.FUNCTION_SECONDS
@@ -240,7 +237,7 @@ final class ScanModel {
                 path.examinedRowCount(),
                 requireNonNull(path.index()).contains(getName(column))
                     ? IndexUse.FIRST_ROWS
-                    : IndexUse.SEARCH,
+: classifyIndexUse(path, conditions),
                 rows,
                 prices));
   }
@@ -337,6 +334,18 @@ final class ScanModel {
                 ? 0
                 : FULL_INDEX_SCAN_FRACTION * WorkFormulas.estimateScanSeconds(totalRowCount, 0, 1));
     return new Path(index, cpuSeconds, totalRowCount * selectivity, reads, sizeFactor);
+  }
+
+  /**
+   * Without a condition on its first column, an index is read in full for each key. The source
+   * prices that by the size of the index, so it needs no hint.
+   */
+  private IndexUse classifyIndexUse(Path path, Map<String, IndexCondition> usable) {
+    List<String> index = path.index();
+    if (index == null) {
+      return findIndexScan(usable).isPresent() ? IndexUse.REJECTED : IndexUse.NONE;
+    }
+    return usable.containsKey(index.getFirst()) ? IndexUse.SEARCH : IndexUse.NONE;
   }
 
   private Cost createCost(

@@ -99,7 +99,7 @@ final class StageWork {
     double workShare = placement.share();
     boolean needsPlanHints = needsPlanHints(cost, server.source());
     for (Cost.TableRead read : cost.reads()) {
-      IndexUse indexUse = needsPlanHints ? read.indexUse() : IndexUse.NONE;
+      IndexUse indexUse = needsPlanHints ? read.indexUse() : IndexUse.UNSPECIFIED;
       scanSeconds += Term.sumAmounts(read.cpuSeconds());
       for (SourceTable table : listTables(read.scan(), server.source())) {
         if (read.isFullScan()) {

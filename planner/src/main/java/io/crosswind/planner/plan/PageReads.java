@@ -8,8 +8,7 @@ import io.crosswind.planner.schema.TableName;
  *
  * @param table the name at the source
  * @param tablePageCount the size of the whole table
- * @param indexUse what the source must be held to because its statistics are stale; otherwise
- *     {@code NONE}
+ * @param indexUse what the source must be held to because its statistics are stale
  */
 public record PageReads(
     TableName table,
@@ -33,6 +32,8 @@ public record PageReads(
 
   /** What an index does for the reads. */
   public enum IndexUse {
+    /** The source chooses, because it knows as much as the plan. */
+    UNSPECIFIED,
     /** Nothing: a sequential scan, which may stop early or repeat. */
     NONE,
     /** It could apply a condition, but that matches too many rows, so the table is scanned. */
@@ -49,7 +50,7 @@ public record PageReads(
       Access access,
       double sequentialPageCount,
       double randomPageCount) {
-    this(table, tablePageCount, access, sequentialPageCount, randomPageCount, IndexUse.NONE);
+    this(table, tablePageCount, access, sequentialPageCount, randomPageCount, IndexUse.UNSPECIFIED);
   }
 
   public static PageReads ofScan(SourceTable table, boolean isChunked) {

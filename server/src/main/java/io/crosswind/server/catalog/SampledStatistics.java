@@ -18,6 +18,8 @@ public record SampledStatistics(
     boolean replacesStatistics,
     double rowCount,
     Map<String, ColumnStatistics> columnStatistics) {
+  /** Statistics that are off by less than this leave the source's own plans good enough. */
+  private static final double MISLEADING_FACTOR = 2;
 
   /** Returns {@code table} with these statistics, scaled to its present size. */
   SourceTable applyTo(SourceTable table) {
@@ -29,6 +31,15 @@ public record SampledStatistics(
     return table.withSampledStatistics(
         Math.rint(rowCount * (double) table.pageCount() / (double) changes.pageCount()),
         merged,
-        changes.indexCount() <= table.indexes().size());
+        misleadsSource(table) && changes.indexCount() <= table.indexes().size());
+  }
+
+  /** A source plans a partitioned table with the statistics of its partitions. */
+  private boolean misleadsSource(SourceTable table) {
+    double recordedRowCount = changes.recordedRowCount();
+    return table.columnStatistics().isEmpty()
+        || (table.traits().isPartitioned()
+            ? MISLEADING_FACTOR * (double) changes.changedRowCount() > rowCount
+            : Math.max(rowCount, recordedRowCount) > MISLEADING_FACTOR * Math.min(rowCount, recordedRowCount));
   }
 }

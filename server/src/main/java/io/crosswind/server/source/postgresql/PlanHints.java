@@ -75,11 +75,18 @@ final class PlanHints {
    */
   private static List<String> listUnplannedMethods(SourceStatement statement) {
     Set<IndexUse> uses = statement.pageReads().stream().map(PageReads::indexUse).collect(toSet());
-    if (uses.equals(Set.of(IndexUse.REJECTED)) && statement.pageReads().size() == 1) {
+    if (uses.isEmpty() || uses.contains(IndexUse.UNSPECIFIED)) {
+      return List.of();
+    }
+    if (statement.pageReads().size() > 1 && costsNearlyFullScans(statement.pageReads())) {
+      // An outer side that seems to have one row makes any nested loop look cheap.
+      return List.of("nestloop");
+    }
+    if (uses.equals(Set.of(IndexUse.REJECTED))) {
       // A condition that only seems selective would be searched in full, even for each chunk.
       return List.of("indexscan", "bitmapscan");
     }
-    if (uses.isEmpty() || uses.contains(IndexUse.NONE) || uses.contains(IndexUse.REJECTED)) {
+    if (uses.contains(IndexUse.NONE) || uses.contains(IndexUse.REJECTED)) {
       return List.of();
     }
     // Without statistics each key seems to match 0.5% of the rows. Then 200 keys seem to need a
@@ -88,5 +95,11 @@ final class PlanHints {
     return uses.contains(IndexUse.FIRST_ROWS)
         ? List.of("seqscan")
         : List.of("seqscan", "indexscan");
+  }
+
+  /** Returns whether hash joins over scans of all tables would read at most 3 times the pages. */
+  private static boolean costsNearlyFullScans(List<PageReads> pageReads) {
+    return 3 * pageReads.stream().mapToDouble(reads -> reads.sequentialPageCount() + reads.randomPageCount()).sum()
+        >= (double) pageReads.stream().mapToLong(PageReads::tablePageCount).sum();
   }
 }
