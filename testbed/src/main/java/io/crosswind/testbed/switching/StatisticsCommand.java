@@ -109,6 +109,7 @@ public final class StatisticsCommand implements Callable<Integer> {
           deployment.fleet().stopCluster();
           analyzeTables(deployment.fleet(), tables);
           startCluster(deployment);
+          Thread.sleep(startsBeforeChange ? SETTLE_TIME : Duration.ZERO);
           freshSeconds = timeQueries(deployment.fleet(), queries);
         }
         List<Comparison> comparisons = new ArrayList<>();

@@ -3,6 +3,7 @@ package io.crosswind.server.source.postgresql;
 import static java.util.stream.Collectors.toSet;
 
 import io.crosswind.planner.cost.DiskState;
+import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.PageReads.IndexUse;
 import io.crosswind.server.batch.Batch;
@@ -27,6 +28,8 @@ final class PlanHints {
    * The scattered pages that a bitmap scan requests at once. It is the default from version 18 on.
    */
   private static final int PREFETCH_PAGE_COUNT = 16;
+
+  private static final int TYPICAL_ROWS_PER_PAGE = 60;
 
   private PlanHints() {}
 
@@ -78,9 +81,9 @@ final class PlanHints {
     if (uses.isEmpty() || uses.contains(IndexUse.UNSPECIFIED)) {
       return List.of();
     }
-    if (statement.pageReads().size() > 1 && costsNearlyFullScans(statement.pageReads())) {
-      // An outer side that seems to have one row makes any nested loop look cheap.
-      return List.of("nestloop");
+    if (statement.pageReads().size() > 1 && costsNearlyFullScans(statement)) {
+      // With too few rows, any nested loop looks cheap, and so does reading a table in index order.
+      return uses.contains(IndexUse.FIRST_ROWS) ? List.of("nestloop") : List.of("nestloop", "mergejoin", "indexscan");
     }
     if (uses.equals(Set.of(IndexUse.REJECTED))) {
       // A condition that only seems selective would be searched in full, even for each chunk.
@@ -97,9 +100,15 @@ final class PlanHints {
         : List.of("seqscan", "indexscan");
   }
 
-  /** Returns whether hash joins over scans of all tables would read at most 3 times the pages. */
-  private static boolean costsNearlyFullScans(List<PageReads> pageReads) {
-    return 3 * pageReads.stream().mapToDouble(reads -> reads.sequentialPageCount() + reads.randomPageCount()).sum()
-        >= (double) pageReads.stream().mapToLong(PageReads::tablePageCount).sum();
+  /** Returns whether scans of all its tables would cost at most 3 times the planned reads or CPU. */
+  private static boolean costsNearlyFullScans(SourceStatement statement) {
+    double readPageCount = 0;
+    double tablePageCount = 0;
+    for (PageReads reads : statement.pageReads()) {
+      readPageCount += reads.sequentialPageCount() + reads.randomPageCount();
+      tablePageCount += (double) reads.tablePageCount();
+    }
+    double scanSeconds = WorkFormulas.estimateScanSeconds(TYPICAL_ROWS_PER_PAGE * tablePageCount, tablePageCount, 2);
+    return 3 * readPageCount >= tablePageCount || 3 * statement.expectedIdleSeconds() >= scanSeconds;
   }
 }
