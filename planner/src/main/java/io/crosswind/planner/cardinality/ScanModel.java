@@ -237,7 +237,7 @@ final class ScanModel {
                 path.examinedRowCount(),
                 requireNonNull(path.index()).contains(getName(column))
                     ? IndexUse.FIRST_ROWS
-: classifyIndexUse(path, conditions),
+                    : classifyIndexUse(path, conditions),
                 rows,
                 prices));
   }

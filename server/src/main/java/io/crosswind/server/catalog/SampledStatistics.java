@@ -40,6 +40,7 @@ public record SampledStatistics(
     return table.columnStatistics().isEmpty()
         || (table.traits().isPartitioned()
             ? MISLEADING_FACTOR * (double) changes.changedRowCount() > rowCount
-            : Math.max(rowCount, recordedRowCount) > MISLEADING_FACTOR * Math.min(rowCount, recordedRowCount));
+            : Math.max(rowCount, recordedRowCount)
+                > MISLEADING_FACTOR * Math.min(rowCount, recordedRowCount));
   }
 }

@@ -127,14 +127,17 @@ public final class StatisticsCommand implements Callable<Integer> {
   }
 
   /** Runs before the nodes start, so that each pass finds them equally cold. */
-  private void updateReference(Fleet fleet, List<Table> tables, StatisticsError error, List<Query> queries) throws SQLException {
+  private void updateReference(
+      Fleet fleet, List<Table> tables, StatisticsError error, List<Query> queries)
+      throws SQLException {
     if (error == StatisticsError.SHRUNK) {
       Parallel.runForEach(
           tables, table -> fleet.getReference().executeSql(error.formatChangeSql(table)));
       fleet.getReference().executeSql("VACUUM ANALYZE");
       expectedOutcomes.clear();
     }
-    try (var reference = new JdbcClient(fleet.getReference()::openAdminConnection, 1, Duration.ofMinutes(10))) {
+    try (var reference =
+        new JdbcClient(fleet.getReference()::openAdminConnection, 1, Duration.ofMinutes(10))) {
       for (Query query : queries) {
         expectedOutcomes.computeIfAbsent(query, _ -> reference.executeQuery(query.sql()));
       }
@@ -188,7 +191,9 @@ public final class StatisticsCommand implements Callable<Integer> {
   /** A query that fails counts as a timeout. Throws if an answer is wrong. */
   private Map<Query, Double> timeQueries(Fleet fleet, List<Query> queries) throws SQLException {
     Map<Query, Double> seconds = new HashMap<>();
-    try (var client = new JdbcClient(fleet.getNodes().getFirst()::openConnection, 1, Duration.ofSeconds(timeoutSeconds))) {
+    try (var client =
+        new JdbcClient(
+            fleet.getNodes().getFirst()::openConnection, 1, Duration.ofSeconds(timeoutSeconds))) {
       for (Query query : queries) {
         client.openIdleConnections(1);
         long startNanos = System.nanoTime();

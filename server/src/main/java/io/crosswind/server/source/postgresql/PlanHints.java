@@ -83,7 +83,9 @@ final class PlanHints {
     }
     if (statement.pageReads().size() > 1 && costsNearlyFullScans(statement)) {
       // With too few rows, any nested loop looks cheap, and so does reading a table in index order.
-      return uses.contains(IndexUse.FIRST_ROWS) ? List.of("nestloop") : List.of("nestloop", "mergejoin", "indexscan");
+      return uses.contains(IndexUse.FIRST_ROWS)
+          ? List.of("nestloop")
+          : List.of("nestloop", "mergejoin", "indexscan");
     }
     if (uses.equals(Set.of(IndexUse.REJECTED))) {
       // A condition that only seems selective would be searched in full, even for each chunk.
@@ -100,7 +102,9 @@ final class PlanHints {
         : List.of("seqscan", "indexscan");
   }
 
-  /** Returns whether scans of all its tables would cost at most 3 times the planned reads or CPU. */
+  /**
+   * Returns whether scans of all its tables would cost at most 3 times the planned reads or CPU.
+   */
   private static boolean costsNearlyFullScans(SourceStatement statement) {
     double readPageCount = 0;
     double tablePageCount = 0;
@@ -108,7 +112,9 @@ final class PlanHints {
       readPageCount += reads.sequentialPageCount() + reads.randomPageCount();
       tablePageCount += (double) reads.tablePageCount();
     }
-    double scanSeconds = WorkFormulas.estimateScanSeconds(TYPICAL_ROWS_PER_PAGE * tablePageCount, tablePageCount, 2);
-    return 3 * readPageCount >= tablePageCount || 3 * statement.expectedIdleSeconds() >= scanSeconds;
+    double scanSeconds =
+        WorkFormulas.estimateScanSeconds(TYPICAL_ROWS_PER_PAGE * tablePageCount, tablePageCount, 2);
+    return 3 * readPageCount >= tablePageCount
+        || 3 * statement.expectedIdleSeconds() >= scanSeconds;
   }
 }
