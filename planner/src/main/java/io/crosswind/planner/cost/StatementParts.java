@@ -1,4 +1,5 @@
 package io.crosswind.planner.cost;
+import io.crosswind.planner.plan.WorkEstimate;
 
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Stage;
@@ -11,6 +12,9 @@ public final class StatementParts {
   /** The payload that fits the initial window together with the pipeline and the row headers. */
   private static final double PART_BYTE_COUNT = 8_000;
 
+  /** The text whose packed form fills the initial window. */
+  private static final double ROW_PART_BYTE_COUNT = 25_000;
+
   private StatementParts() {}
 
   /** {@code byteCount} is the larger of the statement's keys and its expected result. */
@@ -20,8 +24,25 @@ public final class StatementParts {
         : (int) Math.clamp(Math.ceil(byteCount / PART_BYTE_COUNT), 1, MAX_PART_COUNT);
   }
 
+  /**
+   * Returns the parts of a statement that each repeat its work and return a share of its rows. A
+   * connection that has lost packets carries about one part's bytes in a round trip, so n parts take
+   * {@code transfer / n + n * idleSeconds}.
+   */
+  public static int countRowParts(double byteCount, double idleSeconds, double roundTripSeconds) {
+    double windowCount = byteCount / ROW_PART_BYTE_COUNT;
+    double bestCount = Math.sqrt(windowCount * roundTripSeconds / Math.max(idleSeconds, 1e-4));
+    return roundTripSeconds < MIN_ROUND_TRIP_SECONDS
+        ? 1
+        : (int) Math.clamp(Math.min(windowCount, bestCount), 1, MAX_PART_COUNT);
+  }
+
   /** Returns the parts of {@code stage} if enough connections are free. */
   public static int countParts(Stage stage, double inputByteCount, double roundTripSeconds) {
+    if (stage.operation() instanceof Operation.SourceSql sql && sql.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
+      WorkEstimate.Work work = stage.work().expected();
+      return countRowParts(work.byteCount(), work.idleSeconds(), roundTripSeconds);
+    }
     return stage.operation() instanceof Operation.SourceSql sql && sql.splittableInput() >= 0
         ? countParts(
             Math.max(inputByteCount, stage.work().expected().byteCount()), roundTripSeconds)

@@ -1,4 +1,5 @@
 package io.crosswind.planner.dataflow;
+import io.crosswind.planner.algebra.Determinism;
 
 import static java.util.Comparator.comparingDouble;
 
@@ -100,6 +101,15 @@ final class StatementDivider {
     List<Relation> operators = new ArrayList<>();
     Relations.visit(relation, operators::add);
     return operators.stream().filter(scan::equals).count() == 1;
+  }
+
+  /** Returns whether several runs of an index read may each return a share of its rows. */
+  static boolean hasSplittableRows(Fragment fragment, Task.Evaluation task) {
+    return !task.divisibleScans().isEmpty()
+        && fragment.estimate().cost().reads().stream().noneMatch(Cost.TableRead::isLongScan)
+        && !Relations.contains(task.relation(), Aggregate.class::isInstance)
+        && !Orderings.isOrdered(task.relation())
+        && Determinism.isDeterministic(task.relation());
   }
 
   static Variable createAddress(VariableAllocator allocator) {

@@ -16,7 +16,7 @@ public sealed interface Operation {
    * @param tables the source tables that {@code sql} reads
    * @param splittableInput the index of a one-column input that may be partitioned by its bytes, or
    *     -1. The results for the parts together are the result for the whole, for about the same
-   *     work.
+   *     work. {@link SourceSql#SPLITTABLE_ROWS} if instead each part may select some of the rows.
    * @param chunking null if one statement does all the work
    * @param keyedScan null unless the statement can share its scan with others
    */
@@ -27,6 +27,9 @@ public sealed interface Operation {
       @Nullable Chunking chunking,
       @Nullable KeyedScan keyedScan)
       implements Operation {
+    /** Marks a statement that yields the same unordered rows each time that it runs in a snapshot. */
+    public static final int SPLITTABLE_ROWS = -2;
+
     public SourceSql(String sql, List<TableName> tables, int splittableInput) {
       this(sql, tables, splittableInput, null, null);
     }

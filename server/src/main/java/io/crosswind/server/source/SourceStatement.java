@@ -157,6 +157,15 @@ public record SourceStatement(
     });
   }
 
+  /** Returns one of {@code partCount} statements that each do all the work for some of the rows. */
+  SourceStatement createRowPart(String partSql, int partCount) {
+    return copyWith(copy -> {
+      copy.sql = partSql;
+      copy.expectedByteCount /= partCount;
+      copy.keyedScan = null;
+    });
+  }
+
   /**
    * Returns the statement for the row addresses of {@code heap} from {@code start} up to {@code
    * end}.

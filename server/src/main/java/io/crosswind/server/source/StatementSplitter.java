@@ -1,4 +1,8 @@
 package io.crosswind.server.source;
+import io.crosswind.planner.schema.VectorType;
+import io.crosswind.planner.plan.Operation;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.cost.DiskState;
@@ -12,7 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Splits a statement by its keys, so that the parts cross a long link, or wait for scattered pages,
+ * Splits a statement by its keys or its rows, so that the parts cross a long link, or wait for scattered pages,
  * on separate connections. An index scan reads one page at a time, and a device serves several.
  *
  * <p>An idle TCP connection restarts from a window of ten segments and doubles it each round trip,
@@ -31,6 +35,9 @@ final class StatementSplitter {
   /** Returns statements whose rows together are those of {@code statement}. */
   static List<SourceStatement> splitStatement(
       SourceStatement statement, DiskState disk, double roundTripSeconds, int freeConnectionCount) {
+    if (statement.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
+ return splitRows(statement, roundTripSeconds, freeConnectionCount);
+ }
     if (statement.splittableInput() < 0) {
       return List.of(statement);
     }
@@ -70,6 +77,37 @@ final class StatementSplitter {
       }
     }
     return (int) Math.min(readSeconds / PART_READ_SECONDS, MAX_READING_PART_COUNT);
+  }
+
+  /**
+   * Partitions the result by the hash of its first column. Adjacent integers stay together, because
+   * they pack best. {@code OFFSET 0} keeps the server from evaluating that column any earlier.
+   */
+  private static List<SourceStatement> splitRows(
+      SourceStatement statement, double roundTripSeconds, int freeConnectionCount) {
+    int partCount =
+        Math.min(
+            StatementParts.countRowParts(
+                statement.expectedByteCount(), statement.expectedIdleSeconds(), roundTripSeconds),
+            freeConnectionCount / 2);
+    if (partCount < 2
+        || statement.columnTypes().isEmpty()
+        || statement.tables().stream()
+            .anyMatch(table -> table.traits().isView() || table.traits().readsForeignTable())) {
+      return List.of(statement);
+    }
+    String names = IntStream.range(0, statement.columnTypes().size()).mapToObj(index -> "c" + index).collect(Collectors.joining(", "));
+    String hash =
+        VectorType.of(statement.columnTypes().getFirst()) == VectorType.INTEGER
+            ? "hashint8(c0::int8 >> 6)"
+            : "hashtext(c0::text COLLATE \"C\")";
+    return IntStream.range(0, partCount)
+        .mapToObj(index ->
+            statement.createRowPart(
+                "SELECT * FROM (SELECT * FROM (%s\n) s OFFSET 0) s (%s) WHERE coalesce(%s & 65535, 0) %% %d = %d"
+                    .formatted(statement.sql(), names, hash, partCount, index),
+                partCount))
+        .toList();
   }
 
   /** Partitions by hash, so that a repeated key cannot match its rows in two parts. */

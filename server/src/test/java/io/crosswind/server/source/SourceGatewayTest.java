@@ -1,4 +1,6 @@
 package io.crosswind.server.source;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.plan.Operation;
 
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static io.crosswind.server.source.TestGateway.createStatement;
@@ -323,6 +325,36 @@ class SourceGatewayTest {
                 executeStatement(
                     lease, createStatement(sql, List.of(table)), new CancellationToken()))
             .containsExactly(List.of("stalled7"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = ';', value = {"100 * nullif(a, 7); integer", "chr(107) || nullif(a, 7); text"})
+  void splitsRowsOverConnectionsWithoutRepeatingOne(String key, String type) throws IOException {
+    gateway.close();
+    try (var proxy = new TestProxy(server.getPort(), Duration.ofMillis(25))) {
+      gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 12), 2);
+      var statement =
+          new SourceStatement(
+                  "SELECT " + key + ", a, a, pg_backend_pid() FROM public.t",
+                  List.of(gateway.readVersion("t")),
+                  List.of(),
+                  Operation.SourceSql.SPLITTABLE_ROWS,
+                  SessionSettings.createDefault("UTC"),
+                  "user",
+                  "query",
+                  0,
+                  1e6,
+                  600_000)
+              .withColumnTypes(Stream.of(type, "integer", "integer", "integer").map(ValueType::of).toList());
+      waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND query = 'COMMIT'") >= 8);
+
+      try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
+        List<List<String>> rows = executeStatement(lease, statement, new CancellationToken());
+
+        assertThat(rows).extracting(row -> row.get(1)).hasSize(100).doesNotHaveDuplicates();
+        assertThat(rows.stream().map(List::getLast).distinct()).hasSizeGreaterThan(1);
       }
     }
   }
