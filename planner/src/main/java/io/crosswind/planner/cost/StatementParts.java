@@ -1,8 +1,8 @@
 package io.crosswind.planner.cost;
-import io.crosswind.planner.plan.WorkEstimate;
 
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.WorkEstimate;
 
 /** Decides into how many parts, each on its own connection, a gateway splits a statement. */
 public final class StatementParts {
@@ -26,8 +26,8 @@ public final class StatementParts {
 
   /**
    * Returns the parts of a statement that each repeat its work and return a share of its rows. A
-   * connection that has lost packets carries about one part's bytes in a round trip, so n parts take
-   * {@code transfer / n + n * idleSeconds}.
+   * connection that has lost packets carries about one part's bytes in a round trip, so n parts
+   * take {@code transfer / n + n * idleSeconds}.
    */
   public static int countRowParts(double byteCount, double idleSeconds, double roundTripSeconds) {
     double windowCount = byteCount / ROW_PART_BYTE_COUNT;
@@ -39,7 +39,8 @@ public final class StatementParts {
 
   /** Returns the parts of {@code stage} if enough connections are free. */
   public static int countParts(Stage stage, double inputByteCount, double roundTripSeconds) {
-    if (stage.operation() instanceof Operation.SourceSql sql && sql.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
+    if (stage.operation() instanceof Operation.SourceSql sql
+        && sql.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
       WorkEstimate.Work work = stage.work().expected();
       return countRowParts(work.byteCount(), work.idleSeconds(), roundTripSeconds);
     }

@@ -65,7 +65,10 @@ final class SourceStatementEmitter {
     int splittableInput =
         StatementDivider.findSplittableFeed(fragment, task)
             .map(fragment.feeds()::indexOf)
-            .orElse(StatementDivider.hasSplittableRows(fragment, task) ? Operation.SourceSql.SPLITTABLE_ROWS : -1);
+            .orElse(
+                StatementDivider.hasSplittableRows(fragment, task)
+                    ? Operation.SourceSql.SPLITTABLE_ROWS
+                    : -1);
     KeyedScanPrinter keyedScans =
         KeyedScanPrinter.createPrinter(fragment, relation, columnCounts, dialect);
     return site -> {

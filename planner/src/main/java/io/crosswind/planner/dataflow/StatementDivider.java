@@ -1,8 +1,8 @@
 package io.crosswind.planner.dataflow;
-import io.crosswind.planner.algebra.Determinism;
 
 import static java.util.Comparator.comparingDouble;
 
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.DistinctOn;

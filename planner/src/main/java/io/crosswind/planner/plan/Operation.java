@@ -27,7 +27,9 @@ public sealed interface Operation {
       @Nullable Chunking chunking,
       @Nullable KeyedScan keyedScan)
       implements Operation {
-    /** Marks a statement that yields the same unordered rows each time that it runs in a snapshot. */
+    /**
+     * Marks a statement that yields the same unordered rows each time that it runs in a snapshot.
+     */
     public static final int SPLITTABLE_ROWS = -2;
 
     public SourceSql(String sql, List<TableName> tables, int splittableInput) {

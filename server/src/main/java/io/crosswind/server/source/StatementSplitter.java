@@ -1,23 +1,24 @@
 package io.crosswind.server.source;
-import io.crosswind.planner.schema.VectorType;
-import io.crosswind.planner.plan.Operation;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.StatementParts;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TextColumn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Splits a statement by its keys or its rows, so that the parts cross a long link, or wait for scattered pages,
- * on separate connections. An index scan reads one page at a time, and a device serves several.
+ * Splits a statement by its keys or its rows, so that the parts cross a long link, or wait for
+ * scattered pages, on separate connections. An index scan reads one page at a time, and a device
+ * serves several.
  *
  * <p>An idle TCP connection restarts from a window of ten segments and doubles it each round trip,
  * and after a loss it halves it. Crosswind cannot choose a source's congestion control, but it can
@@ -36,8 +37,8 @@ final class StatementSplitter {
   static List<SourceStatement> splitStatement(
       SourceStatement statement, DiskState disk, double roundTripSeconds, int freeConnectionCount) {
     if (statement.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
- return splitRows(statement, roundTripSeconds, freeConnectionCount);
- }
+      return splitRows(statement, roundTripSeconds, freeConnectionCount);
+    }
     if (statement.splittableInput() < 0) {
       return List.of(statement);
     }
@@ -96,7 +97,10 @@ final class StatementSplitter {
             .anyMatch(table -> table.traits().isView() || table.traits().readsForeignTable())) {
       return List.of(statement);
     }
-    String names = IntStream.range(0, statement.columnTypes().size()).mapToObj(index -> "c" + index).collect(Collectors.joining(", "));
+    String names =
+        IntStream.range(0, statement.columnTypes().size())
+            .mapToObj(index -> "c" + index)
+            .collect(Collectors.joining(", "));
     String hash =
         VectorType.of(statement.columnTypes().getFirst()) == VectorType.INTEGER
             ? "hashint8(c0::int8 >> 6)"

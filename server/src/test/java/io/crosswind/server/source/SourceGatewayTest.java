@@ -1,6 +1,4 @@
 package io.crosswind.server.source;
-import io.crosswind.planner.schema.ValueType;
-import io.crosswind.planner.plan.Operation;
 
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static io.crosswind.server.source.TestGateway.createStatement;
@@ -15,8 +13,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryError.Kind;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -330,7 +330,9 @@ class SourceGatewayTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', value = {"100 * nullif(a, 7); integer", "chr(107) || nullif(a, 7); text"})
+  @CsvSource(
+      delimiter = ';',
+      value = {"100 * nullif(a, 7); integer", "chr(107) || nullif(a, 7); text"})
   void splitsRowsOverConnectionsWithoutRepeatingOne(String key, String type) throws IOException {
     gateway.close();
     try (var proxy = new TestProxy(server.getPort(), Duration.ofMillis(25))) {
@@ -347,7 +349,8 @@ class SourceGatewayTest {
                   0,
                   1e6,
                   600_000)
-              .withColumnTypes(Stream.of(type, "integer", "integer", "integer").map(ValueType::of).toList());
+              .withColumnTypes(
+                  Stream.of(type, "integer", "integer", "integer").map(ValueType::of).toList());
       waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND query = 'COMMIT'") >= 8);
 
       try (SnapshotLease lease = gateway.gateway.openSnapshot("s", true)) {
