@@ -1,5 +1,6 @@
 package io.crosswind.planner.cardinality;
 
+import static io.crosswind.planner.cardinality.AccessPaths.countRows;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
@@ -13,11 +14,12 @@ import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.cardinality.AccessPaths.IndexCondition;
+import io.crosswind.planner.cardinality.AccessPaths.Path;
 import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.Quantity.Term;
 import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
-import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.PageReads.IndexUse;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
@@ -33,18 +35,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** The statistics of one scan with its filter, and the access paths that PostgreSQL has for it. */
+/** The statistics of one scan with its filter, and the cost of its {@link AccessPaths}. */
 final class ScanModel {
-  /** The fraction of a table's scan time that reading a whole index takes. */
-  private static final double FULL_INDEX_SCAN_FRACTION = 0.3;
-
-  /** PostgreSQL's default {@code seq_page_cost}, on the scale of its CPU costs. */
-  private static final double PLANNER_PAGE_SECONDS = 4e-6;
-
-  private static final double PLANNER_RANDOM_PAGE_COST = 4;
-
   private final Scan scan;
   private final VariableStatistics statistics;
   private final QueryCorrections corrections;
@@ -54,50 +47,15 @@ final class ScanModel {
   private final SourceTable largest;
   private final int partitionCount;
   private final double totalRowCount;
-  private final double totalPageCount;
   private final double matchedRowCount;
   private final Map<String, Double> sourceShares = new HashMap<>();
-  private final List<List<String>> indexes = new ArrayList<>();
+  private final AccessPaths accessPaths;
 
   /** The conditions of the filter that an index can apply, by column name. */
   private final Map<String, IndexCondition> conditions = new HashMap<>();
 
   /** For each OR whose operands all have such conditions, those of each operand. */
   private final List<List<Map<String, IndexCondition>>> disjunctions = new ArrayList<>();
-
-  /**
-   * @param keyCount 0 for a range
-   * @param spanFraction the fraction of the index from the smallest to the largest key
-   */
-  private record IndexCondition(double selectivity, double keyCount, double spanFraction) {
-    IndexCondition(double selectivity, double keyCount) {
-      this(selectivity, keyCount, keyCount <= 1 ? selectivity : 1);
-    }
-
-    IndexCondition withSelectivity(double newSelectivity) {
-      return new IndexCondition(newSelectivity, keyCount, spanFraction);
-    }
-
-    IndexCondition intersect(IndexCondition other) {
-      return new IndexCondition(
-          selectivity * other.selectivity,
-          Math.max(keyCount, other.keyCount),
-          Math.min(spanFraction, other.spanFraction));
-    }
-  }
-
-  /**
-   * One way to read the table, before any correction of its time.
-   *
-   * @param index null for a full scan
-   * @param reads those of the largest partition; {@code sizeFactor} scales them to all
-   */
-  private record Path(
-      @Nullable List<String> index,
-      double accessSeconds,
-      double examinedRowCount,
-      PageReads reads,
-      double sizeFactor) {}
 
   /** Defines the scan's variables in {@code statistics}. */
   ScanModel(
@@ -117,12 +75,8 @@ final class ScanModel {
             .toList();
     partitionCount = partitions.size();
     largest = Collections.max(partitions, comparingDouble(SourceTable::rowCount));
-    totalRowCount = partitions.stream().mapToDouble(ScanModel::countRows).sum();
-    totalPageCount = Math.max(1, partitions.stream().mapToDouble(SourceTable::pageCount).sum());
-    largest.indexes().forEach(index -> indexes.add(index.columns()));
-    if (!largest.primaryKey().isEmpty()) {
-      indexes.add(largest.primaryKey());
-    }
+    totalRowCount = partitions.stream().mapToDouble(AccessPaths::countRows).sum();
+    accessPaths = new AccessPaths(partitions, largest, operatorCount);
     defineVariables(table, Map.of());
 
     Map<Optional<Variable>, List<Scalar>> conjunctsByColumn = groupByIndexableColumn(conjuncts);
@@ -200,16 +154,16 @@ final class ScanModel {
     }
     rowCount *= keySelectivity;
 
-    List<Path> paths = choosePaths(assumedConditions, filters.size());
+    List<Path> paths = accessPaths.choosePaths(assumedConditions, disjunctions, filters.size());
     if (paths.getFirst().index() != null
         && paths.size() == 1
         && !correctedConditions.equals(assumedConditions)) {
-      paths = List.of(estimateIndexScan(paths.getFirst().index(), correctedConditions));
+      paths = List.of(accessPaths.estimateIndexScan(paths.getFirst().index(), correctedConditions));
     }
     Cost cost =
         Cost.ZERO.addSeconds(WorkFormulas.estimateInputSeconds(keyCount * partitionCount, 1));
     for (Path path : paths) {
-      IndexUse indexUse = classifyIndexUse(path, assumedConditions);
+      IndexUse indexUse = accessPaths.classifyIndexUse(path, assumedConditions);
       // A function is called only for the rows that pass the key filters.
       double filteredCount =
           quantities.filterSeconds.kind() == Quantity.Kind.FUNCTION_SECONDS
@@ -230,14 +184,15 @@ final class ScanModel {
     Map<String, IndexCondition> ordered = new HashMap<>(conditions);
     ordered.merge(getName(column), new IndexCondition(fraction, 0), IndexCondition::intersect);
     var rows = new Term(matchedRowCount * fraction, List.of());
-    return findIndexScan(ordered)
+    return accessPaths
+        .findIndexScan(ordered)
         .map(path ->
             createCost(
                 path,
                 path.examinedRowCount(),
                 requireNonNull(path.index()).contains(getName(column))
                     ? IndexUse.FIRST_ROWS
-                    : classifyIndexUse(path, conditions),
+                    : accessPaths.classifyIndexUse(path, conditions),
                 rows,
                 prices));
   }
@@ -255,97 +210,6 @@ final class ScanModel {
             ? condition.withSelectivity(Math.min(1, selectivity))
             : condition);
     return corrected;
-  }
-
-  /**
-   * Returns one path, or one for each operand of an OR. The source chooses them, with its own
-   * statistics, fixed page costs and no knowledge of its cache.
-   */
-  private List<Path> choosePaths(Map<String, IndexCondition> usable, int keyFilterCount) {
-    var fullScan =
-        new Path(
-            null,
-            WorkFormulas.estimateScanSeconds(totalRowCount, totalPageCount, keyFilterCount),
-            totalRowCount,
-            PageReads.ofScan(largest, false),
-            totalPageCount / Math.max(1, (double) largest.pageCount()));
-    List<List<Path>> options = new ArrayList<>(List.of(List.of(fullScan)));
-    findIndexScan(usable).ifPresent(path -> options.add(List.of(path)));
-    for (List<Map<String, IndexCondition>> operands : disjunctions) {
-      options.add(operands.stream().map(each -> findIndexScan(each).orElse(fullScan)).toList());
-    }
-    return Collections.min(
-        options,
-        comparingDouble(paths -> paths.stream().mapToDouble(this::getPlannerSeconds).sum()));
-  }
-
-  private double getPlannerSeconds(Path path) {
-    return path.accessSeconds()
-        + WorkFormulas.estimateExpressionSeconds(path.examinedRowCount(), operatorCount)
-        + PLANNER_PAGE_SECONDS
-            * path.sizeFactor()
-            * (path.reads().sequentialPageCount()
-                + PLANNER_RANDOM_PAGE_COST * path.reads().randomPageCount());
-  }
-
-  private Optional<Path> findIndexScan(Map<String, IndexCondition> usable) {
-    return indexes.stream()
-        .filter(index -> index.stream().limit(2).anyMatch(usable::containsKey))
-        .map(index -> estimateIndexScan(index, usable))
-        .min(comparingDouble(this::getPlannerSeconds));
-  }
-
-  private Path estimateIndexScan(List<String> index, Map<String, IndexCondition> usable) {
-
-    boolean hasLeadingCondition = usable.containsKey(index.getFirst());
-    double selectivity = 1;
-    double descentCount = 1;
-    double spanFraction = 1;
-    double correlation = 1;
-    for (String column : hasLeadingCondition ? index : index.subList(1, index.size())) {
-      IndexCondition condition = usable.get(column);
-      if (condition == null) {
-        break;
-      }
-      StoredColumn stored = new StoredColumn(largest, column);
-      selectivity *= condition.selectivity();
-      descentCount *= Math.max(1, Math.min(condition.keyCount(), stored.countDistinctValues()));
-      correlation *= stored.getCorrelation();
-      spanFraction *= condition.spanFraction();
-      if (condition.keyCount() == 0) {
-        break;
-      }
-    }
-    double sizeFactor = totalRowCount / countRows(largest);
-    PageReads reads =
-        PageReads.ofIndexLookup(
-            largest,
-            // Each partition has only its share of the keys, and finds the others missing early.
-            Math.max(1, descentCount / sizeFactor),
-            countRows(largest) * selectivity,
-            correlation,
-            spanFraction);
-    double cpuSeconds =
-        WorkFormulas.estimateIndexScanSeconds(
-                descentCount * partitionCount,
-                totalRowCount * selectivity,
-                (reads.sequentialPageCount() + reads.randomPageCount()) * sizeFactor)
-            + (hasLeadingCondition
-                ? 0
-                : FULL_INDEX_SCAN_FRACTION * WorkFormulas.estimateScanSeconds(totalRowCount, 0, 1));
-    return new Path(index, cpuSeconds, totalRowCount * selectivity, reads, sizeFactor);
-  }
-
-  /**
-   * Without a condition on its first column, an index is read in full for each key. The source
-   * prices that by the size of the index, so it needs no hint.
-   */
-  private IndexUse classifyIndexUse(Path path, Map<String, IndexCondition> usable) {
-    List<String> index = path.index();
-    if (index == null) {
-      return findIndexScan(usable).isPresent() ? IndexUse.REJECTED : IndexUse.NONE;
-    }
-    return usable.containsKey(index.getFirst()) ? IndexUse.SEARCH : IndexUse.NONE;
   }
 
   private Cost createCost(
@@ -485,9 +349,5 @@ final class ScanModel {
 
   private String getName(Variable variable) {
     return scan.columnNames().get(scan.columns().indexOf(variable));
-  }
-
-  private static double countRows(SourceTable table) {
-    return Math.max(1, table.rowCount());
   }
 }

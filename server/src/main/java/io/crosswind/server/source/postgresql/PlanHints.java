@@ -3,7 +3,6 @@ package io.crosswind.server.source.postgresql;
 import static java.util.stream.Collectors.toSet;
 
 import io.crosswind.planner.cost.DiskState;
-import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.PageReads.IndexUse;
 import io.crosswind.server.batch.Batch;
@@ -29,7 +28,8 @@ final class PlanHints {
    */
   private static final int PREFETCH_PAGE_COUNT = 16;
 
-  private static final int TYPICAL_ROWS_PER_PAGE = 60;
+  /** PostgreSQL's default, relative to a sequential page. */
+  private static final int RANDOM_PAGE_COST = 4;
 
   private PlanHints() {}
 
@@ -81,7 +81,7 @@ final class PlanHints {
     if (uses.isEmpty() || uses.contains(IndexUse.UNSPECIFIED)) {
       return List.of();
     }
-    if (statement.pageReads().size() > 1 && costsNearlyFullScans(statement)) {
+    if (statement.pageReads().size() > 1 && costsNearlyFullScans(statement.pageReads())) {
       // With too few rows, any nested loop looks cheap, and so does reading a table in index order.
       return uses.contains(IndexUse.FIRST_ROWS)
           ? List.of("nestloop")
@@ -102,19 +102,14 @@ final class PlanHints {
         : List.of("seqscan", "indexscan");
   }
 
-  /**
-   * Returns whether scans of all its tables would cost at most 3 times the planned reads or CPU.
-   */
-  private static boolean costsNearlyFullScans(SourceStatement statement) {
-    double readPageCount = 0;
-    double tablePageCount = 0;
-    for (PageReads reads : statement.pageReads()) {
-      readPageCount += reads.sequentialPageCount() + reads.randomPageCount();
-      tablePageCount += (double) reads.tablePageCount();
+  /** Returns whether scans of all tables would cost at most 3 times the planned reads. */
+  private static boolean costsNearlyFullScans(List<PageReads> pageReads) {
+    double readCost = 0;
+    double scanCost = 0;
+    for (PageReads reads : pageReads) {
+      readCost += reads.sequentialPageCount() + RANDOM_PAGE_COST * reads.randomPageCount();
+      scanCost += (double) reads.tablePageCount();
     }
-    double scanSeconds =
-        WorkFormulas.estimateScanSeconds(TYPICAL_ROWS_PER_PAGE * tablePageCount, tablePageCount, 2);
-    return 3 * readPageCount >= tablePageCount
-        || 3 * statement.expectedIdleSeconds() >= scanSeconds;
+    return 3 * readCost >= scanCost;
   }
 }
