@@ -135,10 +135,12 @@ public record SourceStatement(
         : partitions.stream().map(partition -> partition.table().name()).toList();
   }
 
-  /** Returns a short statement that depends on the same tables, and whose result is text. */
-  public SourceStatement createLookup(String lookupSql, List<Input> lookupInputs) {
+  /** Returns a short statement that depends on {@code lookupTables}, and whose result is text. */
+  public SourceStatement createLookup(
+      String lookupSql, List<TableVersion> lookupTables, List<Input> lookupInputs) {
     return copyWith(copy -> {
       copy.sql = lookupSql;
+      copy.tables = lookupTables;
       copy.inputs = lookupInputs;
       copy.expectedIdleSeconds = 0;
       copy.pageReads = List.of();

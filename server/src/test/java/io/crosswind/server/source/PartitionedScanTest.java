@@ -3,6 +3,7 @@ package io.crosswind.server.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.collect.Lists;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Operation;
@@ -67,6 +68,22 @@ class PartitionedScanTest {
   }
 
   @Test
+  void readsPartitionsWithUserDefinedTypesBesideAView() {
+    server.executeScript(
+        "postgres",
+        """
+        CREATE TYPE mood AS ENUM ('ok');
+        ALTER TABLE t ADD mood mood;
+        CREATE VIEW v AS SELECT 1 AS id\
+        """);
+    SourceStatement statement = createScan("EXISTS (TABLE public.v)", gateway.readVersion("v"));
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(TestGateway.executeStatement(lease, statement, new CancellationToken()))
+          .hasSizeGreaterThan(3);
+    }
+  }
+
+  @Test
   void skipsPrunedPartitions() {
     try (SnapshotLease lease = gateway.openSnapshot()) {
       List<Long> counts = countRows(lease, "id >= 2100");
@@ -115,7 +132,7 @@ class PartitionedScanTest {
         .toList();
   }
 
-  private static SourceStatement createScan(String condition) {
+  private static SourceStatement createScan(String condition, TableVersion... otherTables) {
     TableVersion table = gateway.readVersion("t");
     String partitionSql =
         "SELECT count(*) FROM %s t WHERE %s AND %s"
@@ -124,7 +141,7 @@ class PartitionedScanTest {
                 condition,
                 Operation.Chunking.formatCondition("t", 0));
     return TestGateway.createStatement(
-            "SELECT count(*) FROM public.t WHERE " + condition, List.of(table))
+            "SELECT count(*) FROM public.t WHERE " + condition, Lists.asList(table, otherTables))
         .withPages(
             List.of(), new Operation.Chunking(table.name(), 6_300, 100, List.of(), partitionSql));
   }

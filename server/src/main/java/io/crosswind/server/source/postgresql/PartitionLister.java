@@ -54,7 +54,9 @@ final class PartitionLister {
         parseJson(
             executor.apply(
                 statement.createLookup(
-                    "EXPLAIN (FORMAT JSON) " + statement.sql(), statement.inputs())));
+                    "EXPLAIN (FORMAT JSON) " + statement.sql(),
+                    statement.tables(),
+                    statement.inputs())));
     // The plan has no schemas. A further partition of the same name adds no row.
     Map<String, Boolean> isScannedByName = new HashMap<>();
     collectRelations(plan.path(0).path("Plan"), isScannedByName);
@@ -62,14 +64,15 @@ final class PartitionLister {
         List.of(
             createInput(List.of(SqlText.quoteTableName(parent))),
             createInput(List.copyOf(isScannedByName.keySet())));
-    TableTraits parentTraits =
+    TableVersion parentVersion =
         statement.tables().stream()
             .filter(table -> table.name().equals(parent))
             .findFirst()
-            .orElseThrow()
-            .traits();
+            .orElseThrow();
+    // With a view among its tables, the lookup would hash type names under the role's search_path.
+    SourceStatement lookup = statement.createLookup(PARTITIONS_SQL, List.of(parentVersion), inputs);
     List<ScannedPartition> partitions = new ArrayList<>();
-    for (JsonNode row : parseJson(executor.apply(statement.createLookup(PARTITIONS_SQL, inputs)))) {
+    for (JsonNode row : parseJson(executor.apply(lookup))) {
       if (!row.path("isReadable").asBoolean()) {
         return List.of();
       }
@@ -79,7 +82,7 @@ final class PartitionLister {
               new TableVersion(
                   name,
                   row.path("hash").asLong(),
-                  row.path("isParent").asBoolean() ? parentTraits : TableTraits.STORED),
+                  row.path("isParent").asBoolean() ? parentVersion.traits() : TableTraits.STORED),
               isScannedByName.getOrDefault(name.name(), false)
                   ? row.path("pageCount").asLong()
                   : 0));
