@@ -58,25 +58,24 @@ final class KeyedScanPrinter {
   private final Filter filter;
   private final Scan scan;
   private final List<Integer> inputColumnCounts;
-  private final Dialect dialect;
+
   private final List<KeyCondition> conditions = new ArrayList<>();
 
   /** By the statement's text, which the partitions of a table mostly share. */
   private final Map<String, Optional<KeyedScan>> keyedScans = new HashMap<>();
 
-  private KeyedScanPrinter(
-      Relation relation, Filter filter, List<Integer> inputColumnCounts, Dialect dialect) {
+  private KeyedScanPrinter(Relation relation, Filter filter, List<Integer> inputColumnCounts) {
     this.relation = relation;
     this.filter = filter;
     this.inputColumnCounts = inputColumnCounts;
-    this.dialect = dialect;
+
     scan = (Scan) filter.input();
     Scalars.listConjuncts(filter.condition()).forEach(this::addCondition);
   }
 
   /** Returns null unless {@code relation} filters one full scan, and reads no other table. */
   static @Nullable KeyedScanPrinter createPrinter(
-      Fragment fragment, Relation relation, List<Integer> inputColumnCounts, Dialect dialect) {
+      Fragment fragment, Relation relation, List<Integer> inputColumnCounts) {
     List<Cost.TableRead> reads = fragment.estimate().cost().reads();
     if (reads.size() != 1
         || !reads.getFirst().isFullScan()
@@ -96,8 +95,17 @@ final class KeyedScanPrinter {
           }
         });
     return filters.size() == 1
-        ? new KeyedScanPrinter(relation, filters.getFirst(), inputColumnCounts, dialect)
+        ? new KeyedScanPrinter(relation, filters.getFirst(), inputColumnCounts)
         : null;
+  }
+
+  /** Returns whether {@code fragment} is a full scan with a key condition. */
+  static boolean hasKeyCondition(Fragment fragment) {
+    KeyedScanPrinter printer =
+        fragment.task() instanceof Task.Evaluation task
+            ? createPrinter(fragment, task.relation(), List.of())
+            : null;
+    return printer != null && !printer.conditions.isEmpty();
   }
 
   /**
@@ -107,12 +115,12 @@ final class KeyedScanPrinter {
    * @param address the variable for row addresses if the statement is chunked, and otherwise null
    */
   @Nullable KeyedScan printKeyedScan(
-      String sql, List<SourceTable> tables, @Nullable Variable address) {
+      Dialect dialect, String sql, List<SourceTable> tables, @Nullable Variable address) {
     if (tables.size() != 1 || !isAlwaysScanned(tables.getFirst())) {
       return null;
     }
     return keyedScans
-        .computeIfAbsent(sql, _ -> chooseKeyedScan(tables.getFirst(), address))
+        .computeIfAbsent(sql, _ -> chooseKeyedScan(dialect, tables.getFirst(), address))
         .orElse(null);
   }
 
@@ -131,7 +139,8 @@ final class KeyedScanPrinter {
             .noneMatch(index -> filteredNames.contains(index.columns().getFirst()));
   }
 
-  private Optional<KeyedScan> chooseKeyedScan(SourceTable table, @Nullable Variable address) {
+  private Optional<KeyedScan> chooseKeyedScan(
+      Dialect dialect, SourceTable table, @Nullable Variable address) {
     return conditions.stream()
         .min(comparingDouble(condition -> estimateKeyFraction(table, condition)))
         .filter(condition ->
@@ -139,15 +148,16 @@ final class KeyedScanPrinter {
                 <= KeyedScan.MAX_ROW_FRACTION)
         .map(condition ->
             new KeyedScan(
-                printScan(table.source(), condition, address),
-                printMember(table.source()),
+                printScan(dialect, table.source(), condition, address),
+                printMember(dialect, table.source()),
                 relation.columns().stream().map(Variable::type).toList(),
                 condition.constantKeys(),
                 condition.keyParameter(),
                 estimateKeyFraction(table, condition)));
   }
 
-  private String printScan(String source, KeyCondition condition, @Nullable Variable address) {
+  private String printScan(
+      Dialect dialect, String source, KeyCondition condition, @Nullable Variable address) {
     Relation rows =
         new Filter(
             scan,
@@ -164,7 +174,7 @@ final class KeyedScanPrinter {
     return dialect.printWithPlaceholders(rows, source, List.of(1));
   }
 
-  private String printMember(String source) {
+  private String printMember(Dialect dialect, String source) {
     var rows =
         new TableFunction(
             scan.columns(),

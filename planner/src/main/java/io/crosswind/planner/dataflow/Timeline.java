@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import java.util.HashMap;
@@ -22,10 +23,13 @@ public final class Timeline {
   public static final double WORK_WEIGHT = 0.5;
 
   /**
-   * A long scan in one statement neither shares its pages nor pauses for others, so its time counts
-   * as this much more work. A plan that a gateway can divide may then be a tenth slower.
+   * A long scan in one statement neither shares its pages nor pauses for others, so its idle time
+   * counts as this much more work. A plan that a gateway can divide may then be a tenth slower.
    */
   private static final double UNDIVIDED_SCAN_WEIGHT = 0.3;
+
+  /** What is left of a keyed scan's CPU time behind a queue, where it is likely to be merged. */
+  private static final double MERGED_WORK_FRACTION = 0.2;
 
   private final CostModel costModel;
   private final StageWork stageWork;
@@ -155,13 +159,22 @@ public final class Timeline {
               estimate.rowCount() * outputFraction,
               estimate.columns().size(),
               widthBytes);
+      LoadState load = costModel.getLoad(placement.site());
+      if (load.isSaturated() && KeyedScanPrinter.hasKeyCondition(fragment)) {
+        work =
+            new Work(
+                work.rowCount(),
+                work.byteCount(),
+                MERGED_WORK_FRACTION * work.idleSeconds(),
+                work.pageReads());
+      }
       double seconds = costModel.predictStageSeconds(placement.site(), work, inputByteCount);
       double latencySeconds = costModel.predictStageSeconds(placement.site(), new Work(0, 0, 0), 0);
       workSeconds += seconds - latencySeconds;
       if (hasUndividedScan) {
         workSeconds +=
             UNDIVIDED_SCAN_WEIGHT
-                * Math.max(0, seconds - latencySeconds - Operation.Chunking.CHUNK_SECONDS);
+                * Math.max(0, load.computeIdleSeconds(work) - Operation.Chunking.CHUNK_SECONDS);
       }
       double finishSeconds = requireNonNull(startSeconds.get(placement.node())) + seconds;
       outputs.merge(

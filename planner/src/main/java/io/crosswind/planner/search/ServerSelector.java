@@ -27,8 +27,14 @@ final class ServerSelector {
   /** Servers within this fraction of the best are all likely, so that queries do not herd. */
   private static final double TIE_FRACTION = 0.1;
 
-  /** A queued server gets no share once it would take this many times as long as the best. */
+  /** A busy server gets no share once it would take this many times as long as the best. */
   private static final double MAX_TIME_RATIO = 3;
+
+  /**
+   * Is added to both times. A queue varies by about this much as its statements start and end, and
+   * the gateways correct such differences.
+   */
+  private static final double DAMPING_SECONDS = 1;
 
   private static final Work NOMINAL_WORK = new Work(100, 5_000, 0.01);
 
@@ -142,10 +148,10 @@ final class ServerSelector {
   }
 
   /**
-   * Takes the best server, unless even that has a queue. An error of a few percent in a predicted
-   * wait would then send all queries to one server for a while. Each server instead gets a share in
-   * proportion to its capacity, which is reduced the longer its wait is. A query that has started
-   * leaves the choice to the gateways.
+   * Takes the best server, unless that is busy and one is saturated. An error of a few percent in a
+   * predicted wait would then send all queries to one server for a while. Each server instead gets
+   * a share in proportion to its capacity, which is reduced the longer its wait is. A query that
+   * has started leaves the choice to the gateways.
    */
   private Site.Server drawServer(List<Site.Server> candidates, Work work) {
     Site.Server best = chooseServer(candidates, work);
@@ -156,24 +162,37 @@ final class ServerSelector {
     if (inUse != null && candidates.contains(inUse) && costModel.getLoad(best).isSaturated()) {
       return inUse;
     }
-    LoadState bestLoad = costModel.getLoad(best);
-    double bestSeconds = predictRoundTripSeconds(costModel, best, work);
-    double waitSeconds =
-        bestLoad.predictSeconds(work) - bestLoad.withBacklog(Backlog.EMPTY).predictSeconds(work);
-    if (drawPoint == 0 || !bestLoad.isSaturated() || waitSeconds < bestSeconds / 4) {
+    double maxWaitSeconds =
+        candidates.stream()
+            .map(costModel::getLoad)
+            .filter(LoadState::isSaturated)
+            .mapToDouble(load ->
+                load.predictSeconds(work) - load.withBacklog(Backlog.EMPTY).predictSeconds(work))
+            .max()
+            .orElse(0);
+    if (drawPoint == 0
+        || maxWaitSeconds <= 0
+        || costModel.getLoad(best).backlog().countStages() < 1) {
       return best;
     }
+    double bestSeconds = predictRoundTripSeconds(costModel, best, work);
     hasDrawn = true;
     double[] weights = new double[candidates.size()];
     for (int index = 0; index < weights.length; index++) {
       Site.Server server = candidates.get(index);
       LoadState load = costModel.getLoad(server);
+      boolean isTooFar =
+          predictTransferSeconds(server, work) - predictTransferSeconds(best, work)
+              > maxWaitSeconds / 2;
+      double timeRatio =
+          (predictRoundTripSeconds(costModel, server, work) + DAMPING_SECONDS)
+              / (bestSeconds + DAMPING_SECONDS);
       weights[index] =
-          load.slotCount()
-              / load.computeSlowdown(load.slotCount())
-              * Math.max(
-                  0,
-                  MAX_TIME_RATIO - predictRoundTripSeconds(costModel, server, work) / bestSeconds);
+          isTooFar
+              ? 0
+              : load.slotCount()
+                  / load.computeSlowdown(load.slotCount())
+                  * Math.max(0, MAX_TIME_RATIO - timeRatio);
     }
     double remainder = drawPoint * Arrays.stream(weights).sum();
     for (int index = 0; index < weights.length; index++) {
@@ -183,6 +202,12 @@ final class ServerSelector {
       }
     }
     return best;
+  }
+
+  /** Returns the round trip of a statement that does no work. */
+  private double predictTransferSeconds(Site.Server server, Work work) {
+    return predictRoundTripSeconds(
+        costModel, server, new Work(work.rowCount(), work.byteCount(), 0));
   }
 
   /** Returns the time from the dispatch of {@code work} until the coordinator has its rows. */
