@@ -69,8 +69,7 @@ final class SourceStatementEmitter {
                 StatementDivider.hasSplittableRows(fragment, task)
                     ? Operation.SourceSql.SPLITTABLE_ROWS
                     : -1);
-    KeyedScanPrinter keyedScans =
-        KeyedScanPrinter.createPrinter(fragment, relation, columnCounts, dialect);
+    KeyedScanPrinter keyedScans = KeyedScanPrinter.createPrinter(fragment, relation, columnCounts);
     return site -> {
       String source = ((Site.Server) site).source();
       Set<TableName> tables = new LinkedHashSet<>();
@@ -97,6 +96,7 @@ final class SourceStatementEmitter {
         statement =
             statement.withKeyedScan(
                 keyedScans.printKeyedScan(
+                    dialect,
                     statement.sql(),
                     stageWork.listTables(scans.getFirst(), source),
                     chunking == null ? null : address));
