@@ -57,6 +57,17 @@ answered at most 0.3 s before all nodes were killed, so that no memory held the 
 file, unsynced and on another thread, and the leader asks a restarted owner before it fails that owner's queries. Two cases remain by
 design: the log cannot be asked within 2 s, or the message is lost and the owner is not back in time.
 
+| Run | Acknowledged | Failed IDs | No final state in 90 s |
+|---|---|---|---|
+| 64 faults, before the change | 5,901 | 3 | 0 |
+| 62 faults | 4,424 | 0 | 5 |
+| 6 kills of all nodes and 6 gateway cuts in three minutes | 767 | 0 | 6 |
+| 14 consecutive kills of all nodes | 170 answers | 0 | 254 violations of this or of recovery |
+
+The last three runs shared their cores with other work at a load average above 130. In the 62-fault run, probes measured sources up to 190 times slower, a node
+took 43 s to start, and 86 queries failed when a source was silent for 10 s. The eight late queries that were traced had each been taken over or retried repeatedly, and
+succeeded after 95 to 116 s. No run on idle cores has confirmed that starvation was the only cause.
+
 ## "No reachable server" for a source that was up
 
 The same run had one such 08006. A gateway that had been replaced recorded the fence's refusal as the source's error, and a recorded error

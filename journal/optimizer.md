@@ -94,6 +94,15 @@ Scale 0.2, five sources in five regions. Rows fetched are exact; the times are i
 | Six freight templates took 1.3 to 2.3 times as long as in 0.1.0, each waiting a WAN hop for keys to a table of 3,000 to 8,000 rows | The wait for a halving had no scale | It is at most three times the work of reading the table whole, which changes nothing from 20 ms of work on. Taking that work from the timeline mended one template only, because it counts TCP's ramp-up (42 ms for 115 kB). |
 | TPC-DS 25 and 26 failed a guard, and took 2.3 and 2.7 times as long as in 0.1.0 | A batch was cut to half of its table even if more was expected to be needed | Such a batch is left to random plans |
 
+Each figure is the median of three alternating runs on eight cores of their own, as a ratio to 0.1.0, except that TPC-DS ran once on shared cores
+and before the last three changes above.
+
+| Workload | Geometric mean: first pass, warm | Over 1.2 times when warm | Faster by 1.2 times |
+|---|---|---|---|
+| TPC-H 0.2, 22 queries | 0.89, 0.94 | None; query 18 is at 1.17, and query 16's first pass at 1.25 | 4 |
+| Freight 0.3, 30 templates | 1.04, 1.04 | `customer_recent_orders`, 231 against 165 ms | 0 |
+| TPC-DS 0.1, 100 statements | 0.91 | 20; keys from `date_dim` are underestimated about 40 times | 35 |
+
 Of 108 queries, those that still fetch a whole table are sums of a difference of two tables or of a quotient, a key that is the
 product of an outer column and a series, and an OR above a full join.
 
