@@ -67,18 +67,6 @@ public record LoadState(
         forecast);
   }
 
-  public LoadState withLogDeviation(double newLogDeviation) {
-    return new LoadState(
-        coreCount,
-        backgroundProcessCount,
-        workFactor,
-        slotCount,
-        backlog,
-        newLogDeviation,
-        storage,
-        forecast);
-  }
-
   public LoadState withStorageAndForecast(StorageState newStorage, LoadForecast newForecast) {
     return new LoadState(
         coreCount,

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * The latest report on each node, link and server, from which one node builds its cluster state.
  */
 public final class ClusterView {
-  /** The growth of a value's log variance while no newer report arrives. */
-  private static final double VARIANCE_PER_SECOND = 0.003;
-
   /**
    * A backlog is reported whenever it changes, so only a silent gateway's backlog gets this old.
    */
@@ -101,7 +98,7 @@ public final class ClusterView {
       LoadState load =
           received == null
               ? UNMEASURED_LOAD
-              : ageLoad(received.report().load(), nowSeconds - received.receiveSeconds());
+              : expireBacklog(received.report().load(), nowSeconds - received.receiveSeconds());
       state.addNode(
           node, region, adjustLoad(nowSeconds, new Site.Node(node, 0), load, isLoadIgnored));
     });
@@ -124,7 +121,7 @@ public final class ClusterView {
             UNMEASURED_PATH);
       } else if (isUsable(site)
           || (!usableSources.contains(site.source()) && !received.report().isLagging())) {
-        LoadState load = ageLoad(received.report().load(), nowSeconds - received.receiveSeconds());
+        LoadState load = expireBacklog(received.report().load(), nowSeconds - received.receiveSeconds());
         state.addServer(
             site,
             placement.region(),
@@ -157,12 +154,7 @@ public final class ClusterView {
         : reservations.addReservedWork(nowSeconds, site, load);
   }
 
-  private static LoadState ageLoad(LoadState load, double ageSeconds) {
-    return load.withBacklog(ageSeconds > MAX_BACKLOG_AGE_SECONDS ? Backlog.EMPTY : load.backlog())
-        .withLogDeviation(
-            Math.min(
-                1,
-                Math.sqrt(
-                    load.logDeviation() * load.logDeviation() + VARIANCE_PER_SECOND * ageSeconds)));
+  private static LoadState expireBacklog(LoadState load, double ageSeconds) {
+    return ageSeconds > MAX_BACKLOG_AGE_SECONDS ? load.withBacklog(Backlog.EMPTY) : load;
   }
 }

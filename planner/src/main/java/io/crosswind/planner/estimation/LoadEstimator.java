@@ -19,7 +19,6 @@ public final class LoadEstimator {
   private static final double PROBE_OUTLIER_LIKELIHOOD = 1e-6;
 
   private static final double STAGE_OUTLIER_LIKELIHOOD = 0.02;
-  private static final double SUSPECTED_STEP_PROBABILITY = 0.15;
   private static final double PROBE_LOG_DEVIATION = 0.14;
   private static final double MAX_LOG_DEVIATION = 0.7;
 
@@ -170,11 +169,6 @@ public final class LoadEstimator {
 
   public double getProbeAgeSeconds(double nowSeconds) {
     return probedSlowdown.getAgeSeconds(nowSeconds);
-  }
-
-  public boolean isStepSuspected(double nowSeconds) {
-    return probedSlowdown.computeErrorProbability(nowSeconds, StateFilter.STEP_RATIO)
-        > SUSPECTED_STEP_PROBABILITY;
   }
 
   public long getChangeCount() {

@@ -21,7 +21,7 @@ public final class LoadProber {
 
   private static final double CPU_BUDGET_FRACTION = 0.005;
 
-  /** The part of the budget that only a suspected step may spend. */
+  /** The part of the budget that only a change of the activity may spend. */
   private static final int RESERVED_PROBE_COUNT = 2;
 
   private static final double ACTIVITY_INTERVAL_SECONDS = 0.5;
@@ -66,7 +66,6 @@ public final class LoadProber {
     double idleSeconds = nowSeconds - lastProbeSeconds;
     ProbeKind kind = ProbeKind.NONE;
     if (idleSeconds >= minIntervalSeconds) {
-      boolean isUrgent = hasActivityChanged || load.isStepSuspected(nowSeconds);
       // The first probe of a step may have begun before it, and one sample can be a third off.
       boolean isRepeatDue =
           hasUnconfirmedChange
@@ -77,8 +76,8 @@ public final class LoadProber {
           load.getProbeAgeSeconds(nowSeconds)
               >= (isUnused ? UNUSED_GAP_INTERVAL_SECONDS : GAP_INTERVAL_SECONDS);
       double minBalance =
-          isUrgent ? GAP_PROBE_SECONDS : (1 + RESERVED_PROBE_COUNT) * GAP_PROBE_SECONDS;
-      if (isRepeatDue || ((isUrgent || isDue || isGapProbeRequested) && balance >= minBalance)) {
+          hasActivityChanged ? GAP_PROBE_SECONDS : (1 + RESERVED_PROBE_COUNT) * GAP_PROBE_SECONDS;
+      if (isRepeatDue || ((hasActivityChanged || isDue || isGapProbeRequested) && balance >= minBalance)) {
         kind = ProbeKind.GAP;
         isGapProbeRequested = false;
         hasActivityChanged = false;

@@ -38,6 +38,21 @@ class WorkModelTest {
   }
 
   @Test
+  void overlayTakesSamplesAsExactAndLeavesItsParentUnchanged() {
+    var shared = new WorkModel();
+    Quantity learned = Quantity.Kind.ROW_WIDTH.of(1);
+    Quantity measured = Quantity.Kind.ROW_WIDTH.of(2);
+    shared.recordSample(new WorkModel.Sample(learned, 0, 0.5, 1));
+    WorkModel overlay = shared.createOverlay();
+
+    overlay.recordSample(new WorkModel.Sample(measured, 0, 5, 0.1));
+
+    assertThat(overlay.getCorrection(measured, 0).mean()).isEqualTo(5);
+    assertThat(overlay.getCorrection(learned, 0)).isEqualTo(shared.getCorrection(learned, 0));
+    assertThat(shared.getCorrection(measured, 0).sampleCount()).isZero();
+  }
+
+  @Test
   void keepsHotKeyApartFromOtherConstants() {
     recordQueries(ROWS, 1, 10);
     recordQueries(ROWS, 20_000, 1);

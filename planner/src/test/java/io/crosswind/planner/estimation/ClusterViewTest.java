@@ -47,10 +47,8 @@ class ClusterViewTest {
   }
 
   @Test
-  void widensDeviationWithAgeAndIgnoresLoadWithoutLiveCosts() {
+  void ignoresLoadWithoutLiveCosts() {
     view.applyReports(0, "eu", List.of(createReport(PRIMARY, 4, UP, false)));
-    assertThat(getPrimaryLoad(60, false).logDeviation())
-        .isGreaterThan(3 * getPrimaryLoad(0, false).logDeviation());
     assertThat(getPrimaryLoad(0, false).computeSlowdown(1)).isEqualTo(4);
     assertThat(getPrimaryLoad(0, true).computeSlowdown(1)).isEqualTo(1);
   }

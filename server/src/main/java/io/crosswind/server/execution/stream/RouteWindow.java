@@ -18,6 +18,8 @@ final class RouteWindow {
   /** A direct link is assumed to be fast. A relay doubles the bytes, so it must prove its rate. */
   private static final long INITIAL_DIRECT_BYTE_COUNT = 2 << 20;
 
+  private static final long INITIAL_RELAY_BYTE_COUNT = 4 * StreamChunk.MAX_BYTE_COUNT;
+
   /** Covers delayed acknowledgements and the receiver's decoding. */
   private static final long DELAY_MARGIN_NANOS = Duration.ofMillis(150).toNanos();
 
@@ -123,6 +125,6 @@ final class RouteWindow {
   }
 
   private long getInitialByteCount() {
-    return relay == null ? INITIAL_DIRECT_BYTE_COUNT : StreamChunk.MAX_BYTE_COUNT;
+    return relay == null ? INITIAL_DIRECT_BYTE_COUNT : INITIAL_RELAY_BYTE_COUNT;
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param executionId the ID under which the target node knows the execution
  * @param routeChange set on each chunk that is sent after the stream has left its first route
  * @param copyNumber distinguishes the transmissions of one chunk
+ * @param relay the node through which this transmission passes, or null
  */
 public record StreamChunk(
     long executionId,
@@ -27,9 +28,14 @@ public record StreamChunk(
     Map<Site, SnapshotReport> snapshots,
     @Nullable RouteChange routeChange,
     Content content,
-    int copyNumber) {
+    int copyNumber,
+    @Nullable String relay) {
   /** The most bytes in one chunk, which bounds how long it delays others and what a loss costs. */
   static final int MAX_BYTE_COUNT = 128 << 10;
+
+  StreamChunk(long executionId, int streamId, int sequence, boolean isLast, List<EncodedBatch> batches, Map<Site, SnapshotReport> snapshots, @Nullable RouteChange routeChange, Content content, int copyNumber) {
+    this(executionId, streamId, sequence, isLast, batches, snapshots, routeChange, content, copyNumber, null);
+  }
 
   /** A fragment is one batch with the counts of the whole, and a part of its bytes. */
   public enum Content {
@@ -96,9 +102,9 @@ public record StreamChunk(
     return new Ack(getId(), copyNumber);
   }
 
-  StreamChunk createCopy(int number, @Nullable RouteChange change) {
+  StreamChunk createCopy(int number, @Nullable RouteChange change, @Nullable String copyRelay) {
     return new StreamChunk(
-        executionId, streamId, sequence, isLast, batches, snapshots, change, content, number);
+        executionId, streamId, sequence, isLast, batches, snapshots, change, content, number, copyRelay);
   }
 
   int getWireByteCount() {

@@ -175,6 +175,10 @@ public final class Worker implements AutoCloseable {
     }
     // Acknowledging last limits the sender to the rate at which this node decodes and spools.
     services.exchange().send(sender, chunk.createAck(), Exchange.Priority.BACKGROUND);
+    if (chunk.relay() != null) {
+      // The sender may have left the direct link for a fault that this node has not noticed yet.
+      services.exchange().sendThrough(sender, chunk.relay(), chunk.createAck(), Exchange.Priority.BACKGROUND);
+    }
   }
 
   private @Nullable WorkerExecution findOrCreateExecution(long executionId) {

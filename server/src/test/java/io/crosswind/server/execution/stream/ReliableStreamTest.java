@@ -238,14 +238,14 @@ class ReliableStreamTest {
     advanceClock(20);
     assertThat(link.sentChunks.subList(10, link.sentChunks.size()))
         .extracting(StreamChunk::sequence)
-        .containsExactly(9);
-    assertThat(link.transmissions.subList(9, 10))
+        .containsExactly(9, 8, 7, 6);
+    assertThat(link.transmissions.subList(6, 10))
         .allMatch(sent -> sent.getState() == Transmission.State.LOST);
 
     // The relay has been as slow as the direct link.
-    link.sentChunks.subList(10, 11).forEach(chunk -> window.acknowledgeChunk(chunk.createAck()));
+    link.sentChunks.subList(10, 14).forEach(chunk -> window.acknowledgeChunk(chunk.createAck()));
     advanceClock(20);
-    assertThat(link.sentChunks).hasSize(11);
+    assertThat(link.sentChunks).hasSize(14);
   }
 
   /** The link serves its queue in order at one rate, with a round trip of one tick. */
