@@ -83,3 +83,8 @@ the two sizes, which the larger index of one PostgreSQL does not. This was not c
 - TPC-H at scale 0.2 against `35b1905`, in ms. Slower by over 1.2 times: 3 (392 to 479), 7 (524 to 809), 15 (291 to 405), 18 (602 to 1,125),
   19 (226 to 289) and 22 (290 to 370). Faster by over 1.2 times: 8 (456 to 298), 9 (811 to 411), 10 (521 to 414) and 13 (537 to 315).
   The causes were not examined.
+
+## Single runs at scale 1 before packed rows
+
+p99 slowdown of 100 queries, seed 1, two fleets side by side: logistics 2.7, central 9.2, manufacturing 4.5, healthcare 8.5, and 9.4 with 100 MB/s disks (28 queries).
+Other seeds gave the same code 16 to 25 in the central layout, so seed 1 was a mild one.

@@ -121,7 +121,8 @@ public final class ClusterView {
             UNMEASURED_PATH);
       } else if (isUsable(site)
           || (!usableSources.contains(site.source()) && !received.report().isLagging())) {
-        LoadState load = expireBacklog(received.report().load(), nowSeconds - received.receiveSeconds());
+        LoadState load =
+            expireBacklog(received.report().load(), nowSeconds - received.receiveSeconds());
         state.addServer(
             site,
             placement.region(),

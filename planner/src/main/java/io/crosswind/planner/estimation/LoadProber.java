@@ -77,7 +77,8 @@ public final class LoadProber {
               >= (isUnused ? UNUSED_GAP_INTERVAL_SECONDS : GAP_INTERVAL_SECONDS);
       double minBalance =
           hasActivityChanged ? GAP_PROBE_SECONDS : (1 + RESERVED_PROBE_COUNT) * GAP_PROBE_SECONDS;
-      if (isRepeatDue || ((hasActivityChanged || isDue || isGapProbeRequested) && balance >= minBalance)) {
+      if (isRepeatDue
+          || ((hasActivityChanged || isDue || isGapProbeRequested) && balance >= minBalance)) {
         kind = ProbeKind.GAP;
         isGapProbeRequested = false;
         hasActivityChanged = false;

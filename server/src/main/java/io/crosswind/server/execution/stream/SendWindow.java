@@ -366,7 +366,9 @@ final class SendWindow {
         route.recordSend(pending.byteCount, flow.link.getRoundTripNanos(route.relay), nowNanos);
     Transmission transmission =
         flow.link.sendChunk(
-            pending.chunk.createCopy(number, flow.routeChange, route.relay), route.relay, pending.isShortStream);
+            pending.chunk.createCopy(number, flow.routeChange, route.relay),
+            route.relay,
+            pending.isShortStream);
     pending.copies.add(new Copy(number, route, transmission, nowNanos, deliveredByteCount));
   }
 

@@ -33,8 +33,27 @@ public record StreamChunk(
   /** The most bytes in one chunk, which bounds how long it delays others and what a loss costs. */
   static final int MAX_BYTE_COUNT = 128 << 10;
 
-  StreamChunk(long executionId, int streamId, int sequence, boolean isLast, List<EncodedBatch> batches, Map<Site, SnapshotReport> snapshots, @Nullable RouteChange routeChange, Content content, int copyNumber) {
-    this(executionId, streamId, sequence, isLast, batches, snapshots, routeChange, content, copyNumber, null);
+  StreamChunk(
+      long executionId,
+      int streamId,
+      int sequence,
+      boolean isLast,
+      List<EncodedBatch> batches,
+      Map<Site, SnapshotReport> snapshots,
+      @Nullable RouteChange routeChange,
+      Content content,
+      int copyNumber) {
+    this(
+        executionId,
+        streamId,
+        sequence,
+        isLast,
+        batches,
+        snapshots,
+        routeChange,
+        content,
+        copyNumber,
+        null);
   }
 
   /** A fragment is one batch with the counts of the whole, and a part of its bytes. */
@@ -104,7 +123,16 @@ public record StreamChunk(
 
   StreamChunk createCopy(int number, @Nullable RouteChange change, @Nullable String copyRelay) {
     return new StreamChunk(
-        executionId, streamId, sequence, isLast, batches, snapshots, change, content, number, copyRelay);
+        executionId,
+        streamId,
+        sequence,
+        isLast,
+        batches,
+        snapshots,
+        change,
+        content,
+        number,
+        copyRelay);
   }
 
   int getWireByteCount() {

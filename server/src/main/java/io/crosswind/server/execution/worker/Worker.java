@@ -177,7 +177,9 @@ public final class Worker implements AutoCloseable {
     services.exchange().send(sender, chunk.createAck(), Exchange.Priority.BACKGROUND);
     if (chunk.relay() != null) {
       // The sender may have left the direct link for a fault that this node has not noticed yet.
-      services.exchange().sendThrough(sender, chunk.relay(), chunk.createAck(), Exchange.Priority.BACKGROUND);
+      services
+          .exchange()
+          .sendThrough(sender, chunk.relay(), chunk.createAck(), Exchange.Priority.BACKGROUND);
     }
   }
 
