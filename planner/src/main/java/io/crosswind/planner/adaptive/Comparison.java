@@ -1,5 +1,8 @@
 package io.crosswind.planner.adaptive;
 
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.cost.WorkFormulas;
+
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.RemainingWork;
@@ -22,7 +25,7 @@ import java.util.stream.Collectors;
  * dispatch and all that it must compute again.
  *
  * @param gainSeconds for this query, less any delay that the candidate adds for others
- * @param lostSeconds the most work that the candidate abandons at one server
+ * @param lostSeconds the most work that the candidate abandons at one site, with the transfers from it
  */
 record Comparison(
     Plan candidate,
@@ -71,6 +74,7 @@ record Comparison(
             Math.max(overrunSeconds, attainedSeconds - stage.work().expected().idleSeconds());
       }
     }
+    addLostTransfers(running, candidate, progress, lostSeconds);
     // If an overrun is work, a stage with the same reads has it too, and as much again is left.
     double uncertaintySeconds =
         REPORT_AGE_SECONDS
@@ -104,6 +108,34 @@ record Comparison(
         prediction,
         reason,
         Math.max(0, gainSeconds));
+  }
+
+  /** Adds the time of the bytes that the running plan has delivered, and {@code candidate} does not read there. */
+  private static void addLostTransfers(
+      Plan running, Plan candidate, ExecutionProgress progress, Map<Site, Double> lostSeconds) {
+    Set<List<Object>> lostStreams = listStreams(running);
+    lostStreams.removeAll(listStreams(candidate));
+    progress.stages().forEach((id, dispatched) -> {
+      String node = dispatched.stage().site().node();
+      for (ExecutionProgress.Transfer transfer : dispatched.transfers()) {
+        if (lostStreams.contains(List.of(id, transfer.projection(), transfer.targetNode()))) {
+          lostSeconds.merge(
+              dispatched.stage().site(),
+              WorkFormulas.estimateTransferSeconds(node.equals(transfer.targetNode()) ? 0 : (double) transfer.deliveredByteCount()),
+              Double::sum);
+        }
+      }
+    });
+  }
+
+  private static Set<List<Object>> listStreams(Plan plan) {
+    Set<List<Object>> streams = new HashSet<>();
+    for (Stage stage : plan.stages()) {
+      for (Input input : stage.inputs()) {
+        input.producerIds().forEach(id -> streams.add(List.of(id, input.projection(), stage.site().node())));
+      }
+    }
+    return streams;
   }
 
   private static double getSpread(Prediction prediction) {

@@ -5,14 +5,14 @@ package io.crosswind.planner.cost;
  * exponentially weighted mean and variance. An outlier is clipped, as in a Huber estimator. A run
  * of them on one side is a change point.
  *
+ * @param isPlanSpecific whether only the plans with one chain of operators measure it
  * @param sampleCount the number of samples ever taken; of two copies, the higher count is newer
  * @param weight the effective number of samples
  * @param outlierCount the length of the current run of outliers
  * @param outlier its smallest residual
  */
 public record Correction(
-    long key,
-    int sampleCount,
+    long key, boolean isPlanSpecific, int sampleCount,
     float weight,
     float mean,
     float variance,
@@ -24,8 +24,7 @@ public record Correction(
   /** No quantity repeats more exactly than this. */
   private static final double MIN_DEVIATION = 0.05;
 
-  static Correction createEmpty(long key) {
-    return new Correction(key, 0, 0, 0, 0, 0, 0);
+  static Correction createEmpty(long key, boolean isPlanSpecific) { return new Correction(key, isPlanSpecific, 0, 0, 0, 0, 0, 0);
   }
 
   /** Returns the standard deviation of the next sample around {@link #mean}. */
@@ -46,15 +45,14 @@ public record Correction(
     double step = continuesRun && Math.abs(outlier) < Math.abs(residual) ? outlier : residual;
     // The more samples a mean has, the more likely is a run a passing load that no probe has seen.
     if (runLength > 1 && runLength * runLength >= weight) {
-      return new Correction(key, sampleCount + 1, 1, (float) (mean + step), variance, 0, 0);
+      return new Correction(key, isPlanSpecific, sampleCount + 1, 1, (float) (mean + step), variance, 0, 0);
     }
 
     double newWeight = Math.min(MAX_WEIGHT, weight + sampleWeight);
     double gain = sampleWeight / newWeight;
     double clipped = Math.clamp(residual, -maxResidual, maxResidual);
     return new Correction(
-        key,
-        sampleCount + 1,
+        key, isPlanSpecific, sampleCount + 1,
         (float) newWeight,
         (float) (mean + gain * clipped),
         (float) ((1 - gain) * (variance + gain * clipped * clipped)),
@@ -64,7 +62,7 @@ public record Correction(
 
   /** Returns the correction for a value that the next sample is expected to repeat. */
   Correction replaceMean(double logRatio) {
-    return new Correction(key, sampleCount + 1, 1, (float) logRatio, 0, 0, 0);
+    return new Correction(key, isPlanSpecific, sampleCount + 1, 1, (float) logRatio, 0, 0, 0);
   }
 
   boolean isValid() {

@@ -48,6 +48,10 @@ public record Quantity(Kind kind, long key) {
     }
   }
 
+  boolean isPlanSpecific() {
+    return kind == Kind.OPERATOR_SECONDS || kind == Kind.STARTUP_SECONDS;
+  }
+
   /** A summand of an estimate, which is proportional to each of {@code quantities}. */
   public record Term(double amount, List<Quantity> quantities) {
     public Term multiply(double factor) {

@@ -188,7 +188,7 @@ public final class QueryCorrections {
   private State getState(Quantity quantity) {
     WorkModel attached = model;
     return attached == null
-        ? new State(quantity, Correction.createEmpty(quantity.key()))
+        ? new State(quantity, Correction.createEmpty(quantity.key(), quantity.isPlanSpecific()))
         : states.computeIfAbsent(
             quantity, _ -> new State(quantity, attached.getCorrection(quantity, constantsHash)));
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
 import com.github.benmanes.caffeine.cache.Ticker;
 import io.crosswind.planner.algebra.Fingerprints;
 import java.time.Duration;
@@ -21,8 +22,13 @@ import org.jspecify.annotations.Nullable;
 public final class WorkModel {
   public static final int MAX_CORRECTION_COUNT = 100_000;
 
-  /** A correction that keeps plans away gets no samples, so it is tested again after this time. */
   private static final Duration MAX_AGE = Duration.ofDays(2);
+
+  /**
+   * Unnoticed load can make one plan look slow. No other plan corrects that, so it is tried again
+   * after this time.
+   */
+  private static final Duration MAX_PESSIMISTIC_AGE = Duration.ofMinutes(5);
 
   private static final double MIN_EXCEPTION_LOG_RATIO = Math.log(2);
 
@@ -47,7 +53,7 @@ public final class WorkModel {
         Caffeine.newBuilder()
             .maximumSize(MAX_CORRECTION_COUNT)
             .ticker(clock)
-            .expireAfterWrite(MAX_AGE)
+            .expireAfter(Expiry.<Long, Correction>writing((_, each) -> each.isPlanSpecific() && each.mean() > MIN_EXCEPTION_LOG_RATIO ? MAX_PESSIMISTIC_AGE : MAX_AGE))
             .executor(Runnable::run)
             .build();
   }
@@ -74,7 +80,7 @@ public final class WorkModel {
     if (correction == null) {
       correction = corrections.getIfPresent(quantity.key());
     }
-    return correction == null ? Correction.createEmpty(quantity.key()) : correction;
+    return correction == null ? Correction.createEmpty(quantity.key(), quantity.isPlanSpecific()) : correction;
   }
 
   /** Learns from a sample, unless it is not finite, and returns the corrections that changed. */
@@ -84,19 +90,19 @@ public final class WorkModel {
     }
     Quantity quantity = sample.quantity();
     if (parent != null) {
-      return List.of(updateCorrection(quantity.key(), old -> old.replaceMean(sample.logRatio())));
+      return List.of(updateCorrection(quantity.key(), quantity.isPlanSpecific(), old -> old.replaceMean(sample.logRatio())));
     }
     List<Correction> changed = new ArrayList<>(2);
     changed.add(
         updateCorrection(
-            quantity.key(),
+            quantity.key(), quantity.isPlanSpecific(),
             old ->
                 old.addSample(sample.logRatio(), sample.weight(), quantity.kind().priorDeviation)));
     long exceptionKey = Fingerprints.mix(quantity.key(), sample.constantsHash());
     if (quantity.kind().dependsOnConstants
         && (Math.abs(sample.logRatio() - changed.getFirst().mean()) > MIN_EXCEPTION_LOG_RATIO
             || corrections.getIfPresent(exceptionKey) != null)) {
-      changed.add(updateCorrection(exceptionKey, old -> old.replaceMean(sample.logRatio())));
+      changed.add(updateCorrection(exceptionKey, false, old -> old.replaceMean(sample.logRatio())));
     }
     return changed;
   }
@@ -108,8 +114,7 @@ public final class WorkModel {
   public void mergeCorrection(Correction correction) {
     if (correction.isValid()) {
       var _ =
-          updateCorrection(
-              correction.key(),
+          updateCorrection(correction.key(), correction.isPlanSpecific(),
               local -> correction.sampleCount() >= local.sampleCount() ? correction : local);
     }
   }
@@ -118,11 +123,11 @@ public final class WorkModel {
     return List.copyOf(corrections.asMap().values());
   }
 
-  private Correction updateCorrection(long key, UnaryOperator<Correction> update) {
+  private Correction updateCorrection(long key, boolean isPlanSpecific, UnaryOperator<Correction> update) {
     return requireNonNull(
         corrections
             .asMap()
             .compute(
-                key, (_, old) -> update.apply(old == null ? Correction.createEmpty(key) : old)));
+                key, (_, old) -> update.apply(old == null ? Correction.createEmpty(key, isPlanSpecific) : old)));
   }
 }

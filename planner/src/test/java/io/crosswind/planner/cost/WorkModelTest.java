@@ -1,5 +1,10 @@
 package io.crosswind.planner.cost;
 
+import io.crosswind.planner.cost.Correction;
+import io.crosswind.planner.cost.Quantity;
+import io.crosswind.planner.cost.QueryCorrections;
+import io.crosswind.planner.cost.WorkModel;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -93,6 +98,16 @@ class WorkModelTest {
   }
 
   @Test
+  void soonForgetsThatOnePlanWasSlow() {
+    Quantity operators = Quantity.Kind.OPERATOR_SECONDS.of(1);
+    recordQueries(operators, 6, 3);
+    recordQueries(FUNCTION, 6, 3);
+    nowNanos.addAndGet(Duration.ofMinutes(6).toNanos());
+    assertThat(startQuery(-1).getFactor(operators)).isEqualTo(1);
+    assertThat(startQuery(-1).getFactor(FUNCTION)).isCloseTo(6, withinPercentage(5));
+  }
+
+  @Test
   void attributesErrorToTheLessCertainQuantity() {
     recordQueries(ACCESS, 1, 10);
     QueryCorrections corrections = startQuery(-1);
@@ -107,7 +122,7 @@ class WorkModelTest {
     for (double value : new double[] {Double.NaN, Double.POSITIVE_INFINITY, -1, 0}) {
       recordQueries(ROWS, value, 1);
     }
-    model.mergeCorrection(new Correction(ROWS.key(), 1000, 1, Float.NaN, 0, 0, 0));
+    model.mergeCorrection(new Correction(ROWS.key(), false, 1000, 1, Float.NaN, 0, 0, 0));
     assertThat(model.listCorrections()).isEmpty();
   }
 
