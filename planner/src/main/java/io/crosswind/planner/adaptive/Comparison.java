@@ -1,13 +1,12 @@
 package io.crosswind.planner.adaptive;
 
-import io.crosswind.planner.plan.Input;
-import io.crosswind.planner.cost.WorkFormulas;
-
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.RemainingWork;
+import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
@@ -25,7 +24,8 @@ import java.util.stream.Collectors;
  * dispatch and all that it must compute again.
  *
  * @param gainSeconds for this query, less any delay that the candidate adds for others
- * @param lostSeconds the most work that the candidate abandons at one site, with the transfers from it
+ * @param lostSeconds the most work that the candidate abandons at one site, with the transfers from
+ *     it
  */
 record Comparison(
     Plan candidate,
@@ -110,29 +110,39 @@ record Comparison(
         Math.max(0, gainSeconds));
   }
 
-  /** Adds the time of the bytes that the running plan has delivered, and {@code candidate} does not read there. */
+  /**
+   * Adds the time of the bytes that the running plan has delivered, and {@code candidate} does not
+   * read there.
+   */
   private static void addLostTransfers(
       Plan running, Plan candidate, ExecutionProgress progress, Map<Site, Double> lostSeconds) {
     Set<List<Object>> lostStreams = listStreams(running);
     lostStreams.removeAll(listStreams(candidate));
-    progress.stages().forEach((id, dispatched) -> {
-      String node = dispatched.stage().site().node();
-      for (ExecutionProgress.Transfer transfer : dispatched.transfers()) {
-        if (lostStreams.contains(List.of(id, transfer.projection(), transfer.targetNode()))) {
-          lostSeconds.merge(
-              dispatched.stage().site(),
-              WorkFormulas.estimateTransferSeconds(node.equals(transfer.targetNode()) ? 0 : (double) transfer.deliveredByteCount()),
-              Double::sum);
-        }
-      }
-    });
+    progress
+        .stages()
+        .forEach((id, dispatched) -> {
+          String node = dispatched.stage().site().node();
+          for (ExecutionProgress.Transfer transfer : dispatched.transfers()) {
+            if (lostStreams.contains(List.of(id, transfer.projection(), transfer.targetNode()))) {
+              lostSeconds.merge(
+                  dispatched.stage().site(),
+                  WorkFormulas.estimateTransferSeconds(
+                      node.equals(transfer.targetNode())
+                          ? 0
+                          : (double) transfer.deliveredByteCount()),
+                  Double::sum);
+            }
+          }
+        });
   }
 
   private static Set<List<Object>> listStreams(Plan plan) {
     Set<List<Object>> streams = new HashSet<>();
     for (Stage stage : plan.stages()) {
       for (Input input : stage.inputs()) {
-        input.producerIds().forEach(id -> streams.add(List.of(id, input.projection(), stage.site().node())));
+        input
+            .producerIds()
+            .forEach(id -> streams.add(List.of(id, input.projection(), stage.site().node())));
       }
     }
     return streams;

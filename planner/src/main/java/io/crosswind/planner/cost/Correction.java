@@ -12,7 +12,9 @@ package io.crosswind.planner.cost;
  * @param outlier its smallest residual
  */
 public record Correction(
-    long key, boolean isPlanSpecific, int sampleCount,
+    long key,
+    boolean isPlanSpecific,
+    int sampleCount,
     float weight,
     float mean,
     float variance,
@@ -24,7 +26,8 @@ public record Correction(
   /** No quantity repeats more exactly than this. */
   private static final double MIN_DEVIATION = 0.05;
 
-  static Correction createEmpty(long key, boolean isPlanSpecific) { return new Correction(key, isPlanSpecific, 0, 0, 0, 0, 0, 0);
+  static Correction createEmpty(long key, boolean isPlanSpecific) {
+    return new Correction(key, isPlanSpecific, 0, 0, 0, 0, 0, 0);
   }
 
   /** Returns the standard deviation of the next sample around {@link #mean}. */
@@ -45,14 +48,17 @@ public record Correction(
     double step = continuesRun && Math.abs(outlier) < Math.abs(residual) ? outlier : residual;
     // The more samples a mean has, the more likely is a run a passing load that no probe has seen.
     if (runLength > 1 && runLength * runLength >= weight) {
-      return new Correction(key, isPlanSpecific, sampleCount + 1, 1, (float) (mean + step), variance, 0, 0);
+      return new Correction(
+          key, isPlanSpecific, sampleCount + 1, 1, (float) (mean + step), variance, 0, 0);
     }
 
     double newWeight = Math.min(MAX_WEIGHT, weight + sampleWeight);
     double gain = sampleWeight / newWeight;
     double clipped = Math.clamp(residual, -maxResidual, maxResidual);
     return new Correction(
-        key, isPlanSpecific, sampleCount + 1,
+        key,
+        isPlanSpecific,
+        sampleCount + 1,
         (float) newWeight,
         (float) (mean + gain * clipped),
         (float) ((1 - gain) * (variance + gain * clipped * clipped)),

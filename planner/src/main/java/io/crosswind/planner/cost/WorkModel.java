@@ -53,7 +53,11 @@ public final class WorkModel {
         Caffeine.newBuilder()
             .maximumSize(MAX_CORRECTION_COUNT)
             .ticker(clock)
-            .expireAfter(Expiry.<Long, Correction>writing((_, each) -> each.isPlanSpecific() && each.mean() > MIN_EXCEPTION_LOG_RATIO ? MAX_PESSIMISTIC_AGE : MAX_AGE))
+            .expireAfter(
+                Expiry.<Long, Correction>writing((_, each) ->
+                    each.isPlanSpecific() && each.mean() > MIN_EXCEPTION_LOG_RATIO
+                        ? MAX_PESSIMISTIC_AGE
+                        : MAX_AGE))
             .executor(Runnable::run)
             .build();
   }
@@ -80,7 +84,9 @@ public final class WorkModel {
     if (correction == null) {
       correction = corrections.getIfPresent(quantity.key());
     }
-    return correction == null ? Correction.createEmpty(quantity.key(), quantity.isPlanSpecific()) : correction;
+    return correction == null
+        ? Correction.createEmpty(quantity.key(), quantity.isPlanSpecific())
+        : correction;
   }
 
   /** Learns from a sample, unless it is not finite, and returns the corrections that changed. */
@@ -90,12 +96,17 @@ public final class WorkModel {
     }
     Quantity quantity = sample.quantity();
     if (parent != null) {
-      return List.of(updateCorrection(quantity.key(), quantity.isPlanSpecific(), old -> old.replaceMean(sample.logRatio())));
+      return List.of(
+          updateCorrection(
+              quantity.key(),
+              quantity.isPlanSpecific(),
+              old -> old.replaceMean(sample.logRatio())));
     }
     List<Correction> changed = new ArrayList<>(2);
     changed.add(
         updateCorrection(
-            quantity.key(), quantity.isPlanSpecific(),
+            quantity.key(),
+            quantity.isPlanSpecific(),
             old ->
                 old.addSample(sample.logRatio(), sample.weight(), quantity.kind().priorDeviation)));
     long exceptionKey = Fingerprints.mix(quantity.key(), sample.constantsHash());
@@ -114,7 +125,9 @@ public final class WorkModel {
   public void mergeCorrection(Correction correction) {
     if (correction.isValid()) {
       var _ =
-          updateCorrection(correction.key(), correction.isPlanSpecific(),
+          updateCorrection(
+              correction.key(),
+              correction.isPlanSpecific(),
               local -> correction.sampleCount() >= local.sampleCount() ? correction : local);
     }
   }
@@ -123,11 +136,14 @@ public final class WorkModel {
     return List.copyOf(corrections.asMap().values());
   }
 
-  private Correction updateCorrection(long key, boolean isPlanSpecific, UnaryOperator<Correction> update) {
+  private Correction updateCorrection(
+      long key, boolean isPlanSpecific, UnaryOperator<Correction> update) {
     return requireNonNull(
         corrections
             .asMap()
             .compute(
-                key, (_, old) -> update.apply(old == null ? Correction.createEmpty(key, isPlanSpecific) : old)));
+                key,
+                (_, old) ->
+                    update.apply(old == null ? Correction.createEmpty(key, isPlanSpecific) : old)));
   }
 }

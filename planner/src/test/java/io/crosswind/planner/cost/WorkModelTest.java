@@ -1,10 +1,5 @@
 package io.crosswind.planner.cost;
 
-import io.crosswind.planner.cost.Correction;
-import io.crosswind.planner.cost.Quantity;
-import io.crosswind.planner.cost.QueryCorrections;
-import io.crosswind.planner.cost.WorkModel;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
