@@ -77,7 +77,7 @@ The first two rows landed together, so their separate gains were not measured.
 
 ## TPC-H against 0.1.0, and a second set of analyst queries
 
-Scale 0.2, five sources in five regions. Rows fetched are exact; the times are in the benchmarks page.
+Scale 0.2, five sources in five regions. Rows fetched are exact.
 
 | Symptom | Cause | Change |
 |---|---|---|
@@ -105,6 +105,8 @@ and before the last three changes above.
 
 Of 108 queries, those that still fetch a whole table are sums of a difference of two tables or of a quotient, a key that is the
 product of an outer column and a series, and an OR above a full join.
+An early aggregate is also a near tie when its groups exceed the source's `work_mem`: for 100,000 groups of 2 million narrow rows, the
+model often fetches the rows. That choice was not timed.
 
 ## Removed
 
