@@ -28,7 +28,7 @@ memory for its largest partition.
 ## Results
 | Test | Result |
 |---|---|
-| Differential, generated queries, six schemas | DIFFCOUNT executions under random plans; no difference |
+| Differential, generated queries, six schemas | 9,889 executions, 991 of them under the chosen plan and the others random; no wrong answer. One timed out in a nested loop of the private PostgreSQL that its random join order created. |
 | Fault checker with random plans, 42 faults | 3,116 acknowledged queries; [one wrong answer](execution-ranges-and-hot-keys.md#windows), in a new plan that had restarted in PostgreSQL |
 | The same after the fix, 54 faults | 1,987 acknowledged queries; no violation |
 | 160 random windows, under 6 random plans each | No difference from the plan without rewrites |

@@ -24,7 +24,8 @@ range as a partition key, the existing operator uses all cores and spills. Witho
 whose value depends on the order of addition.
 
 The cost model gave every Java stage eight cores, so the split never looked cheaper. A window is now charged for the cores that its
-few partitions leave idle.
+few partitions leave idle. A rank and a running sum over 2.4 million rows, on one node of 8 cores, ended 0.5 to 0.6 s after their scans
+with ranges, of which sampling and assigning took 0.05 to 0.1 s. The plan without ranges took 4.2 s, but on a busier machine.
 
 **A wrong answer.** The rows and their totals share the variable of the range. When both ended up in one stage and that stage ran in
 the private PostgreSQL, the SQL printer bound both uses to one input, and the join returned each row 128 times. Java resolves variables
@@ -39,7 +40,8 @@ stage of their own.
 | Spread them by a hash of the whole row | Not built. `count(*)` over a join projects only the key, so all its rows are equal. |
 | **Take the keys from statistics, and spread rows by their position in the producer's batch** | Chosen. It is repeatable, and wrong statistics cost only time. NULL keys are spread too. |
 
-Partial aggregates already split a hot group. `count(DISTINCT x)` is instead partitioned by `x`, and the counts are added.
+Partial aggregates already split a hot group. `count(DISTINCT x)` is instead partitioned by `x`, and the counts are added. Neither split, nor a sort
+in ranges, has been timed.
 
 ## Percentiles
 Grouped percentiles are partitioned by hash. Within a group, a sample gives two bounds around the position, and only the rows between

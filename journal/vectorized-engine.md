@@ -102,7 +102,8 @@ lookups a second, about 1,500 for each row:
 | Nice 5 and such slices | 10.0 | 21.2 | 66 | 1.37 |
 
 Nice 5 was adopted for its median, 1.2 times idle instead of 1.5. The p99 column is the machine's noise, as the idle row shows. The p90
-stays at 1.7 times idle whatever the priority, which fits the collections: 4 to 9 ms every 230 ms.
+stays at 1.7 times idle whatever the priority, which fits the collections: 4 to 9 ms every 230 ms. A carrier thread that the JVM happens to start
+from a pool thread inherits its priority until it expires.
 
 ## Equal joins starved each other
 Tasks were deferred by their stage's total CPU time, up to 200 ms. With 48 clients that each ran joins of 0.4 s, every new join

@@ -25,6 +25,7 @@ import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.ValueCounts;
@@ -41,6 +42,9 @@ public final class OperatorEstimator {
   private static final double DEFAULT_FUNCTION_ROW_COUNT = 100;
 
   private static final double DEFAULT_LIMIT_FRACTION = 0.1;
+
+  /** PostgreSQL compares text in the time of this many numbers. */
+  private static final int TEXT_KEY_WEIGHT = 3;
 
   /** Skewed data has some groups far above any mean. */
   private static final double MIN_TAIL_FRACTION = 1e-3;
@@ -65,7 +69,9 @@ public final class OperatorEstimator {
               .addSeconds(
                   WorkFormulas.estimateWindowSeconds(
                       rowCount,
-                      window.partitionKeys().size() + window.order().size(),
+                      Relations.listKeyVariables(window).stream()
+                          .mapToInt(key -> Types.isString(key.type()) ? TEXT_KEY_WEIGHT : 1)
+                          .sum(),
                       window.calls().size()));
       case DistinctOn distinct ->
           input
