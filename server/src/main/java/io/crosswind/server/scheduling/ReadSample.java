@@ -6,6 +6,7 @@ import java.util.Map;
  * What a server has reported about one read of adjacent pages.
  *
  * @param seconds the duration on the server's clock
+ * @param after the sessions that were waiting during the read, and the counts at its end
  */
 public record ReadSample(double seconds, Sessions before, Sessions after) {
   /**

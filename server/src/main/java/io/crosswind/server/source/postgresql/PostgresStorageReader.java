@@ -110,21 +110,34 @@ record PostgresStorageReader(PostgresConnection connection, CancellationToken ca
             .toList());
   }
 
+  /**
+   * The device has drained by the end of a range, so the sessions that the read delays are sampled
+   * halfway, while the kernel reads ahead.
+   */
   @Override
   public ReadSample readPages(TableName table, long firstPage, long pageCount) {
+    String sql = READ_SQL.replace("{table}", SqlText.quoteTableName(table));
+    long middlePage = firstPage + pageCount / 2;
     List<CommandResult> results =
         executeCommands(
             Command.of(WAITING_SQL).withCaching(),
             Command.of(SETTINGS_SQL).withCaching(),
-            Command.of(
-                READ_SQL.replace("{table}", SqlText.quoteTableName(table)),
-                Long.toString(firstPage),
-                Long.toString(firstPage + pageCount - 1)),
+            Command.of(sql, Long.toString(firstPage), Long.toString(middlePage - 1)),
+            Command.of(WAITING_SQL).withCaching(),
+            Command.of(SETTINGS_SQL).withCaching(),
+            Command.of(sql, Long.toString(middlePage), Long.toString(firstPage + pageCount - 1)),
             Command.of(WAITING_SQL).withCaching());
+    ReadSample.Sessions halfway = parseSessions(results.get(3));
+    Map<Long, Long> transactionCounts =
+        new HashMap<>(parseSessions(results.getLast()).hiddenTransactionCounts());
+    halfway
+        .hiddenTransactionCounts()
+        .keySet()
+        .forEach(processId -> transactionCounts.putIfAbsent(processId, -1L));
     return new ReadSample(
-        results.get(2).getFirstRow().getDouble(1),
+        results.get(2).getFirstRow().getDouble(1) + results.get(5).getFirstRow().getDouble(1),
         parseSessions(results.getFirst()),
-        parseSessions(results.getLast()));
+        new ReadSample.Sessions(halfway.isWaiting(), transactionCounts));
   }
 
   private static ReadSample.Sessions parseSessions(CommandResult result) {
