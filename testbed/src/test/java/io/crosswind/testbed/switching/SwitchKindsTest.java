@@ -72,9 +72,9 @@ class SwitchKindsTest {
               """);
     }
     createTable("west", "accounts", 200_000);
-    createTable("west", "visits", 200_000);
+    createTable("west", "visits", 600_000);
     createTable("west", "orders", 400_000);
-    createTable("south", "events", 400_000);
+    createTable("south", "events", 200_000);
     createTable("south", "vouchers", 10_000);
     fleet.startCluster(
         new ClusterSpec(Layout.REGIONAL, List.of())
@@ -106,12 +106,14 @@ class SwitchKindsTest {
   @Order(2)
   void scanBecomesLookupWhenKeysAreFew() throws Exception {
     assumeSlowLinks();
-    // Statistics assume that nearly all visits pass. The filter on events makes their scan long.
+    // Statistics assume more visits than there are events. The filter on events makes their scan
+    // long.
     JsonNode report =
         runQuery(
             """
-            SELECT count(*) FROM west.visits v JOIN south.events e USING (token)
-            WHERE (v.id % 10000 + 1) / 10000 <> 0 AND length(repeat(e.token, 1000 + e.id % 2)) <> 0\
+            SELECT count(e.token) FROM west.visits v
+            LEFT JOIN south.events e ON e.token = v.token AND length(repeat(e.token, 1000 + e.id % 2)) <> 0
+            WHERE (v.id % 10000 + 1) / 10000 <> 0\
             """,
             "20");
     assertKind(report, "plan");
