@@ -11,7 +11,7 @@ All figures are from a machine at load 60 to 150, so changes were compared by CP
 |---|---|---|---|
 | 64 partial groups were hashed to all nodes and gathered again | 50 to 90 ms more in three forms | | Less than 100 kB is not repartitioned. |
 | A join was shipped to the sources for the sake of a partial aggregate that a later, large join made impossible | `durations` 2.0 to 3.2 s | 0.75 to 1.1 s | A join expects the partial step only if the other members are small. A shipped table beyond PostgreSQL's hash memory costs a spill. |
-| A window over 240,000 rows ran at each one-core source | `partition_window` 0.9 to 1.5 s | 0.43 to 0.68 s when the gateways ran it | A window is priced by its number of keys. |
+| A window over 240,000 rows ran at each one-core source | `partition_window` 0.9 to 1.5 s | 0.39 and 0.43 s | A window is priced by its number of keys, and a text key as three. |
 | A join with 2 billion rows, estimated at 4 million, was spooled for a separate aggregate | Failed with 53100 | | A partial step that reduces strongly always runs in the join's stage, and `x % n` has `n` values. |
 
 ## The engine
@@ -43,5 +43,10 @@ The gain of skipping is within the noise. Building a pipeline's join tables conc
   against 790. The engine is a small part of a first run: the compilers took 5 s on five nodes, and the gateways three times their warm CPU.
 
 ## What remains
+Logistics went from a geometric mean of 2.0 times the roofline, before the last changes to windows and concurrent builds, to 1.7. The
+figures for manufacturing and healthcare precede the weight of text keys; one manufacturing window still ran at the sources, in 2.6 s. Trino
+ran 35 minutes before the final logistics run, on the same queries and cores. It rounds intervals to milliseconds and prints booleans differently,
+so its 7 to 12 s for two forms are not counted.
+
 The roofline charges a source only for its share of the reference's scans: 76 to 103 ms for those 920,000 rows, against 144 to 253 ms to
 send them. It also has no term for intermediate rows, although 600,000 rows of two random UUIDs are 20 MB, or 1.6 s on one link.
