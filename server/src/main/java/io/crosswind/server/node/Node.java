@@ -204,8 +204,8 @@ public final class Node implements AutoCloseable {
     cluster.updateConfig(newConfig);
     resultStore.updateConfig(newConfig);
     gateway.updateConfig(newConfig);
+    // Its listener installs the new views. A second installation could overtake a newer catalog.
     catalogService.updateConfig(newConfig);
-    clients.installCatalog(catalogService.getCatalog());
   }
 
   /** Refuses new queries, lets running work finish for a bounded time, and stops every part. */
