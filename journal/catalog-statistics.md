@@ -86,8 +86,10 @@ does not know (partial, expression, GIN) gets none, because the plan may not kno
 | Grown | Before (with the warmer nodes) | 74 of 76; two lookups took 3.0 and 2.1 s against 0.4 and 0.3 s | 0.91, 0.93, 1.19, 0.92 |
 | Grown | Sizes and samples (with the warmer nodes) | 76 | 0.94, 0.98, 0.91, 0.90 |
 | Grown | With the hints for single tables | 76 | 1.01, 1.03, 1.01, 1.03 |
-| Missing | The same | 76 | 1.04, 1.06, 1.05, 0.95 |
-| `reltuples` / 100 | The same | 76 | 1.01, 1.06, 1.08, 0.98 |
+| Missing | Before | 74; one was cancelled at 10 s against 0.6 s | 1.00, 1.07, 1.12, 0.94 |
+| Missing | With the hints for single tables | 76 | 1.04, 1.06, 1.05, 0.95 |
+| `reltuples` / 100 | Before | 72; the four took 2.1 to 4.7 s against 0.3 to 1.2 s | 1.02, 1.01, 1.06, 1.16 |
+| `reltuples` / 100 | With the hints for single tables | 76 | 1.01, 1.06, 1.08, 0.98 |
 | `reltuples` × 100, counters reset, while the nodes ran | The same | 76 | 0.90, 0.90, 0.83, 0.81 |
 | 99% deleted, counters reset, while the nodes ran | The same | 76 | 0.93, 0.98, 0.98, 0.97 |
 
