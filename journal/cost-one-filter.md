@@ -68,3 +68,10 @@ The disk's two values were not measured on a disk after the change.
 A transfer of 0.6 s took 3 to 4.7 s when its link went dark or fell to 2%, with either filter. The model was not the cause. Relayed chunks arrived,
 but their acknowledgements took the dark link back, and each waited 2 s for its timeout. They now also return through the relay. And a relay's window began at one chunk, so
 it needed four round trips to fill; it begins at four.
+
+| Seconds, at 15% and 60% of the transfer | Before, three runs | After, one run on other cores | Known beforehand |
+|---|---|---|---|
+| Outage | 3.2 to 4.7, and 1.0 to 4.4 | 1.4, 1.1 | 0.9 |
+| Drop to 2% | 2.9 to 3.7, and 0.8 to 1.0 | 2.0, 0.5 | 1.6; 0.7 in the earlier runs |
+
+The two changes were not measured apart.

@@ -17,7 +17,7 @@ A read-only role has no compression function, but it can aggregate a result into
 | Group by an `xid`, which can only be hashed | Chosen. Each batch sees its rows in order, also when the aggregation spills. |
 
 The server holds the result until its end, so statements that are expected to return over 8 MB are packed only in chunks. Views, and columns of types that Java only moves, are not packed.
-With packing forced on for every statement, 1,390 generated executions had no difference.
+With packing forced on for every statement, 1,390 generated executions had no difference; with the hedge and the split by rows also forced, 1,976 more had none.
 
 ## Hedging short statements
 
