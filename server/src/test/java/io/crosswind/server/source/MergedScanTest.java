@@ -10,7 +10,6 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -30,6 +29,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MergedScanTest {
   private static final int STATEMENT_COUNT = 30;
   private static final int ROWS_PER_KEY = 50;
+
+  /** What a {@code max_connections} of 8 leaves to statements. */
+  private static final int WORKER_COUNT = 5;
+
   private static final SimpleMeterRegistry REGISTRY = new SimpleMeterRegistry();
 
   private static TestPostgres server;
@@ -88,23 +91,29 @@ class MergedScanTest {
   void aCancelledMemberLeavesTheServerAndTheOthersFinish(boolean isChunked) {
     List<CompletableFuture<String>> results =
         startBurst(isChunked, key -> key == 20 ? "length(pg_sleep(600 + key)::text)" : "key");
-    waitUntil(() -> countSleepingSessions() > 0);
+    waitUntil(() -> countSleepingSessions(false) > 0);
     tokens.get(20).cancel(QueryError.ofCancellation("cancelled"));
 
     List<String> expected = listExpectedSums();
     expected.set(20, "cancelled");
     assertThat(results).extracting(CompletableFuture::join).isEqualTo(expected);
-    waitUntil(() -> countSleepingSessions() == 0);
+    waitUntil(() -> countSleepingSessions(false) == 0);
   }
 
-  /** A lock holds the first statements at the server until the others are queued. */
+  /** Other statements hold every connection until the burst is queued. */
   private List<CompletableFuture<String>> startBurst(
       boolean isChunked, IntFunction<String> expression) {
     shapeCount++;
     List<CompletableFuture<String>> results = new ArrayList<>();
-    try (PostgresConnection locker = server.openConnection("postgres")) {
-      locker.execute("BEGIN");
-      locker.execute("LOCK t");
+    var blockerToken = new CancellationToken();
+    try {
+      for (int index = 0; index < WORKER_COUNT; index++) {
+        Thread.startVirtualThread(() ->
+            sumRows(
+                TestGateway.createStatement("SELECT pg_sleep(600) AS blocker", List.of()),
+                blockerToken));
+      }
+      waitUntil(() -> countSleepingSessions(true) == WORKER_COUNT);
       for (int key = 0; key < STATEMENT_COUNT; key++) {
         SourceStatement statement = createStatement(key, expression.apply(key), isChunked);
         var token = new CancellationToken();
@@ -112,18 +121,18 @@ class MergedScanTest {
         results.add(
             CompletableFuture.supplyAsync(
                 () -> sumRows(statement, token), Thread::startVirtualThread));
-        int startedCount = key + 1;
-        waitUntil(() -> countStatements(isChunked) == startedCount);
       }
+      waitUntil(() -> countStatements(isChunked) >= STATEMENT_COUNT);
+    } finally {
+      blockerToken.cancel(QueryError.ofCancellation("released"));
     }
+    waitUntil(() -> countSleepingSessions(true) == 0);
     return results;
   }
 
   private static int countStatements(boolean isChunked) {
     ServerActivity activity = gateway.gateway.listOwnedServers().getFirst();
-    return isChunked
-        ? activity.disk().scans().running().size()
-        : activity.runningCount() + activity.queuedCount();
+    return isChunked ? activity.disk().scans().running().size() : activity.queuedCount();
   }
 
   private static SourceStatement createStatement(int key, String expression, boolean isChunked) {
@@ -180,8 +189,10 @@ class MergedScanTest {
             .toList());
   }
 
-  private static long countSleepingSessions() {
-    return server.queryLong("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+  private static long countSleepingSessions(boolean isBlocker) {
+    return server.queryLong(
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND (query LIKE '%blocker%') = "
+            + isBlocker);
   }
 
   private static double countMergedStatements() {
