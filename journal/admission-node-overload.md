@@ -65,3 +65,14 @@ seconds, and both were removed; that run was not reproduced, so which it had is 
 A refusal also has no stack trace now, and shares a packet with ReadyForQuery. On four cores of a busy machine, an empty statement sent every 10 ms
 during the overload took 0.5 ms at the median and 25 to 45 ms at p99. That tail matches the node's young collections of 25 to 40 ms, not its run queue, so
 refusing on platform threads would not shorten it. A larger young generation would make them rarer, but longer beside a large join, and was not tried.
+
+Three runs with 10 s at each multiple, on a node with four cores of its own. No query failed, and every accepted one ended within its bound.
+
+| Offered | Goodput, queries a second | Percent of the run's peak | Refusal p99, ms |
+|---|---|---|---|
+| 2x | 686, 750, 531 | 100, 99, 74 | 33, 23, 24 |
+| 5x | 645, 757, 614 | 94, 100, 86 | 30, 24, 25 |
+| 10x | 581, 728, 714 | 85, 96, 100 | 30, 26, 24 |
+
+The third run rose throughout, while its cores waited for the host. The measured capacity of 460 to 490 a second is that of 100 clients at 0.19 s each, so 10x is
+about seven times the peak.

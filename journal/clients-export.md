@@ -56,6 +56,16 @@ The new engine was suspected of slowing exports. With 4.8 million rows and every
 | JSON escapes were counted in numbers and timestamps too | Only in text | At most 2% |
 
 ## What is left
-[docs/benchmarks.md](../docs/benchmarks.md) has the figures. Where a link is the limit, the wire protocol reaches it and HTTP does not,
-because its download of 3 to 4 s starts after the query. Serving pages earlier was not built: a takeover may compute the rows in
-another order, and a page has to read the same every time. In the regional layout the limit is 0.75 s, and no interface is near it.
+Ten million rows, three alternating runs on 20 cores of an otherwise quiet machine, in seconds. Each cluster exported once through JDBC, then by the wire protocol and HTTP.
+The first pair ran beside other measurements.
+
+| | Now | 0.1.0 | Limit now | Share of the limit |
+|---|---|---|---|---|
+| Wire protocol | 2.67, 1.68, 1.65 | 3.12, 2.33, 2.31 | The client's path: 1.15, 1.17, 0.93 | 43, 70, 56% |
+| JDBC, on cold nodes | 10.3, 6.0, 6.5 | 6.8, 6.4, 5.9 | The client's CPU: 8.0, 3.5, 4.3 | 77, 58, 66% |
+| HTTP | 6.88, 4.95, 5.13 | 6.00, 6.23, 5.57 | The second copy's link: 2.36, 2.36, 2.28 | 34, 48, 44% |
+| Of that, until the result is on two nodes | 3.8, 3.2, 3.3 | 3.7, 3.9, 3.6 | | |
+
+The wire protocol takes 0.5 to 0.7 s more than its path, probably for planning, the round trip and TCP's ramp on links of up to 180 ms; no timeline was
+recorded. Over HTTP the download starts after the second copy, so the two limits add up to about 3.1 s. Serving pages earlier was not built: a takeover may
+compute the rows in another order, and a page has to read the same every time.

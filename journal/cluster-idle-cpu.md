@@ -40,6 +40,9 @@ The first three, with huge pages and the platform poller, gave 1.73% of a core a
 230. They were not timed apart. Nodes are not aligned with each other, because their gap probes would then disturb each other on shared cores. Heartbeats, Raft's
 heartbeats, the watchdogs and the probes of sources keep their intervals, so no failure or load change is noticed later.
 
+On a machine of its own, from 30 to 60 s after a start, a node used 2.2, 2.4 and 2.3% against 8.4, 6.1 and 6.4% for 0.1.0. The compilers were still 0.5 to 0.6 of
+that, and 1.3 to 1.6 in 0.1.0. The goal of 1% is missed. Reaching it probably needs longer intervals for heartbeats and probes.
+
 ## Key lookups
 
 A log entry costs about nine thread switches in Ratis, and a query had two entries unless many were in flight. Three changes, measured

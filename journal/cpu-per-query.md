@@ -59,3 +59,19 @@ Three nodes on four cores, 32 clients, milliseconds without the compilers. Each 
 - **Fewer carriers.** The scheduler wakes an idle carrier for each virtual thread that becomes runnable, although the current one is about to
   be free. One carrier saves about 30%. The number can be changed at run time, but noticing a backlog within milliseconds needs a sampling thread
   that costs what it saves at a few queries a second, and noticing it later would delay large transfers. In a burst no carrier is idle anyway.
+
+## Result
+
+`scripts/measure-isolation lookup_cpu=8` on 8 cores of a machine of its own, where the other cores ran other measurements. Milliseconds in each round of 3,200 lookups, as the median
+of three alternating runs:
+
+| Round | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Wire protocol | 10.3 | 6.8 | 6.0 | 5.5 | 5.0 |
+| 0.1.0 | 11.7 | 6.7 | 5.8 | 5.7 | 8.2 |
+| HTTPS | 26.4 | 11.0 | 8.5 | 8.1 | 7.6 |
+| 0.1.0 | 41.6 | 20.7 | 15.1 | 15.7 | 15.0 |
+
+By the wire protocol the versions differ only in the last round, where 0.1.0 became slower for a reason that was not examined. Its 3.4 ms were not reproduced with this
+method, which has TLS and counts the compilers. The goals are missed by factors of 3.6 and 2. The next step is one thread for all of a short query's work on a node, instead of one for
+each stage, transfer and report.
