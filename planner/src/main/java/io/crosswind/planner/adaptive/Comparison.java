@@ -26,12 +26,14 @@ import java.util.stream.Collectors;
  * @param gainSeconds for this query, less any delay that the candidate adds for others
  * @param lostSeconds the most work that the candidate abandons at one site, with the transfers from
  *     it
+ * @param overrunSeconds the unexplained work of a statement that the candidate runs again
  */
 record Comparison(
     Plan candidate,
     Prediction prediction,
     double gainSeconds,
     double lostSeconds,
+    double overrunSeconds,
     double uncertaintySeconds) {
   /** The progress that the coordinator knows is about this old. */
   static final double REPORT_AGE_SECONDS = 0.05;
@@ -50,11 +52,12 @@ record Comparison(
       CostModel costModel,
       int switchCount) {
     Prediction prediction = costModel.predictPlan(candidate, progress);
+    Set<Long> runningIds = running.stages().stream().map(Stage::id).collect(Collectors.toSet());
     Set<Long> keptIds = new HashSet<>();
     Set<List<Object>> newReads = new HashSet<>();
     for (Stage stage : candidate.stages()) {
       keptIds.add(stage.id());
-      if (!progress.stages().containsKey(stage.id())) {
+      if (!runningIds.contains(stage.id())) {
         newReads.add(classifyReads(stage));
       }
     }
@@ -88,6 +91,7 @@ record Comparison(
             remainder.seconds() - prediction.seconds(),
             remainder.objectiveSeconds() - prediction.objectiveSeconds()),
         lostSeconds.values().stream().max(Double::compare).orElse(0.0),
+        overrunSeconds,
         uncertaintySeconds);
   }
 

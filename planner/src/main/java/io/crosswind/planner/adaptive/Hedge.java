@@ -56,7 +56,9 @@ public record Hedge(Plan running, ServerMove move, String reason) {
           return lateSeconds > 0
               ? comparison.gainSeconds() + 2 * lateSeconds > 0
               : comparison.gainSeconds()
-                  > (isLoaded(move, costModel) ? 0 : comparison.uncertaintySeconds());
+                  > (isLoaded(move, costModel)
+                      ? 2 * comparison.overrunSeconds()
+                      : comparison.uncertaintySeconds());
         })
         .findFirst()
         .map(move -> new Hedge(running, move, reason + "; also run on " + move.target().server()));

@@ -106,6 +106,35 @@ class ServerMoveTest {
   }
 
   @Test
+  void hedgeDoesNotWinByTheOverrunOfUnknownWork() {
+    Plan plan = createPlan(first.withWork(new WorkEstimate(0, WORK, 1.5)));
+    ExecutionProgress progress = createProgress(Map.of(first, createRunning(38, 0)));
+    CostModel costModel = createCostModel();
+    ServerMove move =
+        ServerMove.listMoves(
+                plan, Set.of(), costModel.predictPlan(plan, progress), progress, costModel)
+            .getFirst();
+
+    assertThat(judgeRace(new Hedge(plan, move, "late"), createRunning(38, 0), createRunning(0, 0)))
+        .isEqualTo(Hedge.Outcome.UNDECIDED);
+    assertThat(
+            Comparison.comparePlans(
+                    plan,
+                    costModel.predictPlan(plan, progress),
+                    move.plan(),
+                    createProgress(
+                        Map.of(
+                            first,
+                            createRunning(38, 0),
+                            move.plan().stages().getFirst(),
+                            createRunning(0, 0))),
+                    costModel,
+                    0)
+                .overrunSeconds())
+        .isGreaterThan(36);
+  }
+
+  @Test
   void hedgeLosesOnceTheOriginalIsClearlyAhead() {
     Hedge hedge = findHedge(first, createRunning(2, 0)).orElseThrow();
     assertThat(judgeRace(hedge, createRunning(0.8, 0), createRunning(0.1, 0)))
