@@ -95,6 +95,10 @@ does not know (partial, expression, GIN) gets none, because the plan may not kno
 
 In the last two rows the nodes had run for 10 s longer than those with fresh statistics. The command now waits in both passes.
 
+A last run used a schema, seed and layout that no change had been tuned on: manufacturing, seed 2, central, without statistics. 73 of 76 queries met the target.
+The other three took 6.0, 8.9 and 3.4 s against 3.6, 3.4 and 1.6 s. Run again alone, each fetched exactly the same rows with and without statistics and was no
+slower (6.3, 6.2 and 2.0 s against 6.7, 9.4 and 2.3 s). The cause is probably the variance between runs, which was not confirmed.
+
 ## Not solved
 
 - With `reltuples` / 100, TPC-H 11 on one source still exceeds 8 s, against 0.2 s. The source expects one outer row and repeats an aggregate for each of thousands. The join has no
