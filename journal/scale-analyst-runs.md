@@ -29,11 +29,15 @@ removed first are in [scale-fan-out.md](scale-fan-out.md).
 
 | Query | Before the new optimizer and engine | After |
 |---|---|---|
-| Two joins of whole tables | 163 and 202 s | 81 and 89 s; the disk needs 78 s |
+| Two joins of whole tables | 163 and 202 s | `full_join` 81 s, then a failure; `carrier_revenue` 89 and 73 s; the disk needs 78 s |
 | Month join | 5 to 10 s | 3.0 to 6.1 s, median 3.5 s; the disk needs 2.4 s, so the goal of 3x is missed |
 
-The whole-table joins were estimated at 275 and 132 s, and switched plans 13 and 2 times. In one intermediate build a switch to a worse
-plan made the first take 135 s. Estimates of the 200 Mbit/s links were mostly 85 to 95 Mbit/s, with outliers from 26 to 3,500.
+The second `full_join` failed after 65 s with SQLSTATE 53100. The first had ended with the join partitioned over five nodes. The second
+had it on one node, with 3 GB of encoded input, and reached that node's spill limit of 5,490 MB. No spill file was left behind.
+**Open:** the plan was chosen although it did not fit, and the failure did not cause a retry with a partitioned join.
+
+The first two whole-table joins were estimated at 275 and 132 s, and the four switched plans up to 14 times. In one intermediate build a switch to a worse
+plan made `full_join` take 135 s. Estimates of the 200 Mbit/s links were mostly 85 to 95 Mbit/s, with outliers from 26 to 3,500.
 The join of two 11 GB inputs was estimated at 699 s and took 133 s, with at most 2.3 GB resident.
 
 At the mix's base rate, 36 queries in 7 minutes, the p99 of one customer's orders was 4.2 s, as at ten times that rate. One connection
