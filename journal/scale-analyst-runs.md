@@ -43,4 +43,7 @@ The join of two 11 GB inputs was estimated at 699 s and took 133 s, with at most
 At the mix's base rate, 36 queries in 7 minutes, the p99 of one customer's orders was 4.2 s, as at ten times that rate. One connection
 already reaches the volume's 6,000 reads a second, so splitting the read does not help.
 
+The source's own lookups had a p50 of 13 and 14 ms beside one and ten scans while the scans failed to notice them. After delayed sessions
+were sampled halfway through a read, it was 0.8 ms beside one scan (p99 69 ms), which then took 107 s instead of 63. Ten were not run again.
+
 With 2 GB sources on one machine at 100 MB/s, the month join took 18 to 20 s, about the time of a full scan. The cause was not found.
