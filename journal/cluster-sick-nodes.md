@@ -63,10 +63,12 @@ design: the log cannot be asked within 2 s, or the message is lost and the owner
 | 62 faults | 4,424 | 0 | 5 |
 | 6 kills of all nodes and 6 gateway cuts in three minutes | 767 | 0 | 6 |
 | 14 consecutive kills of all nodes | 170 answers | 0 | 254 violations of this or of recovery |
+| 37 faults on 8 idle cores, stopped before the audit | 3,286 | 1 | 0 |
 
-The last three runs shared their cores with other work at a load average above 130. In the 62-fault run, probes measured sources up to 190 times slower, a node
+Runs two to four shared their cores with other work at a load average above 130. In the 62-fault run, probes measured sources up to 190 times slower, a node
 took 43 s to start, and 86 queries failed when a source was silent for 10 s. The eight late queries that were traced had each been taken over or retried repeatedly, and
-succeeded after 95 to 116 s. No run on idle cores has confirmed that starvation was the only cause.
+succeeded after 95 to 116 s. The last run had the seed of the second, and no late query. Its failed ID was answered under a second before its coordinator was killed,
+and taken over before that node was back; why the leader lacked the message was not traced.
 
 ## "No reachable server" for a source that was up
 
