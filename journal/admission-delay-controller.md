@@ -80,3 +80,10 @@ another is named: five regional nodes, and scans of 400,000 rows on a one-core s
 | `source_impact --workload freight`: p99 of the sources' own transactions | 4.2, 4.0 and 3.7 ms, alternating with 3.7, 3.9 and 4.3 ms without Crosswind | 20% more |
 | `fairness`: another user's p99 beside 500 queries, cross joins or unread exports | 0.34 to 0.75 s, against 0.17 s alone | |
 | `cleanup`: the last transaction at a source | Within 0.5 s of a cancel, timeout or disconnect; about 3 s after a node is paused | 2 s |
+
+## Long scans now
+
+`overload --scale 4` at 2x, 5x and 10x, with merged scans: every accepted query ended within the bound, with a p99 of 4.2 to 5.9 s, and all
+60 retrying clients got in. The goodput was 2.5, 3.1 and 3.8 queries a second, against about 1 without merging and a peak of 5.3. The source
+was busy throughout. A longer queue makes larger merged scans, and a scan that has not started still counts at its full work, so admission
+probably keeps the queue shorter than it could be.

@@ -56,3 +56,21 @@ prediction into half a second in which one server gets everything. Once even the
 proportion to its capacity, reduced linearly to nothing at three times the best wait. The draws of a coordinator follow a Kronecker
 sequence, since independent ones would move a second's share by 8 points at 40 queries a second. A queued query moves only if it gains a
 quarter of its wait, and the replanner leaves moves between two saturated servers to the gateways.
+
+`herding --replicas`, one run each on 8 virtual cores; the seconds within 10 points of the median, from 3 s after the slowdown:
+
+| Variant | Merged scans | Without them |
+|---|---|---|
+| The shorter queue | 12 of 22 | 17 of 22 |
+| Shares by capacity | 16 of 32 | 20 of 32 |
+| Merged scans discounted; the join's plan had changed, and half of the queries were refused | 11 of 32 | 15 of 32 |
+| A second added to both waits, and keyed scans preferred | 11 of 32 | 22 of 32 |
+
+![Each server's share of the queries over time](admission-capacity-shares.svg)
+
+The goal is still missed, and these runs show no gain in it. Plan switches fell from 0.36 to 0.05 a query without merging, and from 0.07 to
+0.02 with it. The shares now drift over tens of seconds instead of jumping. The suspect is the capacity itself: beside merged statements
+the load model reported slowdowns of up to 35 on a server that had no other client, and that is not explained.
+
+A paused node's statements stay for 2.6 to 3.2 s, because silence counts as failure after 2.5 s. That was left alone: a shorter timeout
+would move work on every brief stall, and long work is deliberately kept through a pause of 5 s.

@@ -77,3 +77,13 @@ against 2.31 and 2.49 s. Two runs cannot tell that from noise, and how many stat
 predicted wait of 10 to 14 s, and ended after 2 to 4 s. The drain rate was meant to correct that, but it is unknown when a burst starts, and
 it swung with the size of the statements: replicas' shares went from 0 to 92%, with 900 plan switches. The gateway now measures what one more
 member adds to a shape's statement, and discounts its backlog by that. A shape that has not been measured, or saves nothing, counts in full.
+
+**The planner can leave the plan that merges.** For the join, a statement with the keys takes 45 ms and one that groups all rows about 110 ms,
+but the latter saves a round trip. After some samples under contention the work model preferred it, and since merged statements give no
+samples, it kept doing so: half of 8,688 queries were refused. Behind a queue, a keyed scan is now priced at a fifth of its CPU time.
+
+With both corrections, on 8 virtual cores: 150 answers a second against 33 without merging, and bursts with a replica end after 1.9 to 2.3 s
+against 5.5 to 6.6 s. The previous release's 194 and 47 were measured on another machine, so only the ratios compare: 4.6 now, 4.1 then.
+
+Still wrong: without a replica, two bursts of five had 9 and 87 refusals and ended after 2 s. Their backlog was not discounted, and in one
+the server's slowdown was estimated at 22. The run before had no refusal.

@@ -114,3 +114,12 @@ such a session takes within 15% of its time alone, and still yields to one that 
 
 One customer's orders are up to thousands of random pages, which an index scan reads one at a time. A statement with many such keys is now
 split over up to eight connections, one for each 50 ms of predicted reads, by its real number of keys. A bitmap scan prefetches 16 pages.
+
+That did not help on volumes limited to 6,000 reads a second, which one connection already reaches: the p99 of one customer's orders was 4.2
+to 4.9 s under shifting load, against 3.4 s in a run before. It was not timed on a device with spare parallelism.
+
+## Yielding after the change of direction
+
+With downward passes, scans on the 20 GB sources hardly yielded: the source's lookups took 13 ms instead of 0.6 ms. Waiting sessions were
+sampled after each read, when the kernel's readahead used to keep the device busy. They are now sampled halfway through it. On one
+machine the lookups took 0.5 to 0.6 ms either way.
