@@ -323,7 +323,7 @@ public final class SlotScheduler {
     boolean admitsShort = hasFreeSlot || shortWeight < getReservedSlotCount();
     boolean hasExtraSlot =
         youngestLongNanos > MAX_SHORT_RUNNING_NANOS
-            && longCount < Math.min(2 * limit, connectionLimit - getReservedSlotCount());
+            && longCount < connectionLimit - getReservedSlotCount();
     Slot best = null;
     int bestRunningCount = Integer.MAX_VALUE;
     for (UserQueue user : users.values()) {
@@ -335,9 +335,13 @@ public final class SlotScheduler {
           continue;
         }
         // Long statements may run for hours, and must not hold up another user or a brief one.
+        // They can also exceed twice the limit, if that has fallen since they started.
+        boolean isBrief =
+            MIN_OVERTAKING_RATIO * queue.first().idleSeconds * 1e9 < youngestLongNanos;
         boolean canExceedSlotLimit =
-            user.runningCount == 0
-                || MIN_OVERTAKING_RATIO * queue.first().idleSeconds * 1e9 < youngestLongNanos;
+            longCount < 2 * limit
+                ? user.runningCount == 0 || isBrief
+                : user.runningCount == 0 && isBrief;
         if (!(isLong ? admitsLong || (hasExtraSlot && canExceedSlotLimit) : admitsShort)) {
           continue;
         }

@@ -47,6 +47,18 @@ class SlotSchedulerTest {
   }
 
   @Test
+  void anotherUsersBriefStatementStartsAfterTheLimitHasFallenFarBelowTheRunningOnes() {
+    scheduler.updateConnections(17, 0);
+    scheduler.setSlotLimit(12);
+    assertThat(requestSlots("a", 1e4, 8)).allMatch(SlotSchedulerTest::isGranted);
+    scheduler.setSlotLimit(3);
+    clock.addAndGet(Duration.ofSeconds(2).toNanos());
+
+    assertThat(requestSlots("b", 1e4, 1)).noneMatch(SlotSchedulerTest::isGranted);
+    assertThat(requestSlots("c", 0.2, 1)).allMatch(SlotSchedulerTest::isGranted);
+  }
+
+  @Test
   void lookupsOvertakeAnOldQueueWithAtMostHalfOfTheWork() {
     scheduler.updateConnections(1, 0);
     List<Slot> scans = requestSlots("a", 0.0105, 100);
