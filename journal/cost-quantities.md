@@ -36,6 +36,8 @@ A rebuild costs as much as planning. A cheap query learns with probability 2/n a
   The average now starts with the scan, the probe counts our statements itself, and each chunk is divided by the load of its own interval.
   Estimates of a 0.8 s scan fell from 1.3 to 1.9 s to 0.7 to 1.0 s.
 - **Stopped backends raised the core count** from 1 to 3, and it stayed there. Two probes that only our own statements delay now reset it.
+- **A slow sample locked a plan out.** Under load, a keyed statement of `dashboard` was timed at 1,700 ms against 270 ms for the unkeyed one. It was never chosen again,
+  so never sampled again, and stayed wrong at idle (110 ms against 45). A correction that makes one plan look slow now expires after five minutes. The gain was not timed alone.
 
 ## What the corrected estimates exposed
 

@@ -46,6 +46,30 @@ None of these was timed alone. The suite was run before and after the whole chan
 - **Ending a race on the reverse comparison.** One noisy probe dropped a winning copy after 0.3 s. A hedge now loses only if it is behind the original's 90th percentile.
 - **A recovered server was noticed after 1.5 to 2.5 s**, because gap probes had spent their budget. When the busy sessions that explained a load are gone, the load now counts as ended.
 
+- **A hedge won after 24 ms.** Once it ran, the late statement's overrun was left out of the comparison, so the original looked unstarted and the copy no worse.
+  The underestimated query of the 2-minute suite took 70 s. With the overrun counted during the race too, it took 25 s (one run each).
+
+## Results
+
+Regional layout, one replica (none in the link cases), one run of each case on a machine at load 50 to 150. Seconds of the adaptive run / the oracle,
+for an event at 15% and at 60% of the query. No chunk was repeated.
+
+| Case | At 15% | At 60% |
+|---|---|---|
+| Source 4x slower | 144 / 162 | 227 / 221 |
+| Source 12x slower | 147 / 154 | 224 / 216 |
+| Source slow briefly | 152 / 133 | 134 / 133 |
+| Source recovers | 153 / 134 | 210 / 197 |
+| Link drops to 2% | 32 / 45 | 23 / 66 |
+| Link outage | 31 / 44 | 26 / 65 |
+| Link loses 2% | 22 / 29 | 21 / 46 |
+
+The link cases were sized for 2 minutes, but took 21 to 47 s undisturbed, depending on the load of the nodes' cores, so their oracle is too slow to prove much.
+Wrong row counts at that size: underestimated 24.9 / 33.5, overestimated 0.22 / 0.22, few keys 2.1 / 2.7, empty 0.10 / 0.12, hot key 15.2 / 12.8.
+
+Before the change, 16 of 21 cases of 1 s were within the limit. The suite then also printed a verdict against a plan that knows of the event before it
+happens (13 of 21). No planner can have that, so the verdict is gone and the time remains as `KNOWN`.
+
 ## Not built
 
 Continuing a scan's remaining pages under another statement, such as one with a key filter that arrived late. The gateway would have to
