@@ -87,3 +87,10 @@ another is named: five regional nodes, and scans of 400,000 rows on a one-core s
 60 retrying clients got in. The goodput was 2.5, 3.1 and 3.8 queries a second, against about 1 without merging and a peak of 5.3. The source
 was busy throughout. A longer queue makes larger merged scans, and a scan that has not started still counts at its full work, so admission
 probably keeps the queue shorter than it could be.
+
+## A slot limit that falls
+
+In one `fairness` run, eight endless cross joins ran at a source, and 37 of another user's 40 queries timed out. Extra slots ended at twice the
+limit, which had probably fallen to 3 after the cross joins had started, and those queries were expected to take over 0.1 s, so they were not
+short. A user with nothing running may now start a brief statement while connections remain. A unit test has that state; in the next run no
+query failed, but only five transactions were at the source, so it did not repeat it.
