@@ -29,3 +29,15 @@ The audit log does grow throughout a run of two hours, by about 750 bytes for ea
 Ten minutes into a run with the analyst workload, one follower's Raft server stopped and was restarted 2 s later. No query failed.
 Until a snapshot exists, Ratis lists the snapshot directory for each append and records the result, and recording "none" throws if
 the first snapshot was recorded in between. `SnapshotStorage` now lists the directory only at start-up and after an installed snapshot.
+
+## Two runs with the analyst workload
+
+Both ended with the verdict `FAILED`, and neither had a wrong answer. A run of two hours on an idle machine is still needed.
+
+| Run | Queries | Growth, from the second quarter's peak to the last's |
+|---|---|---|
+| Two hours, on a shared machine whose load average reached 170 | 58,234 correct, 455 refused, 1,805 failed (those read were timeouts, 57P03 and 08001) | Heaps 286 to 315 MB; file descriptors 720 to 801, with source connections 117 to 128 |
+| 59 minutes at twice the rate, on a machine of its own | 60,207 correct, none refused or failed | Disk 361 to 408 MB; everything else steady |
+
+In the first run the heaps fell back to 245 MB in the last quarter, and the descriptors stayed near 778 for the last 16 minutes.
+In the second, the audit log would explain about half of the growth and the query log's sawtooth the rest. Neither cause was verified.
