@@ -67,8 +67,25 @@ for an event at 15% and at 60% of the query. No chunk was repeated.
 The link cases were sized for 2 minutes, but took 21 to 47 s undisturbed, depending on the load of the nodes' cores, so their oracle is too slow to prove much.
 Wrong row counts at that size: underestimated 24.9 / 33.5, overestimated 0.22 / 0.22, few keys 2.1 / 2.7, empty 0.10 / 0.12, hot key 15.2 / 12.8.
 
+Short queries, on the build before the hedge's fix, with three suites sharing four cores for their nodes:
+
+| Length | Regional | Central | Without a replica |
+|---|---|---|---|
+| 1 s | 16 of 21 | 12 of 19 | 6 of 8 |
+| 10 s | 17 of 21 | 7 of 8 | Not run |
+
+The new rule therefore gains nothing that this suite shows at 1 s, and the underestimated query is slower: 2.65 / 1.10, against 1.37 / 1.38 before,
+on another machine. Its switch to a chunked scan with 40,000 keys is described in [the estimator's entry](cost-quantities.md). Some events at 60% came after the query's end.
+Two central cases have no oracle: once a primary has been unreachable for 10 s, its replica's lag is unproven, and the query fails with 08001.
+
 Before the change, 16 of 21 cases of 1 s were within the limit. The suite then also printed a verdict against a plan that knows of the event before it
 happens (13 of 21). No planner can have that, so the verdict is gone and the time remains as `KNOWN`.
+
+## Open
+
+On idle links of 2 Mbit/s, eight readings in the first seconds after a start ranged from 0.6 to 93 Mbit/s, and round trips from 43 to 459 ms.
+`SwitchKindsTest` once saw a first plan that scanned instead of sending one key, probably for that reason, and now waits for the round trips to settle.
+The bandwidth's swings are unexplained.
 
 ## Not built
 
