@@ -42,7 +42,8 @@ final class ResultTable {
 
   /**
    * Prints medians, and whether each case is within 1.3 times, plus 0.5 s, of the oracle: the
-   * faster of staying and of the plan that is told of the event when it happens.
+   * faster of staying and of the plan that is told of the event when it happens. A case whose oracle
+   * failed or timed out has no verdict.
    */
   void printTable() {
     String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%8s%8s%n";
@@ -79,6 +80,7 @@ final class ResultTable {
     cells.add(oracle.map(Run::formatTime).orElse(""));
     cells.add(
         oracle
+            .filter(Run::isFinished)
             .map(best ->
                 adaptive.isFinished()
                         && adaptive.seconds() <= LIMIT_FACTOR * best.seconds() + LIMIT_SECONDS
