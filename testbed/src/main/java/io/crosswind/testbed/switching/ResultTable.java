@@ -42,8 +42,8 @@ final class ResultTable {
 
   /**
    * Prints medians, and whether each case is within 1.3 times, plus 0.5 s, of the oracle: the
-   * faster of staying and of the plan that is told of the event when it happens. A case whose oracle
-   * failed or timed out has no verdict.
+   * faster of staying and of the plan that is told of the event when it happens. A case whose
+   * oracle failed or timed out has no verdict.
    */
   void printTable() {
     String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%8s%8s%n";

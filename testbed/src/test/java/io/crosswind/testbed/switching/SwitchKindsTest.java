@@ -80,6 +80,12 @@ class SwitchKindsTest {
         new ClusterSpec(Layout.REGIONAL, List.of())
             .withConfiguration("limits", Map.of("max_queue_ms", Integer.MAX_VALUE)));
     client = new HttpQueryClient(fleet.getNode("east-1").getHttpUri(), TIMEOUT);
+    // Start-up traffic queues on the slow links. With those round trips, no first plan sends keys.
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofSeconds(1))
+        .untilAsserted(
+            () -> runQuery("SELECT count(*) FROM crosswind.links WHERE rtt_ms > 100", "0"));
   }
 
   @AfterAll
