@@ -76,3 +76,17 @@ Three runs with 10 s at each multiple, on a node with four cores of its own. No 
 
 The third run rose throughout, while its cores waited for the host. The measured capacity of 460 to 490 a second is that of 100 clients at 0.19 s each, so 10x is
 about seven times the peak.
+
+## Open: large queries
+
+An independent client sent joins, sorts and windows of 100,000 to 500,000 rows for 30 s to five nodes that shared five cores, with heaps of 1 GB.
+Every answer was right.
+
+| Rate | Accepted | Beyond `max_queue_ms` plus twice the estimate | Time |
+|---|---|---|---|
+| 5 a second | 218 | 1 | |
+| 9 a second | 277 of 285 | 120 of 276 | Median 20 s, at most 57 s, against 1 to 2 s unloaded |
+
+One query was estimated at 2.3 s and took 55 s. The eight refusals took 8 s at the median. This breaks the promise to refuse rather than stall, and
+the cause has not been examined. One window over six narrow columns failed with 53200, "no memory for a row of 2790560 bytes"; `LargeArrays` probably takes
+a batch's buffer for one row. The same client's overload of a source was handled: 1,322 refusals, and 207 of 210 accepted queries within the bound.

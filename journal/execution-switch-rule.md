@@ -87,6 +87,9 @@ On idle links of 2 Mbit/s, eight readings in the first seconds after a start ran
 `SwitchKindsTest` once saw a first plan that scanned instead of sending one key, probably for that reason, and now waits for the round trips to settle.
 The bandwidth's swings are unexplained.
 
+On starved cores, `scanBecomesLookupWhenKeysAreFew` once kept its scan for 23 s although its keys were 60 instead of 615,000. Fifteen more runs, six of
+them on 2 cores with each comparison printed, all switched. The cause is unknown; a review that never ran and a wrong comparison both fit the report.
+
 ## Not built
 
 Continuing a scan's remaining pages under another statement, such as one with a key filter that arrived late. The gateway would have to
