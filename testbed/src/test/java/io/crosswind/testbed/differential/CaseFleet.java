@@ -1,9 +1,6 @@
 package io.crosswind.testbed.differential;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Splitter;
-import com.google.common.io.Resources;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.FleetSpec;
@@ -12,8 +9,6 @@ import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.fleet.TablePlacement;
 import io.crosswind.testbed.fleet.TablePlacement.Partition;
 import io.crosswind.testbed.fleet.TablePlacement.Partitioned;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,25 +17,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Starts the sources of {@code cases/schema.sql} and a node. */
+/** Starts a node and the sources of the case files. */
 final class CaseFleet {
-  private static final Pattern SITES = Pattern.compile("-- (only )?at (.*)");
+
   private static final Pattern RELATION = Pattern.compile("CREATE (?:TABLE|VIEW) (\\w+)");
   private static final String PEOPLE_VIEW = "SELECT id FROM people";
 
   private CaseFleet() {}
 
-  /** Returns the paragraphs of a file in {@code cases}, without the first, which describes it. */
-  static List<String> readBlocks(String fileName) {
-    try {
-      String text = Resources.toString(CaseFleet.class.getResource("cases/" + fileName), UTF_8);
-      return Splitter.on("\n\n").splitToStream(text).skip(1).toList();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  static Fleet startFleet(PostgresVersions versions) {
+  static Fleet startFleet(PostgresVersions versions, List<CaseFile> files) {
     List<SourceSpec> sources =
         Stream.of("a", "b", "c", "d", "latin1")
             .map(name ->
@@ -59,7 +44,7 @@ final class CaseFleet {
       tables.add(declarePartitions("orders", "branch", "1", "2"));
       tables.add(declarePartitions("visits", "region", "eu", "us"));
       tables.add(declarePartitions("codes", "code", "eu", "us"));
-      readBlocks("schema.sql").forEach(block -> runBlock(fleet, block, tables));
+      files.forEach(file -> file.schemaBlocks().forEach(block -> runBlock(fleet, block, tables)));
       fleet.getServers().forEach(server -> server.executeSql("ANALYZE"));
       fleet.getReference().executeSql("ANALYZE; CREATE VIEW people_view AS " + PEOPLE_VIEW);
       fleet.startCluster(
@@ -85,7 +70,7 @@ final class CaseFleet {
 
   /** Also adds each relation that {@code block} creates to {@code tables}. */
   private static void runBlock(Fleet fleet, String block, List<TablePlacement> tables) {
-    Matcher sites = SITES.matcher(block);
+    Matcher sites = CaseFile.SITES.matcher(block);
     if (!sites.lookingAt()) {
       throw new IllegalArgumentException("the block names no source: " + block);
     }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.TestFactory;
 
 /**
  * Compares a node with one PostgreSQL on cases in which a rewrite or a printer can lose meaning.
+ * {@code -Dcases=REGEX} runs only the files whose topic matches.
  */
 class CasesTest {
   private static final int CONNECTION_COUNT = 4;
@@ -49,19 +50,30 @@ class CasesTest {
   private static Stream<DynamicNode> listTests(PostgresVersions versions) {
     assumeTrue(
         versions.isInstalled(), "PostgreSQL 18 is not installed; run 'scripts/setup --tests'");
-    Fleet fleet = CaseFleet.startFleet(versions);
-    Stream<DynamicTest> scripts =
-        CaseFleet.readBlocks("queries.sql").stream()
+    List<CaseFile> files = CaseFile.readFiles(CasesTest::isSelected);
+    Fleet fleet = CaseFleet.startFleet(versions, files);
+    return Stream.concat(
+            files.stream().map(file -> createContainer(fleet, file)),
+            Stream.of(
+                DynamicTest.dynamicTest(
+                    "bound-parameters", () -> compareQueries(fleet, listParameterQueries())),
+                DynamicTest.dynamicTest(
+                    "hostile-strings", () -> compareQueries(fleet, HostileStrings.listQueries()))))
+        .filter(node -> isSelected(node.getDisplayName()))
+        .onClose(fleet::close);
+  }
+
+  private static boolean isSelected(String topic) {
+    return topic.matches(System.getProperty("cases", ".*"));
+  }
+
+  private static DynamicNode createContainer(Fleet fleet, CaseFile file) {
+    return DynamicContainer.dynamicContainer(
+        file.topic(),
+        file.scripts().stream()
             .map(script ->
                 DynamicTest.dynamicTest(
-                    script.lines().findFirst().orElseThrow(), () -> compareScript(fleet, script)));
-    return Stream.of(
-            DynamicContainer.dynamicContainer("scripts", scripts),
-            DynamicTest.dynamicTest(
-                "bound parameters", () -> compareQueries(fleet, listParameterQueries())),
-            DynamicTest.dynamicTest(
-                "hostile strings", () -> compareQueries(fleet, HostileStrings.listQueries())))
-        .onClose(fleet::close);
+                    script.lines().findFirst().orElseThrow(), () -> compareScript(fleet, script))));
   }
 
   private static List<String> listParameterQueries() {
