@@ -6,15 +6,20 @@ import io.crosswind.server.query.QueryReport;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The state that Raft replicates: the queries within the retention time, gateways and views. */
 final class ClusterState implements ReplicatedState {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** Far more transactions than commit while one node repeats a command. */
+  private static final int MAX_VIEW_OUTCOME_COUNT = 50_000;
 
   private record Entry(int formatVersion, Command command) {}
 
@@ -23,10 +28,14 @@ final class ClusterState implements ReplicatedState {
       long clockMillis,
       GatewayTable gateways,
       int queryCount,
-      @Nullable ViewTable views) {}
+      @Nullable ViewTable views,
+      List<ViewOutcome> viewOutcomes) {}
+
+  private record ViewOutcome(long transactionId, Command.Outcome outcome) {}
 
   private final QueryTable queries;
   private final Runnable onChange;
+  private final SequencedMap<Long, ViewOutcome> viewOutcomes = new LinkedHashMap<>();
   private long clockMillis;
   private volatile GatewayTable gateways = GatewayTable.EMPTY;
   private volatile ViewTable views = ViewTable.EMPTY;
@@ -106,7 +115,7 @@ final class ClusterState implements ReplicatedState {
     if (command instanceof Command.Claim
         || command instanceof Command.Abandon
         || command instanceof Command.AssignGateways
-        || command instanceof Command.ReplaceView) {
+        || command instanceof Command.ChangeViews) {
       onChange.run();
     }
     return switch (command) {
@@ -117,17 +126,24 @@ final class ClusterState implements ReplicatedState {
       case Command.AdvanceClock advance -> Command.Result.of(advanceClock(advance));
       case Command.AssignGateways assign -> Command.Result.of(assignGateways(assign.table()));
       case Command.Resubmit resubmit -> resubmitKey(resubmit.key()).orElse(Command.Result.of(true));
-      case Command.ReplaceView replace -> replaceView(replace);
-      case Command.Barrier _ -> Command.Result.of(true);
+      case Command.ReplaceView replace -> Command.Result.of(replaceView(replace));
+      case Command.ChangeViews change -> createViewResult(changeViewsOnce(change.transaction()));
+      case Command.Barrier _ -> createViewResult(Command.Outcome.ACCEPTED);
       case Command.Batch(List<Command> commands) ->
-          new Command.Result(true, null, commands.stream().map(this::executeCommand).toList());
+          Command.Result.ofBatch(commands.stream().map(this::executeCommand).toList());
     };
   }
 
   @Override
   public synchronized SnapshotWriter captureSnapshot() {
     var header =
-        new SnapshotHeader(FORMAT_VERSION, clockMillis, gateways, queries.countQueries(), views);
+        new SnapshotHeader(
+            FORMAT_VERSION,
+            clockMillis,
+            gateways,
+            queries.countQueries(),
+            views,
+            List.copyOf(viewOutcomes.values()));
     QueryTable.Capture capture = queries.captureQueries();
     return new SnapshotWriter() {
       @Override
@@ -153,6 +169,7 @@ final class ClusterState implements ReplicatedState {
     clockMillis = header.clockMillis();
     gateways = header.gateways();
     views = Objects.requireNonNullElse(header.views(), ViewTable.EMPTY);
+    header.viewOutcomes().forEach(outcome -> viewOutcomes.put(outcome.transactionId(), outcome));
     for (int index = 0; index < header.queryCount(); index++) {
       queries.putQuery(readRecord(input, LoggedQuery.class));
     }
@@ -161,7 +178,7 @@ final class ClusterState implements ReplicatedState {
   @Override
   public synchronized void clear() {
     queries.clear();
-
+    viewOutcomes.clear();
     clockMillis = 0;
     views = ViewTable.EMPTY;
     gateways = GatewayTable.EMPTY;
@@ -176,17 +193,20 @@ final class ClusterState implements ReplicatedState {
     if (earlier.isPresent()) {
       return earlier.get();
     }
+    if (save.viewVersion() != null && save.viewVersion() != views.toSnapshot().version()) {
+      return Command.Result.of(false);
+    }
     queries.putQuery(LoggedQuery.create(save.query(), save.incarnation(), clockMillis));
     return Command.Result.of(true);
   }
 
   private Optional<Command.Result> resubmitKey(QueryTable.IdempotencyKey key) {
-    Optional<LoggedQuery> earlier = queries.findByKey(key);
-    earlier
-        .filter(query -> !query.isFinished())
+    Optional<String> earlierId = queries.findIdByKey(key);
+    earlierId
+        .flatMap(queries::findUnfinishedQuery)
         .map(LoggedQuery::markResubmitted)
         .ifPresent(queries::putQuery);
-    return earlier.map(query -> new Command.Result(false, query.expandQuery(), List.of()));
+    return earlierId.map(id -> new Command.Result(Command.Outcome.REJECTED, id, List.of(), 0));
   }
 
   /**
@@ -260,7 +280,7 @@ final class ClusterState implements ReplicatedState {
     return true;
   }
 
-  private Command.Result replaceView(Command.ReplaceView replace) {
+  private boolean replaceView(Command.ReplaceView replace) {
     ViewTable replaced = views.replaceView(replace.name(), replace.replacement());
     boolean isAccepted =
         Objects.equals(views.findView(replace.name()), replace.expected())
@@ -268,7 +288,33 @@ final class ClusterState implements ReplicatedState {
     if (isAccepted) {
       views = replaced;
     }
-    return new Command.Result(isAccepted, null, List.of(), views);
+    return isAccepted;
+  }
+
+  private Command.Outcome changeViewsOnce(ViewTransaction transaction) {
+    ViewOutcome recorded =
+        viewOutcomes.computeIfAbsent(
+            transaction.id(), id -> new ViewOutcome(id, changeViews(transaction)));
+    if (viewOutcomes.size() > MAX_VIEW_OUTCOME_COUNT) {
+      viewOutcomes.pollFirstEntry();
+    }
+    return recorded.outcome();
+  }
+
+  private Command.Outcome changeViews(ViewTransaction transaction) {
+    Optional<ViewTable> changed = views.applyTransaction(transaction);
+    if (changed.isEmpty()) {
+      return Command.Outcome.REJECTED;
+    }
+    if (!changed.get().isWithinLimits()) {
+      return Command.Outcome.LIMIT_EXCEEDED;
+    }
+    views = changed.get();
+    return Command.Outcome.ACCEPTED;
+  }
+
+  private Command.Result createViewResult(Command.Outcome outcome) {
+    return new Command.Result(outcome, null, List.of(), views.version());
   }
 
   private static void checkVersion(int formatVersion) {

@@ -3,12 +3,21 @@ package io.crosswind.server.cluster;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the replicated state. Every command is idempotent. New ones go at the end. */
 sealed interface Command {
-  /** Adds a query that the process with {@code incarnation} runs. */
-  record Save(SavedQuery query, long incarnation) implements Command {}
+  /**
+   * Adds a query that the process with {@code incarnation} runs.
+   *
+   * @param viewVersion the {@link ViewSnapshot#version} that must be current, or null for any
+   */
+  record Save(SavedQuery query, long incarnation, @Nullable Long viewVersion) implements Command {
+    Save(SavedQuery query, long incarnation) {
+      this(query, incarnation, null);
+    }
+  }
 
   /** Retracts a save whose outcome the client was not told. {@code query} has a failed report. */
   record Abandon(SavedQuery query) implements Command {}
@@ -55,36 +64,59 @@ sealed interface Command {
    * Changes nothing. Its commit proves that the leader's state is current. {@code nonce} keeps it
    * from sharing an earlier barrier's entry.
    */
-  record Barrier(long nonce) implements Command {}
+  record Barrier(long nonce) implements Command {
+    static Barrier create() {
+      return new Barrier(ThreadLocalRandom.current().nextLong());
+    }
+  }
 
   /** Applies independent commands in order. */
   record Batch(List<Command> commands) implements Command {}
 
-  /** Returns the query that has {@code key}, which from then on counts as acknowledged. */
+  /**
+   * Returns the ID of the query that has {@code key}, which from then on counts as acknowledged.
+   */
   record Resubmit(QueryTable.IdempotencyKey key) implements Command {}
 
-  /** Replaces the view {@code name} if it equals {@code expected}. Null is no view. */
+  /**
+   * Replaces the view {@code name} if it equals {@code expected}. Null is no view. Only 0.2.0 wrote
+   * this command.
+   */
   record ReplaceView(String name, @Nullable SavedView expected, @Nullable SavedView replacement)
       implements Command {}
 
+  /** A repetition has the outcome of the first command with the transaction's ID. */
+  record ChangeViews(ViewTransaction transaction) implements Command {}
+
+  enum Outcome {
+    ACCEPTED,
+    REJECTED,
+    LIMIT_EXCEEDED
+  }
+
   /**
-   * The outcome of a command.
+   * The reply to a command. It has only IDs and versions, because every voter's Ratis retains each
+   * reply for a minute.
    *
-   * @param earlierQuery the query that already has a save's idempotency key
+   * @param earlierQueryId the query that already has a save's idempotency key
    * @param batchResults the result of each command of a batch
-   * @param views the views after a {@link ReplaceView}
+   * @param viewTableVersion the {@link ViewTable#version} after a barrier or a change of views
    */
   record Result(
-      boolean isAccepted,
-      @Nullable SavedQuery earlierQuery,
+      Outcome outcome,
+      @Nullable String earlierQueryId,
       List<Result> batchResults,
-      @Nullable ViewTable views) {
-    Result(boolean isAccepted, @Nullable SavedQuery earlierQuery, List<Result> batchResults) {
-      this(isAccepted, earlierQuery, batchResults, null);
+      long viewTableVersion) {
+    static Result of(boolean isAccepted) {
+      return new Result(isAccepted ? Outcome.ACCEPTED : Outcome.REJECTED, null, List.of(), 0);
     }
 
-    static Result of(boolean isAccepted) {
-      return new Result(isAccepted, null, List.of());
+    static Result ofBatch(List<Result> results) {
+      return new Result(Outcome.ACCEPTED, null, results, 0);
+    }
+
+    boolean isAccepted() {
+      return outcome == Outcome.ACCEPTED;
     }
   }
 }

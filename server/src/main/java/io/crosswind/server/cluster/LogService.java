@@ -11,7 +11,6 @@ import io.crosswind.server.query.QueryReport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,9 @@ final class LogService {
 
   /** The response is a {@link Listing}. A null {@code user} selects every user's queries. */
   record ListRecent(@Nullable String user, int maxCount) {}
+
+  /** The response is a {@link ViewTable}. */
+  record ReadViews() {}
 
   record Listing(List<QueryReport> reports) {}
 
@@ -49,6 +51,7 @@ final class LogService {
     this.membership = membership;
     this.saveListener = saveListener;
     exchange.registerCallHandler(Commit.class, this::answerCommit);
+    exchange.registerCallHandler(ReadViews.class, (_, _) -> state.getViews());
     exchange.registerCallHandler(Find.class, (_, find) -> findQuery(find.id()));
     exchange.registerCallHandler(
         ListRecent.class,
@@ -102,7 +105,7 @@ final class LogService {
     Optional<LoggedQuery> query = state.findQueryWithoutLock(id);
     if (query.isEmpty() || !(query.get().isFinished() || isLeadershipCurrent())) {
       // A deposed leader does not have the newest queries and final states, and cannot commit.
-      commitCommand(new Command.Barrier(ThreadLocalRandom.current().nextLong()));
+      commitCommand(Command.Barrier.create());
       query = state.findQuery(id);
     }
     return new Queries(query.map(LoggedQuery::expandQuery).stream().toList());

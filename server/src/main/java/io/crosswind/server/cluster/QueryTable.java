@@ -107,7 +107,15 @@ final class QueryTable {
   }
 
   Optional<LoggedQuery> findByKey(IdempotencyKey key) {
-    return Optional.ofNullable(idsByKey.get(key)).flatMap(this::findQuery);
+    return findIdByKey(key).flatMap(this::findQuery);
+  }
+
+  Optional<String> findIdByKey(IdempotencyKey key) {
+    return Optional.ofNullable(idsByKey.get(key));
+  }
+
+  Optional<LoggedQuery> findUnfinishedQuery(String id) {
+    return Optional.ofNullable(unfinishedQueries.get(id));
   }
 
   LogUsage getUsage() {

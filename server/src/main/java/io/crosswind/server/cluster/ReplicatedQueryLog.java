@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +34,8 @@ final class ReplicatedQueryLog implements QueryLog {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(2_500);
   private static final Duration OVERDUE_CALL_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration LATE_ANSWER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(15);
+  private static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
   private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
@@ -94,7 +95,7 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   @Override
-  public CompletableFuture<SavedQuery> saveQuery(SavedQuery query) {
+  public CompletableFuture<SavedQuery> saveQuery(SavedQuery query, @Nullable Long viewVersion) {
     try {
       checkAvailability();
       checkBudget(query.report().user());
@@ -105,7 +106,7 @@ final class ReplicatedQueryLog implements QueryLog {
     Timer.Sample sample = Timer.start();
     CompletableFuture<SavedQuery> save =
         batcher
-            .submitCommand(new Command.Save(query, getLocalIncarnation()), false)
+            .submitCommand(new Command.Save(query, getLocalIncarnation(), viewVersion), false)
             .whenComplete((_, failure) -> {
               sample.stop(saveTimer);
               QueryError error = failure == null ? null : QueryError.fromThrowable(failure);
@@ -113,7 +114,7 @@ final class ReplicatedQueryLog implements QueryLog {
                 abandonSave(query, error);
               }
             })
-            .thenApply(result -> Objects.requireNonNullElse(result.earlierQuery(), query));
+            .thenCompose(result -> resolveSave(query, result));
     unfinishedSaves.put(id, save);
     return save.whenComplete((saved, _) -> {
       if (saved == null || !saved.report().id().equals(id)) {
@@ -228,7 +229,9 @@ final class ReplicatedQueryLog implements QueryLog {
     if (local.isPresent()) {
       return local.map(LoggedQuery::summary);
     }
-    return Optional.ofNullable(commitOrRefuse(new Command.Resubmit(idempotencyKey)).earlierQuery());
+    return Optional.ofNullable(
+            commitOrRefuse(new Command.Resubmit(idempotencyKey)).earlierQueryId())
+        .map(this::getEarlierQuery);
   }
 
   @Override
@@ -292,6 +295,47 @@ final class ReplicatedQueryLog implements QueryLog {
   Command.Result commitOrRefuse(Command command) {
     checkAvailability();
     return batcher.commitCommand(command);
+  }
+
+  /**
+   * Blocks. Throws a refusal only if {@code command} was not sent, and 08007 if it may be applied.
+   */
+  Command.Result commitTransaction(Command.ChangeViews command) {
+    checkAvailability();
+    long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
+    try {
+      return commitCommand(
+          command, CALL_TIMEOUT, () -> !isClosed && System.nanoTime() - deadlineNanos < 0);
+    } catch (QueryException failure) {
+      throw isRetryable(failure.getError())
+          ? new QueryException(
+              TRANSACTION_RESOLUTION_UNKNOWN,
+              "the change to the saved views may or may not be committed: " + failure.getMessage())
+          : failure;
+    }
+  }
+
+  /** Blocks. Returns the views as the leader has applied them. */
+  ViewTable fetchViews() {
+    return callLeader(
+        new LogService.ReadViews(), ViewTable.class, LATE_ANSWER_TIMEOUT, createElectionWait());
+  }
+
+  private CompletableFuture<SavedQuery> resolveSave(SavedQuery query, Command.Result result) {
+    String earlierId = result.earlierQueryId();
+    if (earlierId != null) {
+      return CompletableFuture.supplyAsync(
+          () -> getEarlierQuery(earlierId), Thread::startVirtualThread);
+    }
+    return result.isAccepted()
+        ? CompletableFuture.completedFuture(query)
+        : CompletableFuture.failedFuture(new QueryException(OUTDATED_VIEWS_ERROR));
+  }
+
+  private SavedQuery getEarlierQuery(String id) {
+    return findQuery(id)
+        .orElseThrow(
+            () -> LogService.createRefusal("the query with this idempotency key has just expired"));
   }
 
   private void checkAvailability() {

@@ -1,23 +1,71 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The {@link ViewStore} of any node. */
 record ReplicatedViewStore(ReplicatedQueryLog log, GossipMembership membership)
     implements ViewStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedViewStore.class);
+
   @Override
   public boolean compareAndSetView(
       String name, @Nullable SavedView expected, @Nullable SavedView replacement) {
-    if (!membership.getViews().getTable().replaceView(name, replacement).isWithinLimits()) {
-      throw ViewTable.createLimitError();
+    long id = ViewTransaction.createId();
+    SavedView current = membership.getViews().getTable().findView(name);
+    if (!Objects.equals(
+        current == null ? null : current.sql(), expected == null ? null : expected.sql())) {
+      return false;
     }
-    ViewTable table =
-        Objects.requireNonNull(
-            log.commitOrRefuse(new Command.ReplaceView(name, expected, replacement)).views());
-    membership.getViews().offerTable(table);
-    return Objects.equals(table.findView(name), replacement);
+    commitTransaction(
+        new ViewTransaction(
+            id,
+            Map.of(name, current == null ? SavedView.ABSENT_VERSION : current.version()),
+            replacement == null ? List.of(name) : List.of(),
+            replacement == null
+                ? List.of()
+                : List.of(
+                    new SavedView(name, replacement.owner(), replacement.sql(), id, List.of()))));
+    return true;
+  }
+
+  @Override
+  public void commitTransaction(ViewTransaction transaction) {
+    Command.Result result = log.commitTransaction(new Command.ChangeViews(transaction));
+    switch (result.outcome()) {
+      case REJECTED ->
+          throw new QueryException(
+              SqlState.SERIALIZATION_FAILURE,
+              "another session has changed one of these views or their dependents: "
+                  + String.join(", ", new TreeSet<>(transaction.expectedVersions().keySet())));
+      case LIMIT_EXCEEDED -> throw ViewTable.createLimitError();
+      case ACCEPTED -> {
+        try {
+          updateCopy(result.viewTableVersion());
+        } catch (QueryException failure) {
+          // The commit stands. The next save or read finds the copy outdated.
+          LOGGER.info("cannot fetch the saved views after a commit: {}", failure.getMessage());
+        }
+      }
+    }
+  }
+
+  @Override
+  public ViewSnapshot getSnapshot() {
+    return membership.getViews().getTable().toSnapshot();
+  }
+
+  @Override
+  public ViewSnapshot readLatestSnapshot() {
+    updateCopy(log.commitOrRefuse(Command.Barrier.create()).viewTableVersion());
+    return getSnapshot();
   }
 
   @Override
@@ -28,5 +76,15 @@ record ReplicatedViewStore(ReplicatedQueryLog log, GossipMembership membership)
   @Override
   public void addListener(Runnable listener) {
     membership.addViewListener(listener);
+  }
+
+  private void updateCopy(long minVersion) {
+    GossipedTable<ViewTable> copy = membership.getViews();
+    if (copy.getVersion() < minVersion) {
+      copy.offerTable(log.fetchViews());
+    }
+    if (copy.getVersion() < minVersion) {
+      throw LogService.createRefusal("its leader has changed");
+    }
   }
 }

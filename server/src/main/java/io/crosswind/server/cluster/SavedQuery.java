@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMillis the query's {@code statement_timeout}, or 0 for none
  * @param inlineResult a succeeded query's result if it is small enough to need no {@code
  *     resultNodes}
+ * @param relationsHash identifies the relations that the SQL resolved to, or 0 if unknown
  */
 public record SavedQuery(
     QueryReport report,
@@ -25,7 +26,8 @@ public record SavedQuery(
     List<String> resultNodes,
     List<@Nullable String> parameterValues,
     long timeoutMillis,
-    @Nullable ResultPage inlineResult) {
+    @Nullable ResultPage inlineResult,
+    long relationsHash) {
   /** Creates a query that has no result yet. */
   public SavedQuery(
       QueryReport report,
@@ -43,7 +45,21 @@ public record SavedQuery(
         resultNodes,
         parameterValues,
         timeoutMillis,
-        null);
+        null,
+        0);
+  }
+
+  public SavedQuery withRelationsHash(long hash) {
+    return new SavedQuery(
+        report,
+        settings,
+        isStored,
+        idempotencyKey,
+        resultNodes,
+        parameterValues,
+        timeoutMillis,
+        inlineResult,
+        hash);
   }
 
   SavedQuery withReport(QueryReport newReport, List<String> newResultNodes) {
@@ -60,7 +76,8 @@ public record SavedQuery(
         newResultNodes,
         newReport.state().isFinal() ? List.of() : parameterValues,
         timeoutMillis,
-        newInlineResult);
+        newInlineResult,
+        relationsHash);
   }
 
   /** Counts the text whose length the client controls. */

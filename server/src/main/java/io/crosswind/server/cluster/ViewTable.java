@@ -1,15 +1,23 @@
 package io.crosswind.server.cluster;
 
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The saved views in the order of their creation. Each change raises {@code version}. */
-record ViewTable(long version, List<SavedView> views) {
-  static final ViewTable EMPTY = new ViewTable(0, List.of());
+/**
+ * The saved views in the order of their creation. Each change raises {@code version}.
+ *
+ * @param transactionId the ID of the latest change, or 0 if 0.2.0 made it
+ */
+record ViewTable(long version, List<SavedView> views, long transactionId) {
+  static final ViewTable EMPTY = new ViewTable(0, List.of(), 0);
 
   private static final int MAX_VIEW_COUNT = 1_000;
   private static final int MAX_SQL_LENGTH = 64 << 10;
@@ -21,10 +29,38 @@ record ViewTable(long version, List<SavedView> views) {
 
   /** Returns the next version, in which the view {@code name} is {@code replacement}. */
   ViewTable replaceView(String name, @Nullable SavedView replacement) {
-    Map<String, SavedView> viewsByName = new LinkedHashMap<>();
-    views.forEach(view -> viewsByName.put(view.name(), view));
+    Map<String, SavedView> viewsByName = indexViews();
     viewsByName.compute(name, (_, _) -> replacement);
-    return new ViewTable(version + 1, List.copyOf(viewsByName.values()));
+    return new ViewTable(version + 1, List.copyOf(viewsByName.values()), 0);
+  }
+
+  ViewSnapshot toSnapshot() {
+    return new ViewSnapshot(transactionId == 0 ? version : transactionId, views);
+  }
+
+  /** Returns the next version, or nothing if {@code transaction} conflicts with this one. */
+  Optional<ViewTable> applyTransaction(ViewTransaction transaction) {
+    Map<String, SavedView> viewsByName = indexViews();
+    for (Map.Entry<String, Long> expected : transaction.expectedVersions().entrySet()) {
+      SavedView view = viewsByName.get(expected.getKey());
+      if (expected.getValue() != (view == null ? SavedView.ABSENT_VERSION : view.version())) {
+        return Optional.empty();
+      }
+    }
+    transaction.droppedNames().forEach(viewsByName::remove);
+    transaction.savedViews().forEach(view -> viewsByName.put(view.name(), view));
+    MutableGraph<String> dependencies = GraphBuilder.directed().allowsSelfLoops(true).build();
+    for (SavedView view : viewsByName.values()) {
+      view.inputNames().forEach(input -> dependencies.putEdge(view.name(), input));
+    }
+    boolean isInputDropped =
+        transaction.droppedNames().stream()
+            .anyMatch(
+                name -> !viewsByName.containsKey(name) && dependencies.nodes().contains(name));
+    return isInputDropped || Graphs.hasCycle(dependencies)
+        ? Optional.empty()
+        : Optional.of(
+            new ViewTable(version + 1, List.copyOf(viewsByName.values()), transaction.id()));
   }
 
   boolean isWithinLimits() {
@@ -38,5 +74,11 @@ record ViewTable(long version, List<SavedView> views) {
         SqlState.PROGRAM_LIMIT_EXCEEDED,
         "saved views are limited to %d views of %d characters each, and %d characters in all"
             .formatted(MAX_VIEW_COUNT, MAX_SQL_LENGTH, MAX_TOTAL_SQL_LENGTH));
+  }
+
+  private Map<String, SavedView> indexViews() {
+    Map<String, SavedView> viewsByName = new LinkedHashMap<>();
+    views.forEach(view -> viewsByName.put(view.name(), view));
+    return viewsByName;
   }
 }

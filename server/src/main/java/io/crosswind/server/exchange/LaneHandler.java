@@ -25,7 +25,7 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(LaneHandler.class);
 
   /** Changes only with a release that cannot keep to the rules of {@link RecordCodec}. */
-  private static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
 
   private static final int MAX_FRAME_BYTE_COUNT = 128 << 10;
   private static final int MAX_CONSOLIDATED_FLUSH_COUNT = 64;

@@ -86,9 +86,7 @@ class ClusterStateTest {
     assertThat(
             state
                 .executeCommand(new Command.Save(createQuery("q2", "n0", "key"), 7))
-                .earlierQuery()
-                .report()
-                .id())
+                .earlierQueryId())
         .isEqualTo("q1");
     state.executeCommand(createAbandon("q1", "key"));
 

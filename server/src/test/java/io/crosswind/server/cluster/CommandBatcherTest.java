@@ -27,9 +27,7 @@ class CommandBatcherTest {
           batches.add(batch);
           batch.commands().forEach(_ -> unsentCommands.countDown());
           Uninterruptibles.awaitUninterruptibly(unsentCommands);
-          return new Command.Result(
-              true,
-              null,
+          return Command.Result.ofBatch(
               batch.commands().stream()
                   .map(command -> Command.Result.of(((Command.Claim) command).attempt() % 3 == 0))
                   .toList());

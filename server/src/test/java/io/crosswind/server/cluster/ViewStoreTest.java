@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.config.TestConfigs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,23 +19,23 @@ class ViewStoreTest {
   void replicatesViewsToEveryNodeAndKeepsThemOverARestart(@TempDir Path directory)
       throws IOException {
     List<String> nodes = List.of("n0", "n1", "n2", "n3");
-    var first = new SavedView("first", "ana", "SELECT 1");
-    var second = new SavedView("second", "bob", "SELECT 2");
-    var replacement = new SavedView("first", "ana", "SELECT 3");
+    var first = new SavedView("first", "ana", "SELECT 1", 11, List.of());
+    var second = new SavedView("second", "bob", "SELECT 2", 12, List.of());
+    var replacement = new SavedView("first", "ana", "SELECT 3", 13, List.of());
     try (var cluster =
         new TestCluster(
             directory, TestConfigs.createConfig(directory, nodes.size(), "sources: []"))) {
       ViewStore store = cluster.getNode("n1").cluster().getViewStore();
       var changeCount = new AtomicInteger();
       cluster.getNode("n3").cluster().getViewStore().addListener(changeCount::incrementAndGet);
-      assertThat(store.compareAndSetView("first", null, first)).isTrue();
-      assertThat(store.compareAndSetView("second", null, second)).isTrue();
-      assertThat(store.compareAndSetView("first", null, replacement)).isFalse();
-      assertThat(store.compareAndSetView("first", first, replacement)).isTrue();
+      store.commitTransaction(createSave(first, SavedView.ABSENT_VERSION));
+      store.commitTransaction(createSave(second, SavedView.ABSENT_VERSION));
+      assertConflict(store, createSave(createView("first", 14), SavedView.ABSENT_VERSION));
+      store.commitTransaction(createSave(replacement, first.version()));
       assertThat(store.listViews()).containsExactly(replacement, second);
-      assertThatThrownBy(() ->
-              store.compareAndSetView(
-                  "long", null, new SavedView("long", "ana", "x".repeat(70_000))))
+      var oversized = new SavedView("long", "ana", "x".repeat(70_000), 15, List.of());
+      assertThatThrownBy(
+              () -> store.commitTransaction(createSave(oversized, SavedView.ABSENT_VERSION)))
           .hasMessageContaining("limited to");
       await().atMost(TestCluster.TIMEOUT).until(() -> changeCount.get() > 0);
 
@@ -47,5 +49,58 @@ class ViewStoreTest {
                 List.of(replacement, second)::equals);
       }
     }
+  }
+
+  @Test
+  void commitsAtomicallyAndOnceAndRejectsOutdatedSaves(@TempDir Path directory) throws IOException {
+    try (var cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 4, "sources: []"))) {
+      ViewStore store = cluster.getNode("n1").cluster().getViewStore();
+      ViewStore otherStore = cluster.getNode("n3").cluster().getViewStore();
+      ViewTransaction creation = createSave(createView("base", 1), SavedView.ABSENT_VERSION);
+      store.commitTransaction(creation);
+      long outdatedVersion = otherStore.readLatestSnapshot().version();
+      store.commitTransaction(
+          createSave(createView("dependent", 2, "base"), SavedView.ABSENT_VERSION));
+      assertThat(otherStore.readLatestSnapshot().views()).hasSize(2);
+
+      assertConflict(store, createSave(createView("base", 3, "dependent"), 1));
+      assertConflict(
+          store,
+          new ViewTransaction(
+              4,
+              Map.of("base", 1L, "other", SavedView.ABSENT_VERSION),
+              List.of("base"),
+              List.of(createView("other", 4))));
+      store.commitTransaction(
+          new ViewTransaction(
+              5, Map.of("base", 1L, "dependent", 2L), List.of("base", "dependent"), List.of()));
+      store.commitTransaction(creation);
+      assertThat(otherStore.readLatestSnapshot().views()).isEmpty();
+
+      QueryLog log = cluster.getLog("n3");
+      SavedQuery query = TestCluster.createQuery("q", "n3", "key").withRelationsHash(7);
+      assertThatThrownBy(() -> log.saveQuery(query, outdatedVersion).join())
+          .extracting(QueryError::fromThrowable)
+          .isEqualTo(QueryLog.OUTDATED_VIEWS_ERROR);
+      assertThat(log.findQuery("q")).isEmpty();
+      log.saveQuery(query, otherStore.getSnapshot().version()).join();
+      assertThat(log.findQuery("q").orElseThrow().relationsHash()).isEqualTo(7);
+    }
+  }
+
+  private static void assertConflict(ViewStore store, ViewTransaction transaction) {
+    assertThatThrownBy(() -> store.commitTransaction(transaction))
+        .extracting(failure -> QueryError.fromThrowable(failure).sqlState())
+        .isEqualTo("40001");
+  }
+
+  static SavedView createView(String name, long version, String... inputNames) {
+    return new SavedView(name, "ana", "SELECT 1", version, List.of(inputNames));
+  }
+
+  static ViewTransaction createSave(SavedView view, long expectedVersion) {
+    return new ViewTransaction(
+        view.version(), Map.of(view.name(), expectedVersion), List.of(), List.of(view));
   }
 }

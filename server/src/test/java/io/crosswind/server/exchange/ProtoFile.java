@@ -13,13 +13,18 @@ import java.util.TreeMap;
 
 /** The derived schema of some types, as a descriptor and as the text of a {@code .proto} file. */
 final class ProtoFile {
+  static final String PROTOCOL_VERSION_LINE =
+      "// Protocol version: " + LaneHandler.PROTOCOL_VERSION;
+
   private static final String HEADER =
       """
       // The messages between nodes and in stored files, as released. WireSchemaTest writes this file.
+      %s
       edition = "2023";
       option features.message_encoding = DELIMITED;
       option features.repeated_field_encoding = EXPANDED;
-      """;
+      """
+          .formatted(PROTOCOL_VERSION_LINE);
 
   private ProtoFile() {}
 

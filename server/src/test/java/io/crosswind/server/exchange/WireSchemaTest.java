@@ -3,6 +3,7 @@ package io.crosswind.server.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -11,18 +12,28 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /**
- * Keeps upgrades rolling: whatever the released schema has, the current one must have under the
- * same name, number and type. {@code -Dcrosswind.releaseSchema} records the current schema as
- * released.
+ * Whatever the released schema has, the current one must have under the same name, number and type.
+ * After the protocol version is raised, that applies only to the messages in stored files. {@code
+ * -Dcrosswind.releaseSchema} records the current schema as released.
  */
 class WireSchemaTest {
   private static final Path RELEASED_SCHEMA = Path.of("src", "test", "resources", "released.proto");
+  private static final List<String> STORED_ROOT_TYPES =
+      List.of(
+          "cluster.ClusterState$Entry",
+          "cluster.ClusterState$SnapshotHeader",
+          "cluster.LoggedQuery",
+          "cluster.LoggedQuery$Stages",
+          "results.ResultFile$Index",
+          "results.ResultFile$Page");
 
   @Test
   void currentSchemaIsValidAndExtendsTheReleasedOne() throws Exception {
@@ -40,9 +51,14 @@ class WireSchemaTest {
       Files.writeString(RELEASED_SCHEMA, text);
     }
 
+    String releasedText = Files.readString(RELEASED_SCHEMA);
+    Predicate<String> isFrozen =
+        releasedText.lines().anyMatch(ProtoFile.PROTOCOL_VERSION_LINE::equals)
+            ? _ -> true
+            : listStoredMessages()::contains;
     assertThat(
             Sets.difference(
-                listDeclarations(Files.readString(RELEASED_SCHEMA)), listDeclarations(text)))
+                listDeclarations(releasedText, isFrozen), listDeclarations(text, isFrozen)))
         .as("released declarations that have changed; append instead, as RecordCodec describes")
         .isEmpty();
   }
@@ -73,12 +89,22 @@ class WireSchemaTest {
     return type.isAssignableTo(Exchange.class) || type.isEquivalentTo(RecordCodec.class);
   }
 
-  private static Set<String> listDeclarations(String text) {
+  private static List<String> listStoredMessages() throws ClassNotFoundException {
+    List<Class<?>> types = new ArrayList<>();
+    for (String name : STORED_ROOT_TYPES) {
+      types.add(Class.forName("io.crosswind.server." + name));
+    }
+    return ProtoFile.describeTypes(types).getMessageTypeList().stream()
+        .map(DescriptorProto::getName)
+        .toList();
+  }
+
+  private static Set<String> listDeclarations(String text, Predicate<String> isMessageIncluded) {
     Set<String> declarations = new TreeSet<>();
     String message = "";
     for (String line : text.lines().toList()) {
-      message = line.startsWith("message ") ? line : message;
-      if (line.startsWith("  ")) {
+      message = line.startsWith("message ") ? line.replaceFirst("message (\\w+).*", "$1") : message;
+      if (line.startsWith("  ") && isMessageIncluded.test(message)) {
         declarations.add(message + line);
       }
     }
