@@ -270,8 +270,7 @@ public final class LocalDatabase implements AutoCloseable {
               Map.of("search_path", "pg_temp, " + settings.getOrDefault("search_path", "public"))));
       tableDefinitions.forEach(definition -> commands.add(Command.of(definition)));
     }
-    commands.add(LocalSettings.createReadOnlyCommand(parameters));
-    commands.add(command);
+    commands.addAll(LocalSettings.createReadOnlyPipeline(parameters, command));
     try {
       return executeAndRollBack(commands, cancellation).getLast();
     } catch (QueryException failure) {

@@ -26,12 +26,6 @@ final class LocalServer implements AutoCloseable {
   /** Analyzes queries and runs stages. It has no privilege on the empty logical tables. */
   private static final String WORKER_LOGIN = "crosswind_worker";
 
-  /**
-   * The path under which a stage's SQL is parsed. IS DISTINCT FROM, NULLIF and CASE cannot name the
-   * schema of their operator, which for an extension's type is {@code public}.
-   */
-  private static final String STAGE_SEARCH_PATH = "pg_catalog, public";
-
   private static final String DATABASE = "crosswind";
   private static final Duration CRASH_EXIT_TIMEOUT = Duration.ofSeconds(1);
   private static final int LOOKUP_SLOT_COUNT = 8;
@@ -73,11 +67,7 @@ final class LocalServer implements AutoCloseable {
             Map.of("statement_timeout", "10s", "check_function_bodies", "off"));
     // Loading an input is linear, and so is a hash join; a nested loop that was chosen for a
     // misestimated input is quadratic. See journal/local-stage-execution.md.
-    stagePool =
-        createPool(
-            WORKER_LOGIN,
-            options.slotCount(),
-            Map.of("enable_nestloop", "off", "search_path", STAGE_SEARCH_PATH));
+    stagePool = createPool(WORKER_LOGIN, options.slotCount(), Map.of("enable_nestloop", "off"));
     readerPool = createPool(READER_LOGIN, READER_SLOT_COUNT, Map.of());
     probePool = new ConnectionPool(createOptions(DATABASE, READER_LOGIN, Map.of()), 1, null);
     try {
@@ -223,12 +213,10 @@ final class LocalServer implements AutoCloseable {
         """
         CREATE ROLE %1$s LOGIN;
         CREATE ROLE %2$s LOGIN NOINHERIT;
-        REVOKE TEMPORARY ON DATABASE %3$s FROM PUBLIC;
-        GRANT TEMPORARY ON DATABASE %3$s TO %2$s;
         SET LOCAL allow_system_table_mods = on;
-        CREATE SCHEMA %4$s AUTHORIZATION %1$s\
+        CREATE SCHEMA %3$s AUTHORIZATION %1$s\
         """
-            .formatted(WORKER_LOGIN, READER_LOGIN, DATABASE, WORK_SCHEMA));
+            .formatted(WORKER_LOGIN, READER_LOGIN, WORK_SCHEMA));
   }
 
   private String formatProvider() {

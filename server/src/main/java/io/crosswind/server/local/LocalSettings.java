@@ -5,6 +5,7 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Applies settings to one transaction, so that pooled connections keep no session state. */
@@ -43,6 +44,26 @@ public final class LocalSettings {
             "iso_8601",
             "extra_float_digits",
             "1"));
+  }
+
+  /**
+   * Returns the commands that run {@code statement}, which is printed SQL, in a read-only
+   * transaction. It is parsed with pg_catalog first, because built-in names are unqualified, and
+   * with public, because IS DISTINCT FROM, NULLIF, CASE and row comparisons cannot qualify an
+   * extension's operator. It is executed under the client's path, which {@code current_schema} and
+   * the output of {@code regclass} depend on.
+   */
+  static List<Command> createReadOnlyPipeline(Map<String, String> parameters, Command statement) {
+    String path = parameters.getOrDefault("search_path", "public");
+    String parsingPath = path.isBlank() ? "pg_catalog, public" : "pg_catalog, " + path + ", public";
+    Map<String, String> readOnlyParameters = new HashMap<>(parameters);
+    readOnlyParameters.put("transaction_read_only", "on");
+    if (!path.equals("public")) {
+      readOnlyParameters.put("search_path", parsingPath);
+      statement.withCommandBeforeExecution(
+          Command.of("SELECT pg_catalog.set_config('search_path', $1, true)", path));
+    }
+    return List.of(createCommand(readOnlyParameters), statement);
   }
 
   /** Returns the command that prepares a transaction for running printed SQL. */

@@ -70,8 +70,8 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
             Command.of(definition),
             Command.of(CLOCK_SQL).withCaching(),
             Command.of(
-                    "SELECT prosqlbody FROM pg_proc"
-                        + " WHERE proname = $1 AND octet_length(prosqlbody) <= $2::int8",
+                    "SELECT prosqlbody FROM pg_catalog.pg_proc"
+                        + " WHERE proname = $1 AND pg_catalog.octet_length(prosqlbody) <= $2::pg_catalog.int8",
                     function,
                     Long.toString(TreeSizeLimit.getMaxByteCount()))
                 .withCaching(),

@@ -19,6 +19,7 @@ public final class Command {
   boolean isDescribeOnly;
   boolean isCached;
   String portalName = "";
+  @Nullable Command commandBeforeExecution;
   @Nullable Consumer<Batch> output;
   @Nullable Consumer<CommandResult> resultListener;
   @Nullable Consumer<CopyWriter> copyInput;
@@ -81,6 +82,16 @@ public final class Command {
   public Command withPortal(String name) {
     portalName = name;
     return this;
+  }
+
+  /**
+   * Runs {@code command}, which must not be cached, after this statement has been parsed and
+   * planned and before it is executed. Its result is discarded. A transaction can have one such
+   * statement.
+   */
+  public Command withCommandBeforeExecution(Command command) {
+    commandBeforeExecution = command;
+    return withPortal("planned");
   }
 
   /** Streams the rows to {@code batchConsumer} instead of collecting them in the result. */

@@ -258,6 +258,9 @@ public final class PostgresConnection implements AutoCloseable {
     writer.writeShort(command.binaryColumns.size());
     command.binaryColumns.forEach(isBinary -> writer.writeShort(isBinary ? 1 : 0));
     writer.finishMessage();
+    if (command.commandBeforeExecution != null) {
+      writeCommand(command.commandBeforeExecution);
+    }
     writer.startMessage('D').writeByte('P').writeString(command.portalName).finishMessage();
     writer.startMessage('E').writeString(command.portalName).writeInt(0).finishMessage();
     if (command.copyInput != null) {
@@ -327,7 +330,10 @@ public final class PostgresConnection implements AutoCloseable {
   /** Consumes one command's messages, and returns the type of the first message that it did not. */
   private char readResult(char firstType, Command command, List<CommandResult> results)
       throws IOException {
-    char type = firstType;
+    char type =
+        command.commandBeforeExecution == null
+            ? firstType
+            : readResult(firstType, command.commandBeforeExecution, new ArrayList<>());
     List<Integer> parameterTypeOids = new ArrayList<>();
     for (; type != 'T' && type != 'n'; type = readMessage()) {
       if (type == 'E') {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param skippedSources the sources whose partitions it does not read
  * @param receivedNanos {@code System.nanoTime()} when the request arrived; estimated and actual
  *     time count from it
+ * @param context what another analysis needs to resolve {@code sql} as the first did
  */
 public record ClientQuery(
     String user,
@@ -24,7 +25,31 @@ public record ClientQuery(
     PlannerOptions options,
     long timeoutMillis,
     List<String> skippedSources,
-    long receivedNanos) {
+    long receivedNanos,
+    QueryContext context) {
+  public ClientQuery(
+      String user,
+      String sql,
+      List<Integer> parameterTypeOids,
+      List<@Nullable String> parameterValues,
+      SessionSettings settings,
+      PlannerOptions options,
+      long timeoutMillis,
+      List<String> skippedSources,
+      long receivedNanos) {
+    this(
+        user,
+        sql,
+        parameterTypeOids,
+        parameterValues,
+        settings,
+        options,
+        timeoutMillis,
+        skippedSources,
+        receivedNanos,
+        QueryContext.EMPTY);
+  }
+
   public ClientQuery withOptions(PlannerOptions newOptions) {
     return new ClientQuery(
         user,
@@ -35,7 +60,8 @@ public record ClientQuery(
         newOptions,
         timeoutMillis,
         skippedSources,
-        receivedNanos);
+        receivedNanos,
+        context);
   }
 
   public ClientQuery withSkippedSources(List<String> sources) {
@@ -48,6 +74,7 @@ public record ClientQuery(
         options,
         timeoutMillis,
         sources,
-        receivedNanos);
+        receivedNanos,
+        context);
   }
 }

@@ -1,0 +1,34 @@
+package io.crosswind.server.query;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a query's analysis sees instead of, or besides, the installed schema.
+ *
+ * @param views the definitions that replace or extend the installed views, in dependency order
+ * @param droppedViews the names of the installed views that the query must not see
+ * @param temporaryTables the session's tables that the query may name
+ * @param isInsert whether the text is an INSERT into one of {@code temporaryTables}; the query
+ *     returns the rows to insert
+ * @param parameters the session's values for {@code current_setting}, by lower-case name
+ */
+public record QueryContext(
+    List<ViewDefinition> views,
+    List<String> droppedViews,
+    List<TableDefinition> temporaryTables,
+    boolean isInsert,
+    Map<String, String> parameters) {
+  public static final QueryContext EMPTY =
+      new QueryContext(List.of(), List.of(), List.of(), false, Map.of());
+
+  /** A temporary table. Each of {@code types} includes its COLLATE clause. */
+  public record TableDefinition(
+      String name, List<String> columns, List<String> types, List<String> primaryKey) {}
+
+  /** Counts the text of {@code views} and {@code parameters}. */
+  public long countCharacters() {
+    return views.stream().mapToLong(view -> view.toString().length()).sum()
+        + parameters.values().stream().mapToLong(String::length).sum();
+  }
+}
