@@ -7,6 +7,8 @@ import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator that yields a multiset of rows. */
@@ -100,7 +102,7 @@ public sealed interface Relation {
     }
   }
 
-  /** Appends the calls over one window to each row. */
+  /** Appends its calls to each row. They all see the rows in one order, also among peers. */
   record Window(
       Relation input,
       List<Variable> partitionKeys,
@@ -111,6 +113,17 @@ public sealed interface Relation {
     @Override
     public List<Variable> columns() {
       return concat(input.columns(), Lists.transform(calls, WindowCall::variable));
+    }
+
+    public WindowFrame getFrame(WindowCall call) {
+      return Objects.requireNonNullElse(call.frame(), frame);
+    }
+
+    /** Returns {@link #frame}, then the frames that calls have instead. */
+    public List<WindowFrame> listFrames() {
+      return Stream.concat(
+              Stream.of(frame), calls.stream().flatMap(call -> Stream.ofNullable(call.frame())))
+          .toList();
     }
   }
 

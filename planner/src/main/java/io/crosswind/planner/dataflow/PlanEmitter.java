@@ -184,7 +184,9 @@ public final class PlanEmitter {
             task.engine() == Engine.JAVA
                 ? new Operation.Evaluate(renumberVariables(relation), spillSeed)
                 : new Operation.LocalSql(
-                    PostgresDialect.printLocalSql(relation) + formatSalt(fragment, relation));
+                    PostgresDialect.printLocalSql(relation) + formatSalt(fragment, relation),
+                    bound.feeds().stream()
+                        .anyMatch(feed -> feed.producer().getProperties().isOrdered()));
       }
     }
     return _ -> operation;

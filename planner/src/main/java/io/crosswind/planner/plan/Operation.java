@@ -118,8 +118,14 @@ public sealed interface Operation {
    * A SELECT in a node's private PostgreSQL, under {@code search_path = pg_catalog}. The executor
    * replaces each {@link #formatInputPlaceholder placeholder} with a FROM item whose columns are
    * {@code c0}, {@code c1} and so on; the SQL must follow the placeholder with an alias.
+   *
+   * @param hasOrderedInput whether the SQL may rely on the row order of an input
    */
-  record LocalSql(String sql) implements Operation {
+  record LocalSql(String sql, boolean hasOrderedInput) implements Operation {
+    public LocalSql(String sql) {
+      this(sql, false);
+    }
+
     /** Returns the placeholder of an input. It contains NUL, which no SQL text can contain. */
     public static String formatInputPlaceholder(int inputIndex) {
       return "\0" + inputIndex + "\0";
