@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.cluster.raft.RaftVoter;
@@ -84,6 +85,7 @@ public final class Cluster implements AutoCloseable {
             state,
             electionPolicy,
             this::recordChange);
+    membership.setLogCompletenessCheck(voter::isLogComplete);
     supervisor = new VoterSupervisor(voter, membership, electionPolicy);
     LeaderPlacement placement = new LeaderPlacement();
     LogService log = new LogService(exchange, voter, state, membership, placement::recordSave);
@@ -110,6 +112,12 @@ public final class Cluster implements AutoCloseable {
 
   public ViewStore getViewStore() {
     return new ReplicatedViewStore(queryLog, membership);
+  }
+
+  /** Counts the queries in this node's own copy of the log. */
+  @VisibleForTesting
+  int countLocalQueries() {
+    return state.countQueries();
   }
 
   /** Returns the node that leads the query log, if one is known. */
@@ -212,8 +220,8 @@ public final class Cluster implements AutoCloseable {
     RaftVoter.State raft = voter.getState();
     // A follower's table may be old, as it is while the node replays its log.
     if (raft.leaderTerm() > 0) {
-      membership.getGateways().offerTable(state.getGateways());
-      membership.getViews().offerTable(state.getViews());
+      membership.getGateways().offerTable(raft.lastPosition().logId(), state.getGateways());
+      membership.getViews().offerTable(raft.lastPosition().logId(), state.getViews());
     }
     Set<String> usersOverBudget =
         raft.lastIndex() < 0 ? Set.of() : state.listUsersOverBudget(LOG_BUDGET);

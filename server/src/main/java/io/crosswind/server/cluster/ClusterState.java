@@ -33,6 +33,7 @@ final class ClusterState implements ReplicatedState {
 
   private record ViewOutcome(long transactionId, Command.Outcome outcome) {}
 
+  private final ReportArchive archive;
   private final QueryTable queries;
   private final Runnable onChange;
   private final SequencedMap<Long, ViewOutcome> viewOutcomes = new LinkedHashMap<>();
@@ -43,6 +44,7 @@ final class ClusterState implements ReplicatedState {
   /** {@code onChange} runs after each command that the leader or the gossip must follow up. */
   ClusterState(ReportArchive archive, Runnable onChange) {
     this.onChange = onChange;
+    this.archive = archive;
     queries = new QueryTable(archive);
   }
 
@@ -176,6 +178,11 @@ final class ClusterState implements ReplicatedState {
   }
 
   @Override
+  public boolean isDamaged() {
+    return archive.isDamaged();
+  }
+
+  @Override
   public synchronized void clear() {
     queries.clear();
     viewOutcomes.clear();
@@ -192,9 +199,6 @@ final class ClusterState implements ReplicatedState {
         QueryTable.IdempotencyKey.findKey(save.query()).flatMap(this::resubmitKey);
     if (earlier.isPresent()) {
       return earlier.get();
-    }
-    if (save.viewVersion() != null && save.viewVersion() != views.toSnapshot().version()) {
-      return Command.Result.of(false);
     }
     queries.putQuery(LoggedQuery.create(save.query(), save.incarnation(), clockMillis));
     return Command.Result.of(true);

@@ -8,16 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A change to the replicated state. Every command is idempotent. New ones go at the end. */
 sealed interface Command {
-  /**
-   * Adds a query that the process with {@code incarnation} runs.
-   *
-   * @param viewVersion the {@link ViewSnapshot#version} that must be current, or null for any
-   */
-  record Save(SavedQuery query, long incarnation, @Nullable Long viewVersion) implements Command {
-    Save(SavedQuery query, long incarnation) {
-      this(query, incarnation, null);
-    }
-  }
+  /** Adds a query that the process with {@code incarnation} runs. */
+  record Save(SavedQuery query, long incarnation) implements Command {}
 
   /** Retracts a save whose outcome the client was not told. {@code query} has a failed report. */
   record Abandon(SavedQuery query) implements Command {}

@@ -27,8 +27,6 @@ final class CommandBatcher {
    */
   private static final long MIN_PAUSE_NANOS = 2_000_000;
 
-  private static final long MAX_DEFERRAL_NANOS = 25_000_000;
-
   private record PendingCommand(
       Command command, int byteCount, CompletableFuture<Command.Result> result) {}
 
@@ -37,7 +35,6 @@ final class CommandBatcher {
   private int inFlightBatchCount;
   private long lastSendNanos = System.nanoTime();
   private boolean isPaused;
-  private boolean isFlushScheduled;
 
   /** {@code committer} blocks until a batch is applied, or throws. */
   CommandBatcher(Function<Command.Batch, Command.Result> committer) {
@@ -46,16 +43,11 @@ final class CommandBatcher {
 
   /** Blocks until {@code command} is applied, or throws what the commit of its batch threw. */
   Command.Result commitCommand(Command command) {
-    return commitCommand(command, false);
-  }
-
-  /** A command that {@code isDeferrable} waits briefly to share another command's entry. */
-  Command.Result commitCommand(Command command, boolean isDeferrable) {
-    return new CancellationToken().await(submitCommand(command, isDeferrable));
+    return new CancellationToken().await(submitCommand(command));
   }
 
   /** Does not block. The future completes on the batch's thread, where no action may block. */
-  CompletableFuture<Command.Result> submitCommand(Command command, boolean isDeferrable) {
+  CompletableFuture<Command.Result> submitCommand(Command command) {
     var pending =
         new PendingCommand(
             command,
@@ -63,25 +55,11 @@ final class CommandBatcher {
             new CompletableFuture<>());
     synchronized (this) {
       pendingCommands.add(pending);
-      if (!isPaused && !isDeferrable) {
+      if (!isPaused) {
         sendBatches();
-      } else if (!isPaused && !isFlushScheduled) {
-        isFlushScheduled = true;
-        scheduleTask(this::flushDeferred, MAX_DEFERRAL_NANOS);
       }
     }
     return pending.result();
-  }
-
-  private synchronized void flushDeferred() {
-    isFlushScheduled = false;
-    if (!isPaused && !pendingCommands.isEmpty()) {
-      sendBatches();
-    }
-  }
-
-  private static void scheduleTask(Runnable task, long delayNanos) {
-    var _ = Timeouts.scheduleTask(Duration.ofNanos(delayNanos), task);
   }
 
   private synchronized void sendBatches() {
@@ -90,7 +68,7 @@ final class CommandBatcher {
     long pauseNanos = spacingNanos - (System.nanoTime() - lastSendNanos);
     isPaused = pauseNanos > 0;
     if (isPaused) {
-      scheduleTask(this::sendBatches, pauseNanos);
+      var _ = Timeouts.scheduleTask(Duration.ofNanos(pauseNanos), this::sendBatches);
       return;
     }
     lastSendNanos = System.nanoTime();

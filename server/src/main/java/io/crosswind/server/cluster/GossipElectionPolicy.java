@@ -1,24 +1,82 @@
 package io.crosswind.server.cluster;
 
 import io.crosswind.server.cluster.raft.ElectionPolicy;
+import io.crosswind.server.cluster.raft.LogPosition;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** Restricts elections by what the nodes tell each other outside Raft. */
 record GossipElectionPolicy(GossipMembership membership) implements ElectionPolicy {
   private static final Duration VOTE_DELAY = Duration.ofMillis(1_500);
 
+  /** How long an election waits for a live voter to read its stored log. */
+  private static final Duration LOG_START_TIMEOUT = Duration.ofSeconds(10);
+
   /**
-   * Raft is safe only if no voter forgets an entry, which one with an old or empty disk does. A log
-   * that ends before an index that any node knows to be committed therefore gets no vote.
+   * Raft is safe only if no voter forgets an entry, which one with an old, damaged or empty disk
+   * does. A log therefore gets no vote if it ends before an entry that any node knows to be
+   * committed, or before another live voter's log. A voter that knows of its loss votes only once
+   * it can compare the logs of all voters.
    */
   @Override
-  public boolean isElectable(long lastIndex) {
+  public boolean isElectable(LogPosition lastPosition, boolean isLocalLogIncomplete) {
     return membership.isViewComplete(VOTE_DELAY)
-        && lastIndex >= membership.getHighestCommittedIndex();
+        && membership.listCommittedPositions().stream()
+            .noneMatch(committed -> committed.isAfter(lastPosition))
+        && membership.findStatus(membership.getLocalNode()).stream()
+            .flatMap(status -> status.role().activeVoters().stream())
+            .filter(node -> !node.equals(membership.getLocalNode()))
+            .noneMatch(node -> mayHaveNewerLog(node, lastPosition, isLocalLogIncomplete))
+        && (!isLocalLogIncomplete || membership.isVoterRunning(membership.getLocalNode()));
+  }
+
+  /** The stored log may be a backup from before the other voters were added. */
+  @Override
+  public boolean canLeadAlone(LogPosition lastPosition) {
+    String localNode = membership.getLocalNode();
+    List<String> voters = membership.listConfiguredVoters();
+    return isElectable(lastPosition, false)
+        && voters.stream().filter(membership::isAlive).count() > voters.size() / 2
+        && voters.stream()
+            .filter(node -> !node.equals(localNode))
+            .flatMap(node -> membership.findStatus(node).stream())
+            .map(NodeStatus::role)
+            .filter(role -> role.hasLog() && !role.activeVoters().equals(Set.of(localNode)))
+            .allMatch(role -> findLastPosition(role).filter(lastPosition::isAfter).isPresent());
   }
 
   @Override
   public boolean canAnswer(String node) {
     return membership.isAlive(node);
+  }
+
+  private boolean mayHaveNewerLog(
+      String node, LogPosition lastPosition, boolean isLocalLogIncomplete) {
+    NodeStatus.Role role = membership.findStatus(node).map(NodeStatus::role).orElse(null);
+    if (role == null) {
+      return isLocalLogIncomplete;
+    }
+    boolean isStarting =
+        role.activeVoters().isEmpty()
+            && !role.isDraining()
+            && !membership.hasBeenAliveFor(node, LOG_START_TIMEOUT);
+    return role.hasLog()
+        && findLastPosition(role)
+            .map(position -> position.isAfter(lastPosition) && canCampaign(node, role))
+            .orElse(isLocalLogIncomplete || isStarting);
+  }
+
+  private boolean canCampaign(String node, NodeStatus.Role role) {
+    return role.activeVoters().contains(node)
+        && (role.isLogComplete()
+            || role.activeVoters().stream().allMatch(membership::isVoterRunning));
+  }
+
+  /** Returns nothing for a voter that is not running or follows a leader. */
+  private static Optional<LogPosition> findLastPosition(NodeStatus.Role role) {
+    return Optional.ofNullable(
+        role.activeVoters().isEmpty() ? null : role.leaderlessLastPosition());
   }
 }

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.concurrent.SerialExecutors;
 import io.crosswind.server.config.ClusterConfig;
@@ -18,7 +19,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +47,7 @@ final class GossipMembership implements Membership {
   private final TcpExchange exchange;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-  private final AtomicLong highestCommittedIndex = new AtomicLong(-1);
+  private final Map<Long, LogPosition> committedPositions = new ConcurrentHashMap<>();
   private final GossipedTable<GatewayTable> gateways;
   private final GossipedTable<ViewTable> views;
   private final List<Runnable> viewListeners = new CopyOnWriteArrayList<>();
@@ -54,6 +56,8 @@ final class GossipMembership implements Membership {
   private final Executor listenerExecutor =
       SerialExecutors.createExecutor("membership-listeners", 1);
   private volatile ClusterConfig config;
+  private volatile long logId;
+  private volatile BooleanSupplier isLogComplete = () -> true;
   private volatile boolean isStopping;
   private volatile Optional<String> diskProblem = Optional.empty();
   private volatile Optional<String> logProblem = Optional.empty();
@@ -76,7 +80,7 @@ final class GossipMembership implements Membership {
             GatewayTable.class,
             GatewayTable.EMPTY,
             GatewayTable::version,
-            this::notifyListeners);
+            this::scheduleNotification);
     views =
         new GossipedTable<>(
             exchange,
@@ -289,7 +293,53 @@ final class GossipMembership implements Membership {
   }
 
   long getHighestCommittedIndex() {
-    return highestCommittedIndex.get();
+    return committedPositions
+        .getOrDefault(LogPosition.getHistoryKey(logId), LogPosition.NONE)
+        .index();
+  }
+
+  Set<LogPosition> listCommittedPositions() {
+    return Set.copyOf(committedPositions.values());
+  }
+
+  boolean doesLogExist() {
+    return !committedPositions.isEmpty()
+        || listStatuses().stream().anyMatch(status -> status.role().hasLog());
+  }
+
+  private void recordCommit(LogPosition position) {
+    if (position.index() >= 0) {
+      committedPositions.merge(
+          LogPosition.getHistoryKey(position.logId()),
+          position,
+          BinaryOperator.maxBy(LogPosition.ORDER));
+    }
+  }
+
+  @Override
+  public long getLogId() {
+    return logId;
+  }
+
+  private synchronized void switchLog(long newLogId) {
+    if (newLogId != logId) {
+      logId = newLogId;
+      gateways.switchLog(newLogId);
+      views.switchLog(newLogId);
+    }
+  }
+
+  void setLogCompletenessCheck(BooleanSupplier check) {
+    isLogComplete = check;
+  }
+
+  @Override
+  public boolean isCopyingLog() {
+    return !isLogComplete.getAsBoolean()
+        && findLeader()
+            .flatMap(this::findStatus)
+            .filter(leader -> leader.role().activeVoters().contains(localNode))
+            .isPresent();
   }
 
   GossipedTable<GatewayTable> getGateways() {
@@ -311,19 +361,24 @@ final class GossipMembership implements Membership {
       Set<String> usersOverLogBudget,
       Map<String, Integer> regionRttMillis,
       ServerChecker.Findings servers) {
+    if (raft.leaderTerm() > 0) {
+      switchLog(raft.lastPosition().logId());
+    }
     var role =
         new NodeStatus.Role(
             isDraining(localNode),
             raft.leaderTerm(),
             hasLog,
+            isLogComplete.getAsBoolean(),
+            logId,
             gateways.getVersion(),
             views.getVersion(),
             raft.voters(),
             Set.copyOf(listConfiguredVoters()),
             usersOverLogBudget,
-            findLeaderTerm(raft).isPresent() ? null : raft.lastIndex(),
+            findLeaderTerm(raft).isPresent() ? null : raft.lastPosition(),
             servers.reachability());
-    highestCommittedIndex.accumulateAndGet(raft.committedIndex(), Math::max);
+    recordCommit(raft.committedPosition());
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
     boolean isUpdateDue = isStatusDue.getAndSet(false) || isChanged;
@@ -337,7 +392,7 @@ final class GossipMembership implements Membership {
             exchange.getIncarnation(),
             lastSequenceNumber,
             role,
-            getHighestCommittedIndex(),
+            listCommittedPositions(),
             nodeRttMillis,
             regionRttMillis,
             servers.snapshotAgeMillis());
@@ -369,7 +424,7 @@ final class GossipMembership implements Membership {
         && status.sequenceNumber() <= previous.status().sequenceNumber()) {
       return;
     }
-    highestCommittedIndex.accumulateAndGet(status.highestCommittedIndex(), Math::max);
+    status.committedPositions().forEach(this::recordCommit);
     if (previous == null || !isSameProcess || !previous.isUp()) {
       peers.put(node, new Peer(status, System.nanoTime(), true, System.nanoTime()));
       LOGGER.info("node {} is up", node);
@@ -385,8 +440,14 @@ final class GossipMembership implements Membership {
         scheduleNotification();
       }
     }
-    gateways.observeVersion(node, status.role().gatewayVersion());
-    views.observeVersion(node, status.role().viewVersion());
+    NodeStatus.Role role = status.role();
+    if (role.logId() != logId && (logId == 0 || findLeader().equals(Optional.of(node)))) {
+      switchLog(role.logId());
+    }
+    if (role.logId() == logId) {
+      gateways.observeVersion(node, role.logId(), role.gatewayVersion());
+      views.observeVersion(node, role.logId(), role.viewVersion());
+    }
   }
 
   private void handleReachabilityChange() {

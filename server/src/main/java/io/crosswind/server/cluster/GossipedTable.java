@@ -2,10 +2,8 @@ package io.crosswind.server.cluster;
 
 import io.crosswind.server.exchange.Exchange;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToLongFunction;
 
 /**
@@ -20,7 +18,9 @@ final class GossipedTable<T> {
   private final Class<T> type;
   private final ToLongFunction<T> versionReader;
   private final Runnable onChange;
-  private final AtomicReference<T> current;
+  private final T initial;
+  private volatile T current;
+  private long logId;
   private final Set<String> fetchedNodes = ConcurrentHashMap.newKeySet();
 
   /** {@code request} is a message whose class identifies this table. */
@@ -36,35 +36,49 @@ final class GossipedTable<T> {
     this.type = type;
     this.versionReader = versionReader;
     this.onChange = onChange;
-    current = new AtomicReference<>(initial);
+    this.initial = initial;
+    current = initial;
     exchange.registerCallHandler(request.getClass(), (_, _) -> getTable());
   }
 
   T getTable() {
-    return Objects.requireNonNull(current.get());
+    return current;
   }
 
   long getVersion() {
     return versionReader.applyAsLong(getTable());
   }
 
-  /** Keeps {@code table} if it is newer. */
-  void offerTable(T table) {
-    long version = versionReader.applyAsLong(table);
-    T previous =
-        current.getAndUpdate(held -> version > versionReader.applyAsLong(held) ? table : held);
-    if (version > versionReader.applyAsLong(previous)) {
-      onChange.run();
+  /** Discards the table, because the versions of different logs are not comparable. */
+  void switchLog(long newLogId) {
+    synchronized (this) {
+      logId = newLogId;
+      if (current.equals(initial)) {
+        return;
+      }
+      current = initial;
     }
+    onChange.run();
+  }
+
+  /** Keeps {@code table} if it is a newer version from the current log. */
+  void offerTable(long tableLogId, T table) {
+    synchronized (this) {
+      if (tableLogId != logId || versionReader.applyAsLong(table) <= getVersion()) {
+        return;
+      }
+      current = table;
+    }
+    onChange.run();
   }
 
   /** Does not block. One fetch from each node runs at a time, so a paused node delays no other. */
-  void observeVersion(String node, long version) {
+  void observeVersion(String node, long tableLogId, long version) {
     if (version > getVersion() && fetchedNodes.add(node)) {
       var _ =
           exchange
               .call(node, request, type, FETCH_TIMEOUT)
-              .thenAccept(this::offerTable)
+              .thenAccept(table -> offerTable(tableLogId, table))
               .whenComplete((_, _) -> fetchedNodes.remove(node));
     }
   }

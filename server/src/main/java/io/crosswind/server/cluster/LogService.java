@@ -53,9 +53,7 @@ final class LogService {
     exchange.registerCallHandler(Commit.class, this::answerCommit);
     exchange.registerCallHandler(ReadViews.class, (_, _) -> state.getViews());
     exchange.registerCallHandler(Find.class, (_, find) -> findQuery(find.id()));
-    exchange.registerCallHandler(
-        ListRecent.class,
-        (_, list) -> new Listing(state.listRecentReports(list.user(), list.maxCount())));
+    exchange.registerCallHandler(ListRecent.class, (_, list) -> listReports(list));
   }
 
   static QueryException createRefusal(String reason) {
@@ -109,6 +107,11 @@ final class LogService {
       query = state.findQuery(id);
     }
     return new Queries(query.map(LoggedQuery::expandQuery).stream().toList());
+  }
+
+  private Listing listReports(ListRecent request) {
+    commitCommand(Command.Barrier.create());
+    return new Listing(state.listRecentReports(request.user(), request.maxCount()));
   }
 
   private boolean isLeadershipCurrent() {

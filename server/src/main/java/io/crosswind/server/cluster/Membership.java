@@ -42,6 +42,16 @@ public interface Membership {
   /** Returns the gateway of a primary or replica; empty while it has no live one. */
   Optional<String> findGateway(String server);
 
+  /** Returns the random ID of the cluster's query log. It is 0 only while no gateway is known. */
+  default long getLogId() {
+    return 0;
+  }
+
+  /** Returns whether this node is a voter that does not count yet, because it lacks the log. */
+  default boolean isCopyingLog() {
+    return false;
+  }
+
   /** Returns a number that increases whenever the server's gateway changes. */
   long getGatewayEpoch(String server);
 

@@ -1,5 +1,7 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.server.cluster.raft.LogPosition;
+import io.crosswind.server.cluster.raft.RaftVoter;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a node tells every other node, at once when its {@code role} changes, within a second of any
  * other change, and every few seconds.
  *
- * @param highestCommittedIndex the highest log index that the node has heard to be committed
+ * @param committedPositions for each log, the last entry that the node has heard to be committed
  * @param nodeRttMillis the recent minimum round trip to each other node
  * @param regionRttMillis the round trip to the source servers of each other region
  * @param snapshotAgeMillis the age of the node's oldest open snapshot of each server that has one
@@ -17,7 +19,7 @@ record NodeStatus(
     long incarnation,
     long sequenceNumber,
     Role role,
-    long highestCommittedIndex,
+    Set<LogPosition> committedPositions,
     Map<String, Integer> nodeRttMillis,
     Map<String, Integer> regionRttMillis,
     Map<String, Long> snapshotAgeMillis) {
@@ -29,7 +31,7 @@ record NodeStatus(
         incarnation,
         number,
         role,
-        highestCommittedIndex,
+        committedPositions,
         nodeRttMillis,
         regionRttMillis,
         snapshotAgeMillis);
@@ -40,21 +42,25 @@ record NodeStatus(
    *
    * @param leaderTerm the Raft term if the node is the leader, else 0
    * @param hasLog whether the node holds any log entry
+   * @param isLogComplete see {@link RaftVoter#isLogComplete}
+   * @param logId the log that the two versions refer to, and that the node leads if it is a leader
    * @param activeVoters the voters according to the node's log
    * @param configuredVoters the voters according to the node's configuration file
    * @param usersOverLogBudget the users for whose queries the node has no room until some expire
-   * @param leaderlessLastIndex the last index of the node's log if it knows no leader, else null
+   * @param leaderlessLastPosition the last entry of the node's log if it knows no leader, else null
    * @param serverReachability whether the node can connect to each server that some node cannot
    */
   record Role(
       boolean isDraining,
       long leaderTerm,
       boolean hasLog,
+      boolean isLogComplete,
+      long logId,
       long gatewayVersion,
       long viewVersion,
       Set<String> activeVoters,
       Set<String> configuredVoters,
       Set<String> usersOverLogBudget,
-      @Nullable Long leaderlessLastIndex,
+      @Nullable LogPosition leaderlessLastPosition,
       Map<String, Boolean> serverReachability) {}
 }

@@ -1,7 +1,5 @@
 package io.crosswind.server.cluster;
 
-import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
 import java.util.List;
@@ -12,25 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated record of every acknowledged query. Refusals are QueryExceptions with 57P03. */
 public interface QueryLog {
-  /** The error of a save whose {@code viewVersion} is outdated. The query is not in the log. */
-  QueryError OUTDATED_VIEWS_ERROR =
-      QueryError.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "the saved views have changed since the query was analyzed");
-
   /**
    * Completes once a majority of voters has synced the query. If the user has already saved the
    * idempotency key, completes with that earlier query instead. After a refusal the query may still
    * be saved; the log then marks it failed and frees its key.
-   *
-   * @param viewVersion the {@link ViewSnapshot#version} that the analysis used, or null to save the
-   *     query under any version; see {@link #OUTDATED_VIEWS_ERROR}
    */
-  CompletableFuture<SavedQuery> saveQuery(SavedQuery query, @Nullable Long viewVersion);
-
-  default CompletableFuture<SavedQuery> saveQuery(SavedQuery query) {
-    return saveQuery(query, null);
-  }
+  CompletableFuture<SavedQuery> saveQuery(SavedQuery query);
 
   /**
    * Records the final state, retrying until it is committed or the node stops. Completes with false

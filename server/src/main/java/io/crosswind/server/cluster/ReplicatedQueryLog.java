@@ -16,6 +16,7 @@ import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultPage;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link QueryLog} of any node: sends commands to the leader, and retries across elections. */
@@ -95,7 +97,7 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   @Override
-  public CompletableFuture<SavedQuery> saveQuery(SavedQuery query, @Nullable Long viewVersion) {
+  public CompletableFuture<SavedQuery> saveQuery(SavedQuery query) {
     try {
       checkAvailability();
       checkBudget(query.report().user());
@@ -106,7 +108,7 @@ final class ReplicatedQueryLog implements QueryLog {
     Timer.Sample sample = Timer.start();
     CompletableFuture<SavedQuery> save =
         batcher
-            .submitCommand(new Command.Save(query, getLocalIncarnation(), viewVersion), false)
+            .submitCommand(new Command.Save(query, getLocalIncarnation()))
             .whenComplete((_, failure) -> {
               sample.stop(saveTimer);
               QueryError error = failure == null ? null : QueryError.fromThrowable(failure);
@@ -192,8 +194,7 @@ final class ReplicatedQueryLog implements QueryLog {
             .toList();
     boolean isAccepted =
         !otherNodes.isEmpty()
-            && commitUntilClosed(
-                    TakeoverScheduler.createClaim(report, otherNodes, membership), false)
+            && commitUntilClosed(TakeoverScheduler.createClaim(report, otherNodes, membership))
                 .isAccepted();
     if (isAccepted) {
       unfinishedSaves.remove(report.id());
@@ -207,8 +208,8 @@ final class ReplicatedQueryLog implements QueryLog {
     if (cached != null) {
       return Optional.of(cached);
     }
-    Optional<LoggedQuery> local = localState.findQueryWithoutLock(id);
-    if (local.isPresent() && local.get().isFinished()) {
+    Optional<LoggedQuery> local = findFinishedLocally(() -> localState.findQueryWithoutLock(id));
+    if (local.isPresent()) {
       return local.map(LoggedQuery::expandQuery);
     }
     if (!hasQuorum()) {
@@ -224,8 +225,7 @@ final class ReplicatedQueryLog implements QueryLog {
   @Override
   public Optional<SavedQuery> findSubmission(String user, String key) {
     var idempotencyKey = new QueryTable.IdempotencyKey(user, key);
-    Optional<LoggedQuery> local =
-        localState.findByKey(idempotencyKey).filter(LoggedQuery::isFinished);
+    Optional<LoggedQuery> local = findFinishedLocally(() -> localState.findByKey(idempotencyKey));
     if (local.isPresent()) {
       return local.map(LoggedQuery::summary);
     }
@@ -238,9 +238,6 @@ final class ReplicatedQueryLog implements QueryLog {
   public List<QueryReport> listRecentReports(@Nullable String user, int maxCount) {
     if (!hasQuorum()) {
       throw createQuorumRefusal();
-    }
-    if (activeVoters.contains(membership.getLocalNode())) {
-      return localState.listRecentReports(user, maxCount);
     }
     return callLeader(
             new LogService.ListRecent(user, maxCount),
@@ -269,11 +266,22 @@ final class ReplicatedQueryLog implements QueryLog {
   @Override
   public String describeQuorum() {
     List<String> voters = membership.listConfiguredVoters();
-    return "voters: %s; reachable: %s%s"
-        .formatted(
-            voters,
-            voters.stream().filter(membership::isAlive).toList(),
-            membership.getHighestCommittedIndex() < 0 ? "; a new log needs every voter" : "");
+    List<String> reachable = voters.stream().filter(membership::isAlive).toList();
+    String description = "voters: %s; reachable: %s".formatted(voters, reachable);
+    if (!membership.doesLogExist()) {
+      return description + "; a new log needs every voter";
+    }
+    List<String> incomplete =
+        reachable.stream()
+            .filter(node ->
+                membership
+                    .findStatus(node)
+                    .filter(status -> status.role().isLogComplete())
+                    .isEmpty())
+            .toList();
+    return incomplete.isEmpty()
+        ? description
+        : description + "; without a complete log: " + incomplete;
   }
 
   @Override
@@ -327,15 +335,22 @@ final class ReplicatedQueryLog implements QueryLog {
       return CompletableFuture.supplyAsync(
           () -> getEarlierQuery(earlierId), Thread::startVirtualThread);
     }
-    return result.isAccepted()
-        ? CompletableFuture.completedFuture(query)
-        : CompletableFuture.failedFuture(new QueryException(OUTDATED_VIEWS_ERROR));
+    return CompletableFuture.completedFuture(query);
   }
 
   private SavedQuery getEarlierQuery(String id) {
     return findQuery(id)
         .orElseThrow(
             () -> LogService.createRefusal("the query with this idempotency key has just expired"));
+  }
+
+  private static Optional<LoggedQuery> findFinishedLocally(Supplier<Optional<LoggedQuery>> lookup) {
+    try {
+      return lookup.get().filter(LoggedQuery::isFinished);
+    } catch (UncheckedIOException _) {
+      // The leader answers while this node rebuilds its reports.
+      return Optional.empty();
+    }
   }
 
   private void checkAvailability() {
@@ -368,8 +383,7 @@ final class ReplicatedQueryLog implements QueryLog {
         Reports.replaceOutcome(report, report.node(), report.attempt(), QueryState.FAILED, error);
     Command abandon = new Command.Abandon(query.withReport(failed, List.of()));
     var _ =
-        CompletableFuture.runAsync(
-            () -> commitUntilClosed(abandon, false), Thread::startVirtualThread);
+        CompletableFuture.runAsync(() -> commitUntilClosed(abandon), Thread::startVirtualThread);
   }
 
   private boolean commitFinish(
@@ -381,11 +395,7 @@ final class ReplicatedQueryLog implements QueryLog {
         return false;
       }
       Command.Finish finish = Command.Finish.create(report, resultNodes, inlineResult);
-      boolean isAccepted =
-          commitUntilClosed(
-                  finish,
-                  saved != null && !saved.isStored() && report.state() == QueryState.SUCCEEDED)
-              .isAccepted();
+      boolean isAccepted = commitUntilClosed(finish).isAccepted();
       if (isAccepted && saved != null && saved.isStored()) {
         QueryReport logged =
             Reports.replaceContent(
@@ -413,9 +423,9 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   /** While many such commands are overdue, new saves are refused, so that the backlog shrinks. */
-  private Command.Result commitUntilClosed(Command command, boolean isDeferrable) {
+  private Command.Result commitUntilClosed(Command command) {
     try {
-      return batcher.commitCommand(command, isDeferrable);
+      return batcher.commitCommand(command);
     } catch (QueryException failure) {
       overdueCommandCount.incrementAndGet();
       try {

@@ -81,7 +81,7 @@ record ReplicatedViewStore(ReplicatedQueryLog log, GossipMembership membership)
   private void updateCopy(long minVersion) {
     GossipedTable<ViewTable> copy = membership.getViews();
     if (copy.getVersion() < minVersion) {
-      copy.offerTable(log.fetchViews());
+      copy.offerTable(membership.getLogId(), log.fetchViews());
     }
     if (copy.getVersion() < minVersion) {
       throw LogService.createRefusal("its leader has changed");

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +30,7 @@ final class ReportArchive {
   private static final int MEMORY_SEGMENT_COUNT = 8;
 
   /** Where a record is. */
-  record Location(Segment segment, int offset, int byteCount) {}
+  record Location(Segment segment, int offset, int byteCount, int checksum) {}
 
   /** Consecutive records, which are deleted together. */
   static final class Segment {
@@ -46,6 +49,7 @@ final class ReportArchive {
   private final int segmentByteCount;
   private final Deque<Segment> memorySegments = new ArrayDeque<>();
   private final List<Segment> emptySegments = new ArrayList<>();
+  private final Set<Segment> damagedSegments = ConcurrentHashMap.newKeySet();
   private long segmentCount;
   private int pinCount;
 
@@ -74,7 +78,8 @@ final class ReportArchive {
     }
     System.arraycopy(
         bytes, 0, Objects.requireNonNull(segment.buffer), segment.byteCount, bytes.length);
-    Location location = new Location(segment, segment.byteCount, bytes.length);
+    Location location =
+        new Location(segment, segment.byteCount, bytes.length, computeChecksum(bytes));
     segment.byteCount += bytes.length;
     segment.liveRecordCount++;
     return location;
@@ -90,15 +95,38 @@ final class ReportArchive {
       byte[] bytes = new byte[location.byteCount()];
       file.seek(location.offset());
       file.readFully(bytes);
+      if (computeChecksum(bytes) != location.checksum()) {
+        throw new IOException(
+            "checksum mismatch at offset %d of %s"
+                .formatted(location.offset(), location.segment().file));
+      }
       return bytes;
     } catch (IOException failure) {
+      recordDamage(location.segment(), failure);
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /** Returns whether a record that has not been removed was unreadable. */
+  boolean isDamaged() {
+    return !damagedSegments.isEmpty();
+  }
+
+  private synchronized void recordDamage(Segment segment, IOException failure) {
+    if (segment.liveRecordCount > 0 && damagedSegments.add(segment)) {
+      LOGGER.error(
+          "cannot read {}; rebuilding the reports from the query log", segment.file, failure);
+    }
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    return Hashing.crc32c().hashBytes(bytes).asInt();
   }
 
   synchronized void removeRecord(Location location) {
     if (--location.segment().liveRecordCount == 0) {
       memorySegments.remove(location.segment());
+      damagedSegments.remove(location.segment());
       emptySegments.add(location.segment());
       deleteEmptySegments();
     }

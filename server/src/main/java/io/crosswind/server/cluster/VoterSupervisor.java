@@ -2,6 +2,7 @@ package io.crosswind.server.cluster;
 
 import com.google.common.base.Throwables;
 import io.crosswind.server.cluster.raft.ElectionPolicy;
+import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.config.NodeConfig;
 import java.io.IOException;
@@ -63,7 +64,15 @@ final class VoterSupervisor {
             "the leader has committed nothing for {} s; restarting the query log",
             COMMIT_STALL_TIMEOUT.toSeconds());
         nextStartNanos = System.nanoTime() + RESTART_DELAY.toNanos();
+      } else if (findIndependentLeader()
+          .filter(leader -> !voter.canFollow(leader.logId()))
+          .isPresent()) {
+        voter.stop();
+        LOGGER.warn(
+            "this node's query log is not the one that the cluster uses; moved it to {}",
+            voter.moveStorageAside());
       } else if (voter.isStarted()) {
+        voter.maintainLog();
         checkRecovery();
         replaceDeadLeader();
       } else {
@@ -98,29 +107,30 @@ final class VoterSupervisor {
     }
   }
 
-  /**
-   * Continues like a voter with an empty disk, once a leader has a majority without this node. That
-   * leader holds every committed entry.
-   */
+  /** Continues like a voter with an empty disk. */
   private void discardDamagedLog() throws IOException {
-    String localNode = membership.getLocalNode();
-    Set<String> voters =
-        membership
-            .findLeader()
-            .filter(leader -> !leader.equals(localNode))
-            .flatMap(membership::findStatus)
-            .map(leader -> leader.role().activeVoters())
-            .orElse(Set.of());
     if (failureCount >= DAMAGE_FAILURE_COUNT
         && voter.hasStorage()
-        && voters.stream()
-                .filter(node -> !node.equals(localNode) && membership.isVoterRunning(node))
-                .count()
-            > voters.size() / 2) {
+        && findIndependentLeader().isPresent()) {
       LOGGER.warn(
           "moved the damaged query log to {}; copying it from the leader",
           voter.moveStorageAside());
     }
+  }
+
+  /** Returns a leader that has a majority without this node, and thus every committed entry. */
+  private Optional<NodeStatus.Role> findIndependentLeader() {
+    String localNode = membership.getLocalNode();
+    return membership
+        .findLeader()
+        .filter(leader -> !leader.equals(localNode))
+        .flatMap(membership::findStatus)
+        .map(NodeStatus::role)
+        .filter(leader ->
+            leader.activeVoters().stream()
+                    .filter(node -> !node.equals(localNode) && membership.isVoterRunning(node))
+                    .count()
+                > leader.activeVoters().size() / 2);
   }
 
   synchronized void close() {
@@ -164,10 +174,7 @@ final class VoterSupervisor {
   private void startVoter() throws IOException {
     List<String> voters = membership.listConfiguredVoters();
     int voterIndex = voters.indexOf(membership.getLocalNode());
-    boolean doesLogExist =
-        membership.getHighestCommittedIndex() >= 0
-            || membership.listStatuses().stream().anyMatch(status -> status.role().hasLog());
-    if (voter.hasEntries() || (voterIndex >= 0 && doesLogExist)) {
+    if (voter.hasEntries() || (voterIndex >= 0 && membership.doesLogExist())) {
       voter.start(List.of(), Math.max(0, voterIndex));
     } else if (voterIndex >= 0
         && voters.stream().allMatch(membership::isAlive)
@@ -193,7 +200,7 @@ final class VoterSupervisor {
     if (rank >= 0
         && candidates.size() > state.voters().size() / 2
         && !state.isElectionPending()
-        && electionPolicy.isElectable(state.lastIndex())
+        && electionPolicy.isElectable(state.lastPosition(), !voter.isLogComplete())
         && electionTimer.tryStartAttempt(
             state.term(),
             rank,
@@ -205,17 +212,17 @@ final class VoterSupervisor {
 
   /** Returns the running voters that know no leader, those with the longest logs first. */
   private List<String> listLeaderlessVoters(Set<String> voters) {
-    Map<String, Long> lastIndexes = new LinkedHashMap<>();
+    Map<String, LogPosition> lastPositions = new LinkedHashMap<>();
     for (NodeConfig node : membership.listNodes()) {
       if (voters.contains(node.id()) && membership.isVoterRunning(node.id())) {
         membership
             .findStatus(node.id())
-            .map(status -> status.role().leaderlessLastIndex())
-            .ifPresent(lastIndex -> lastIndexes.put(node.id(), lastIndex));
+            .map(status -> status.role().leaderlessLastPosition())
+            .ifPresent(position -> lastPositions.put(node.id(), position));
       }
     }
-    return lastIndexes.entrySet().stream()
-        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+    return lastPositions.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(LogPosition.ORDER.reversed()))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -19,6 +19,8 @@ import io.javalin.util.JavalinException;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -58,6 +60,7 @@ public final class HttpServer implements AutoCloseable {
       QueryDispatcher dispatcher,
       AccessControl accessControl,
       Supplier<ClusterStatus> clusterStatus,
+      BooleanSupplier isCopyingLog,
       PrometheusMeterRegistry metrics) {
     var guard = new RequestGuard(accessControl, address);
     application =
@@ -77,7 +80,8 @@ public final class HttpServer implements AutoCloseable {
               guard.checkRequest(context);
             }
           });
-          config.routes.get(HEALTH_PATH, context -> reportHealth(context, dispatcher));
+          config.routes.get(
+              HEALTH_PATH, context -> reportHealth(context, dispatcher, isCopyingLog));
           config.routes.get(
               "/v1/cluster", context -> context.json(ApiJson.formatStatus(clusterStatus.get())));
           config.routes.get(
@@ -134,9 +138,13 @@ public final class HttpServer implements AutoCloseable {
     routes.delete("/v1/queries/{id}", queries::cancelQuery);
   }
 
-  private static void reportHealth(Context context, QueryDispatcher dispatcher) {
+  private static void reportHealth(
+      Context context, QueryDispatcher dispatcher, BooleanSupplier isCopyingLog) {
     dispatcher
         .findUnavailabilityReason()
+        .or(() ->
+            Optional.of("this voter is copying the query log from the leader")
+                .filter(_ -> isCopyingLog.getAsBoolean()))
         .ifPresentOrElse(
             reason ->
                 context

@@ -94,7 +94,14 @@ final class ClientInterfaces implements AutoCloseable {
             ::close);
     var httpAddress = new InetSocketAddress(node.listenHost(), node.httpPort());
     closeActions.add(
-        new HttpServer(httpAddress, tlsContext, dispatcher, accessControl, clusterStatus, metrics)
+        new HttpServer(
+                httpAddress,
+                tlsContext,
+                dispatcher,
+                accessControl,
+                clusterStatus,
+                membership::isCopyingLog,
+                metrics)
             ::close);
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
@@ -134,7 +135,11 @@ class ClusterTest {
       awaitLocalCopy(cluster, "n2", 1);
       var membership = (GossipMembership) cluster.getNode("n2").cluster().getMembership();
       Supplier<Optional<Long>> announcedIndex =
-          () -> membership.findStatus("n2").map(status -> status.role().leaderlessLastIndex());
+          () ->
+              membership
+                  .findStatus("n2")
+                  .map(status -> status.role().leaderlessLastPosition())
+                  .map(LogPosition::index);
       await().atMost(TIMEOUT).until(() -> announcedIndex.get().isEmpty());
 
       List.of("n0", "n1").forEach(cluster::stopNode);
@@ -285,7 +290,7 @@ class ClusterTest {
     }
   }
 
-  private static ClusterConfig selectNodes(ClusterConfig config, List<NodeConfig> nodes) {
+  static ClusterConfig selectNodes(ClusterConfig config, List<NodeConfig> nodes) {
     return new ClusterConfig(
         nodes,
         config.sources(),
@@ -327,7 +332,7 @@ class ClusterTest {
         .forEach(CompletableFuture::join);
   }
 
-  /** Waits until the node is a voter, and so lists the queries from its own copy of the log. */
+  /** Waits until the node is a voter with the queries in its own copy of the log. */
   private static void awaitLocalCopy(TestCluster cluster, String node, int queryCount) {
     GossipMembership membership =
         (GossipMembership) cluster.getNode(node).cluster().getMembership();
@@ -338,10 +343,10 @@ class ClusterTest {
                     .findStatus(node)
                     .filter(status -> status.role().activeVoters().contains(node))
                     .isPresent()
-                && cluster.getLog(node).listRecentReports(null, queryCount).size() == queryCount);
+                && cluster.getNode(node).cluster().countLocalQueries() == queryCount);
   }
 
-  private static void copyDirectory(Path source, Path target) throws IOException {
+  static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
         Files.copy(file, target.resolve(source.relativize(file).toString()));

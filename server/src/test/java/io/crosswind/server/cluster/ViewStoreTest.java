@@ -52,14 +52,15 @@ class ViewStoreTest {
   }
 
   @Test
-  void commitsAtomicallyAndOnceAndRejectsOutdatedSaves(@TempDir Path directory) throws IOException {
+  void commitsAtomicallyAndOnceAndShowsEachCommitOnOtherNodes(@TempDir Path directory)
+      throws IOException {
     try (var cluster =
         new TestCluster(directory, TestConfigs.createConfig(directory, 4, "sources: []"))) {
       ViewStore store = cluster.getNode("n1").cluster().getViewStore();
       ViewStore otherStore = cluster.getNode("n3").cluster().getViewStore();
       ViewTransaction creation = createSave(createView("base", 1), SavedView.ABSENT_VERSION);
       store.commitTransaction(creation);
-      long outdatedVersion = otherStore.readLatestSnapshot().version();
+      assertThat(otherStore.readLatestSnapshot().views()).hasSize(1);
       store.commitTransaction(
           createSave(createView("dependent", 2, "base"), SavedView.ABSENT_VERSION));
       assertThat(otherStore.readLatestSnapshot().views()).hasSize(2);
@@ -77,15 +78,6 @@ class ViewStoreTest {
               5, Map.of("base", 1L, "dependent", 2L), List.of("base", "dependent"), List.of()));
       store.commitTransaction(creation);
       assertThat(otherStore.readLatestSnapshot().views()).isEmpty();
-
-      QueryLog log = cluster.getLog("n3");
-      SavedQuery query = TestCluster.createQuery("q", "n3", "key").withRelationsHash(7);
-      assertThatThrownBy(() -> log.saveQuery(query, outdatedVersion).join())
-          .extracting(QueryError::fromThrowable)
-          .isEqualTo(QueryLog.OUTDATED_VIEWS_ERROR);
-      assertThat(log.findQuery("q")).isEmpty();
-      log.saveQuery(query, otherStore.getSnapshot().version()).join();
-      assertThat(log.findQuery("q").orElseThrow().relationsHash()).isEqualTo(7);
     }
   }
 

@@ -2,8 +2,15 @@ package io.crosswind.server.cluster.raft;
 
 /** What this node knows about an election beyond Raft's own state. No method may block. */
 public interface ElectionPolicy {
-  /** Returns whether a log that ends at {@code lastIndex} may win. */
-  boolean isElectable(long lastIndex);
+  /**
+   * Returns whether this node may support a candidate whose log ends at {@code lastPosition}.
+   *
+   * @param isLocalLogIncomplete whether this node may have lost entries that it has acknowledged
+   */
+  boolean isElectable(LogPosition lastPosition, boolean isLocalLogIncomplete);
+
+  /** Returns whether this node may start a log whose only voter it is, which needs no votes. */
+  boolean canLeadAlone(LogPosition lastPosition);
 
   /** Returns false if waiting for the vote of {@code node} would only delay the outcome. */
   boolean canAnswer(String node);

@@ -9,9 +9,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -21,6 +24,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 
 /**
@@ -158,25 +162,36 @@ final class PipelinedLogAppender extends LogAppenderBase {
         entries.isEmpty() && isProbing && !inFlight.isEmpty()
             ? inFlight.element().firstIndex()
             : getFollower().getNextIndex();
+    return sendRequest(entries, getPrevious(nextIndex), callId);
+  }
+
+  private Transmission sendRequest(List<LogEntryProto> entries, TermIndex previous, long callId) {
     Transmission transmission =
         transport.sendAppend(
             getFollowerId().toString(),
             getLeaderState()
-                .newAppendEntriesRequestProto(
-                    getFollower(), entries, getPrevious(nextIndex), callId));
+                .newAppendEntriesRequestProto(getFollower(), entries, previous, callId));
     getFollower().updateLastRpcSendTime(entries.isEmpty());
     return transmission;
   }
 
-  private void handleReply(AppendEntriesReplyProto reply) {
+  /** Returns false if {@code reply} does not belong to this term. */
+  private boolean recordResponse(AppendEntriesReplyProto reply) {
     // A reply carries the term that the follower had before the request, so only the call ID shows
     // that it answers an earlier leadership of this node.
     if (reply.getServerReply().getCallId() < firstCallId
         || (reply.getTerm() > getServer().getInfo().getCurrentTerm()
             && onFollowerTerm(reply.getTerm()))) {
-      return;
+      return false;
     }
     getFollower().updateLastRpcResponseTime();
+    return true;
+  }
+
+  private void handleReply(AppendEntriesReplyProto reply) {
+    if (!recordResponse(reply)) {
+      return;
+    }
     switch (reply.getResult()) {
       case SUCCESS -> handleSuccess(reply);
       case INCONSISTENCY -> {
@@ -230,9 +245,13 @@ final class PipelinedLogAppender extends LogAppenderBase {
 
   private void sendSnapshot(SnapshotInfo snapshot) throws InterruptedException {
     try {
+      if (!transport.canAnswer(getFollowerId().toString())) {
+        throw new IOException("the follower is down");
+      }
+      ((RatisStateMachine) getServer().getStateMachine()).verifySnapshot(snapshot);
       for (InstallSnapshotRequestProto request :
           newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
-        InstallSnapshotReplyProto reply = transport.installSnapshot(request);
+        InstallSnapshotReplyProto reply = sendSnapshotChunk(request, snapshot);
         getFollower().updateLastRpcResponseTime();
         if (onFollowerTerm(reply.getTerm()) || !reply.getServerReply().getSuccess()) {
           throw new IOException("the follower answered " + reply.getResult());
@@ -245,5 +264,26 @@ final class PipelinedLogAppender extends LogAppenderBase {
       LOG.debug("cannot install a snapshot on node {}", getFollowerId(), failure);
       Thread.sleep(HEARTBEAT_INTERVAL_MILLIS);
     }
+  }
+
+  /** Sends heartbeats while it waits, because a chunk may take longer than the election timeout. */
+  private InstallSnapshotReplyProto sendSnapshotChunk(
+      InstallSnapshotRequestProto request, SnapshotInfo snapshot)
+      throws IOException, InterruptedException {
+    CompletableFuture<byte[]> response = transport.sendSnapshotChunk(request);
+    while (isRunning() && transport.canAnswer(getFollowerId().toString())) {
+      try {
+        return InstallSnapshotReplyProto.parseFrom(
+            response.get(HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+      } catch (TimeoutException _) {
+        for (var reply = replies.poll(); reply != null; reply = replies.poll()) {
+          recordResponse(reply);
+        }
+        sendRequest(List.of(), snapshot.getTermIndex(), CallId.getAndIncrement());
+      } catch (ExecutionException failure) {
+        throw new IOException(failure);
+      }
+    }
+    throw new IOException("the follower is down, or this node no longer leads");
   }
 }

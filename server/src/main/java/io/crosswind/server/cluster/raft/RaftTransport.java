@@ -37,6 +37,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,7 +55,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private static final long NO_TERM = -1;
 
-  private record Append(byte[] proto) {}
+  private record Append(long logId, byte[] proto) {}
 
   private record AppendReply(byte[] proto) {}
 
@@ -64,9 +65,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     START_ELECTION
   }
 
-  private record Call(Procedure procedure, byte[] proto) implements Exchange.UrgentRequest {}
+  private record Call(long logId, Procedure procedure, byte[] proto)
+      implements Exchange.UrgentRequest {}
 
   private final Exchange exchange;
+  private final LogDirectory directory;
   private final ElectionPolicy electionPolicy;
   private final Map<String, PipelinedLogAppender> appenders = new ConcurrentHashMap<>();
 
@@ -76,10 +79,15 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private volatile CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(null);
   private volatile @Nullable RaftServer server;
   private volatile boolean hasAppendSucceeded;
+
+  /** The latest leader's term, and its commit index when this server first heard from it. */
+  private volatile LogPosition firstLeaderCommit = LogPosition.NONE;
+
   private final AtomicLong votedTerm = new AtomicLong(NO_TERM);
   private final AtomicInteger pendingVoteCount = new AtomicInteger();
 
-  RaftTransport(Exchange exchange, ElectionPolicy electionPolicy) {
+  RaftTransport(Exchange exchange, ElectionPolicy electionPolicy, LogDirectory directory) {
+    this.directory = directory;
     this.exchange = exchange;
     this.electionPolicy = electionPolicy;
     exchange.registerHandler(
@@ -93,7 +101,19 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   void setServer(@Nullable RaftServer startedServer) {
     earlierAppends = CompletableFuture.completedFuture(null);
     hasAppendSucceeded = false;
+    firstLeaderCommit = LogPosition.NONE;
     server = startedServer;
+  }
+
+  boolean hasReachedLeaderCommit(LogPosition committed) {
+    LogPosition target = firstLeaderCommit;
+    return target.term() > 0
+        && committed.term() == target.term()
+        && committed.index() >= target.index();
+  }
+
+  boolean canAnswer(String node) {
+    return electionPolicy.canAnswer(node);
   }
 
   boolean isFollowerResponsive(String follower) {
@@ -116,7 +136,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   Transmission sendAppend(String follower, AppendEntriesRequestProto request) {
     byte[] proto = request.toBuilder().clearCommitInfos().build().toByteArray();
-    return exchange.send(follower, new Append(proto), Exchange.Priority.REPLICATED);
+    return exchange.send(
+        follower, new Append(directory.getLogId(), proto), Exchange.Priority.REPLICATED);
   }
 
   @Override
@@ -129,7 +150,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    if (!isElectable(request)) {
+    if (!isElectable(directory.getLogId(), request)) {
       // Ratis treats a failed request as a lost election and waits for the next timeout.
       throw new IOException("this node's log lacks committed entries");
     }
@@ -142,14 +163,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   @Override
-  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
-      throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        callPeer(
-            request.getServerRequest(),
-            Procedure.INSTALL_SNAPSHOT,
-            request,
-            SNAPSHOT_CHUNK_TIMEOUT));
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    throw new UnsupportedOperationException("snapshots are asynchronous; use sendSnapshotChunk");
+  }
+
+  /** Completes with an encoded {@link InstallSnapshotReplyProto}. */
+  CompletableFuture<byte[]> sendSnapshotChunk(InstallSnapshotRequestProto request) {
+    return startCall(
+        request.getServerRequest(), Procedure.INSTALL_SNAPSHOT, request, SNAPSHOT_CHUNK_TIMEOUT);
   }
 
   @Override
@@ -194,8 +215,13 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private void receiveAppend(String leader, Append append) {
     try {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.proto());
+      RaftServer follower = getFollowerServer(append.logId());
+      if (request.getLeaderTerm() > firstLeaderCommit.term()) {
+        firstLeaderCommit =
+            new LogPosition(append.logId(), request.getLeaderTerm(), request.getLeaderCommit());
+      }
       votedTerm.compareAndSet(request.getLeaderTerm(), NO_TERM);
-      CompletableFuture<AppendEntriesReplyProto> reply = getServer().appendEntriesAsync(request);
+      CompletableFuture<AppendEntriesReplyProto> reply = follower.appendEntriesAsync(request);
       if (request.getEntriesCount() > 0) {
         // Ratis confirms a retransmitted entry at once, even while its first copy is not yet
         // synced.
@@ -240,11 +266,13 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     try {
       MessageLite reply =
           switch (call.procedure()) {
-            case REQUEST_VOTE -> answerVote(RequestVoteRequestProto.parseFrom(call.proto()));
+            case REQUEST_VOTE ->
+                answerVote(call.logId(), RequestVoteRequestProto.parseFrom(call.proto()));
             case INSTALL_SNAPSHOT ->
-                getServer().installSnapshot(InstallSnapshotRequestProto.parseFrom(call.proto()));
+                receiveSnapshotChunk(
+                    call.logId(), InstallSnapshotRequestProto.parseFrom(call.proto()));
             case START_ELECTION ->
-                getServer()
+                getFollowerServer(call.logId())
                     .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
           };
       return reply.toByteArray();
@@ -254,8 +282,22 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private RequestVoteReplyProto answerVote(RequestVoteRequestProto request) throws IOException {
-    if (!isElectable(request)) {
+  private synchronized InstallSnapshotReplyProto receiveSnapshotChunk(
+      long leaderLogId, InstallSnapshotRequestProto request) throws IOException {
+    RaftServer follower = getFollowerServer(leaderLogId);
+    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      directory.deleteReceivedSnapshots();
+    }
+    InstallSnapshotReplyProto reply = follower.installSnapshot(request);
+    if (request.getSnapshotChunk().getDone()) {
+      directory.syncSnapshotRename();
+    }
+    return reply;
+  }
+
+  private RequestVoteReplyProto answerVote(long candidateLogId, RequestVoteRequestProto request)
+      throws IOException {
+    if (!directory.canBelongTo(candidateLogId) || !isElectable(candidateLogId, request)) {
       throw new IOException("the candidate's log lacks committed entries");
     }
     pendingVoteCount.incrementAndGet();
@@ -270,23 +312,36 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private boolean isElectable(RequestVoteRequestProto request) {
-    boolean isLogEmpty = request.getCandidateLastEntry().getTerm() == 0;
-    return electionPolicy.isElectable(isLogEmpty ? -1 : request.getCandidateLastEntry().getIndex());
+  private boolean isElectable(long logId, RequestVoteRequestProto request) {
+    return electionPolicy.isElectable(
+        LogPosition.of(logId, TermIndex.valueOf(request.getCandidateLastEntry())),
+        directory.isIncomplete());
+  }
+
+  private CompletableFuture<byte[]> startCall(
+      RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout) {
+    Call call = new Call(directory.getLogId(), procedure, request.toByteArray());
+    return exchange.call(header.getReplyId().toStringUtf8(), call, byte[].class, timeout);
   }
 
   private byte[] callPeer(
       RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout)
       throws IOException {
-    Call call = new Call(procedure, request.toByteArray());
     try {
-      return exchange.call(header.getReplyId().toStringUtf8(), call, byte[].class, timeout).get();
+      return startCall(header, procedure, request, timeout).get();
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new IOException(interruption);
     } catch (ExecutionException failure) {
       throw new IOException(failure);
     }
+  }
+
+  /** Throws if this node has another log, whose entries may have equal terms and indexes. */
+  private RaftServer getFollowerServer(long leaderLogId) throws IOException {
+    RaftServer current = getServer();
+    directory.joinLog(leaderLogId);
+    return current;
   }
 
   private RaftServer getServer() throws IOException {

@@ -1,13 +1,10 @@
 package io.crosswind.server.cluster.raft;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.exchange.Exchange;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -18,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -29,11 +25,15 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +61,20 @@ public final class RaftVoter {
       long leaderTerm,
       @Nullable String followedLeader,
       long term,
-      long lastIndex,
-      long committedIndex,
+      LogPosition lastPosition,
+      LogPosition committedPosition,
       Set<String> voters,
       boolean isElectionPending) {
-    public static final State STOPPED = new State(0, null, 0, -1, -1, Set.of(), false);
+    public static final State STOPPED =
+        new State(0, null, 0, LogPosition.NONE, LogPosition.NONE, Set.of(), false);
+
+    public long lastIndex() {
+      return lastPosition.index();
+    }
+
+    public long committedIndex() {
+      return committedPosition.index();
+    }
   }
 
   private record Instance(
@@ -75,13 +84,14 @@ public final class RaftVoter {
       Map<ByteString, CompletableFuture<RaftClientReply>> pendingCommands) {}
 
   private final RaftPeerId localId;
-  private final Path directory;
+  private final LogDirectory directory;
+  private final ElectionPolicy electionPolicy;
   private final ReplicatedState replicatedState;
   private final RaftTransport transport;
   private final Runnable onChange;
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable Instance instance;
-  private volatile boolean hasEntries;
+  private volatile boolean isStartRefused;
 
   /** {@code onChange} runs when the leader or the voters change, or the log fails. */
   public RaftVoter(
@@ -92,58 +102,73 @@ public final class RaftVoter {
       ElectionPolicy electionPolicy,
       Runnable onChange) {
     this.onChange = onChange;
-    this.directory = directory;
+    this.directory = new LogDirectory(directory, GROUP_ID.getUuid());
+    this.electionPolicy = electionPolicy;
     this.replicatedState = replicatedState;
     localId = RaftPeerId.valueOf(nodeId);
-    transport = new RaftTransport(exchange, electionPolicy);
-    hasEntries = hasStoredEntries();
+    transport = new RaftTransport(exchange, electionPolicy, this.directory);
   }
 
   /** Returns whether this node holds any part of a log, even while its server is not running. */
   public boolean hasEntries() {
-    if (!hasEntries && getState().lastIndex() >= 0) {
-      hasEntries = true;
+    if (!directory.hasEntries() && getState().lastIndex() >= 0) {
+      directory.recordEntries();
     }
-    return hasEntries;
-  }
-
-  /** Looks for log segments and snapshots. */
-  private boolean hasStoredEntries() {
-    if (!hasStorage()) {
-      return false;
-    }
-    try (Stream<Path> files = Files.walk(directory)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .anyMatch(name -> name.startsWith("log_") || name.startsWith("snapshot."));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    return directory.hasEntries();
   }
 
   public boolean hasStorage() {
-    return Files.exists(directory.resolve(GROUP_ID.getUuid().toString(), "current", "raft-meta"));
+    return directory.hasStorage();
+  }
+
+  /** Returns whether the server runs, with every entry that this node has ever acknowledged. */
+  public boolean isLogComplete() {
+    return isStarted() && !directory.isIncomplete();
+  }
+
+  /** Returns whether the stored log can follow the leader of the log with {@code leaderLogId}. */
+  public boolean canFollow(long leaderLogId) {
+    return isStarted() ? directory.canBelongTo(leaderLogId) : !isStartRefused;
   }
 
   /**
    * Continues the stored log if there is one. Otherwise founds a log with {@code foundingVoters}
-   * or, if that is empty, waits without voting for a leader to send the log.
+   * or, if that is empty, waits without voting for a leader to send the log. Does nothing while
+   * {@link ElectionPolicy#canLeadAlone} refuses the stored log.
    */
   public synchronized void start(List<String> foundingVoters, int voterIndex) throws IOException {
     boolean hasStorage = hasStorage();
     if (!hasStorage) {
       deleteStorage();
     }
+    StoredLog stored = hasStorage ? directory.inspectLog() : new StoredLog(null, Set.of(), false);
+    isStartRefused =
+        stored.voters().equals(Set.of(localId.toString()))
+            && !electionPolicy.canLeadAlone(
+                LogPosition.of(directory.getLogId(), stored.lastEntry()));
+    if (isStartRefused) {
+      return;
+    }
+    directory.discardInspection();
+    if (stored.lastEntry() == null) {
+      directory.setIncomplete(foundingVoters.isEmpty());
+    }
+    long randomId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     Parameters parameters = new Parameters();
     parameters.put(ExchangeRpcType.TRANSPORT_PARAMETER, transport, RaftTransport.class);
-    RatisStateMachine stateMachine = new RatisStateMachine(replicatedState, onChange);
+    RatisStateMachine stateMachine =
+        new RatisStateMachine(
+            replicatedState,
+            directory,
+            stored.lastEntry() == null ? randomId : -randomId,
+            onChange);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(localId)
             .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(foundingVoters)))
             .setOption(
                 hasStorage ? RaftStorage.StartupOption.RECOVER : RaftStorage.StartupOption.FORMAT)
-            .setProperties(RatisSettings.createProperties(directory, voterIndex))
+            .setProperties(RatisSettings.createProperties(directory.getRoot(), voterIndex))
             .setParameters(parameters)
             .setStateMachine(stateMachine)
             .build();
@@ -160,29 +185,60 @@ public final class RaftVoter {
   }
 
   public synchronized void stop() throws IOException {
+    boolean isRestored = isLogRestored();
     Instance stopped = instance;
     instance = null;
     transport.setServer(null);
     if (stopped != null) {
       RatisInternals.closeServer(stopped.server(), stopped.division());
     }
+    if (isRestored) {
+      directory.setIncomplete(false);
+    }
+  }
+
+  /** Called periodically while the server runs. Ends its abstention and starts due snapshots. */
+  public synchronized void maintainLog() throws IOException {
+    if (isLogRestored()) {
+      directory.setIncomplete(false);
+    }
+    Instance current = getInstance();
+    if (current.stateMachine().isSnapshotDue()) {
+      var _ =
+          current
+              .server()
+              .snapshotManagementAsync(
+                  SnapshotManagementRequest.newCreate(
+                      clientId,
+                      localId,
+                      GROUP_ID,
+                      CallId.getAndIncrement(),
+                      REQUEST_TIMEOUT.toMillis(),
+                      1));
+    }
+  }
+
+  /** Every entry that an earlier leader has committed precedes one of the current term. */
+  private boolean isLogRestored() {
+    if (!directory.isIncomplete()) {
+      return false;
+    }
+    State state = getState();
+    return state.leaderTerm() > 0
+        || (state.committedPosition().term() == state.term()
+            && transport.hasReachedLeaderCommit(state.committedPosition()));
   }
 
   public void deleteStorage() throws IOException {
-    if (Files.exists(directory)) {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
-    hasEntries = false;
+    directory.deleteFiles();
+    replicatedState.clear();
+    isStartRefused = false;
   }
 
   /** Leaves this stopped voter without a log, and returns where the old one is kept. */
   public Path moveStorageAside() throws IOException {
-    Path target = directory.resolveSibling(directory.getFileName() + ".damaged");
-    if (Files.exists(target)) {
-      MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
-    Files.move(directory, target);
-    hasEntries = false;
+    Path target = directory.moveFilesAside();
+    deleteStorage();
     return target;
   }
 
@@ -201,6 +257,7 @@ public final class RaftVoter {
     return current != null
         && (!current.division().getInfo().isAlive()
             || current.stateMachine().hasLogFailed()
+            || replicatedState.isDamaged()
             || transport.hasAppendFailed());
   }
 
@@ -213,21 +270,41 @@ public final class RaftVoter {
     if (current == null || hasFailed()) {
       return State.STOPPED;
     }
+    try {
+      return readState(current);
+    } catch (IllegalArgumentException | IllegalStateException failure) {
+      // Ratis throws these if another thread closes the log during the call.
+      if (current.division().getInfo().isAlive()) {
+        throw failure;
+      }
+      return State.STOPPED;
+    }
+  }
+
+  private State readState(Instance current) {
     RaftServer.Division division = current.division();
     RaftConfiguration configuration = division.getRaftConf();
+    RaftLog log = division.getRaftLog();
     long term = division.getInfo().getCurrentTerm();
     RaftPeerId leader = division.getInfo().isFollower() ? division.getInfo().getLeaderId() : null;
     return new State(
         division.getInfo().isLeaderReady() ? term : 0,
         leader == null ? null : leader.toString(),
         term,
-        division.getRaftLog().getNextIndex() - 1,
-        division.getRaftLog().getLastCommittedIndex(),
+        toPosition(current, log.getLastEntryTermIndex()),
+        toPosition(current, log.getTermIndex(log.getLastCommittedIndex())),
         (configuration.getPreviousPeers().isEmpty()
                 ? configuration.getCurrentPeers()
                 : configuration.getPreviousPeers())
             .stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()),
         !division.getInfo().isFollower() || transport.isAwaitingLeader(term));
+  }
+
+  /** {@code entry} is null if the log is empty or a snapshot has replaced the entry. */
+  private LogPosition toPosition(Instance current, @Nullable TermIndex entry) {
+    SnapshotInfo snapshot = current.stateMachine().getLatestSnapshot();
+    return LogPosition.of(
+        directory.getLogId(), entry == null && snapshot != null ? snapshot.getTermIndex() : entry);
   }
 
   /**

@@ -16,6 +16,9 @@ final class RatisSettings {
   private static final long FIRST_ELECTION_STAGGER_MILLIS = 500;
   private static final long SNAPSHOT_INTERVAL_ENTRY_COUNT = 10_000;
 
+  /** The entries before a snapshot that stay for lagging followers. Each may have 3 MB. */
+  private static final long PRESERVED_ENTRY_COUNT = 20;
+
   private RatisSettings() {}
 
   /** {@code voterIndex} staggers the first election, so that the first listed voter wins it. */
@@ -40,16 +43,16 @@ final class RatisSettings {
     // Metadata entries double the writes, and composing makes a follower sync each request in turn.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
-    // A write that a power loss tore was never acknowledged, so the log may end before it.
+    // A power loss can tear the last write of every voter. StoredLog detects the truncation first.
     RaftServerConfigKeys.Log.setCorruptionPolicy(
         properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
-    RaftServerConfigKeys.Log.setPurgePreservationLogNum(
-        properties, SNAPSHOT_INTERVAL_ENTRY_COUNT / 10);
+    RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, PRESERVED_ENTRY_COUNT);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
     RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
-        properties, SizeInBytes.valueOf("2MB"));
+        properties, SizeInBytes.valueOf("1MB"));
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(
         properties, SNAPSHOT_INTERVAL_ENTRY_COUNT);

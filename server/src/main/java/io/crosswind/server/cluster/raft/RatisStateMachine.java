@@ -1,6 +1,7 @@
 package io.crosswind.server.cluster.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -36,19 +38,29 @@ final class RatisStateMachine extends BaseStateMachine {
    */
   private static final int LOG_TO_SNAPSHOT_RATIO = 2;
 
+  /** Large entries cause a snapshot before Ratis's count of entries does. */
+  private static final long MAX_LOG_BYTE_COUNT = 32 << 20;
+
+  private final LogDirectory directory;
+  private final long proposedLogId;
   private final ReplicatedState state;
   private final Runnable onChange;
   private final SimpleStateMachineStorage storage = new SnapshotStorage();
   private final AtomicLong appliedByteCount = new AtomicLong();
   private volatile long snapshotDueByteCount;
   private volatile boolean hasLogFailed;
+  private volatile long damagedSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
 
   /** Completes with the index of the snapshot being written, or with no index if that fails. */
   private volatile @Nullable CompletableFuture<Long> snapshotWrite;
 
   private volatile long nextSnapshotNanos = System.nanoTime();
 
-  RatisStateMachine(ReplicatedState state, Runnable onChange) {
+  /** The log gets {@code proposedLogId} if it has no ID when this node becomes its leader. */
+  RatisStateMachine(
+      ReplicatedState state, LogDirectory directory, long proposedLogId, Runnable onChange) {
+    this.directory = directory;
+    this.proposedLogId = proposedLogId;
     this.onChange = onChange;
     this.state = state;
   }
@@ -56,6 +68,35 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Returns whether a write to the log failed, after which Ratis must be restarted. */
   boolean hasLogFailed() {
     return hasLogFailed;
+  }
+
+  /** Returns whether {@link #takeSnapshot} must be called although few entries were applied. */
+  boolean isSnapshotDue() {
+    CompletableFuture<Long> write = snapshotWrite;
+    return write != null
+        ? write.isDone()
+        : isLatestSnapshotDamaged()
+            || appliedByteCount.get() >= Math.max(MAX_LOG_BYTE_COUNT, snapshotDueByteCount);
+  }
+
+  /** Throws if the file of {@code snapshot} is damaged, and makes its replacement due. */
+  void verifySnapshot(SnapshotInfo snapshot) throws IOException {
+    if (snapshot.getIndex() == damagedSnapshotIndex) {
+      throw new IOException("the snapshot %s is damaged".formatted(snapshot));
+    }
+    try {
+      SnapshotFiles.verifyFile(snapshot.getFiles().getFirst().getPath());
+    } catch (IOException failure) {
+      LOGGER.warn("cannot verify the snapshot {}; writing a new one", snapshot, failure);
+      damagedSnapshotIndex = snapshot.getIndex();
+      onChange.run();
+      throw failure;
+    }
+  }
+
+  private boolean isLatestSnapshotDamaged() {
+    SnapshotInfo latest = storage.getLatestSnapshot();
+    return latest != null && latest.getIndex() == damagedSnapshotIndex;
   }
 
   @Override
@@ -66,9 +107,15 @@ final class RatisStateMachine extends BaseStateMachine {
     reinitialize();
   }
 
+  /** Ratis calls this after it has received a snapshot, and before it replaces the log. */
   @Override
   public void pause() {
     awaitSnapshotWrite();
+    try {
+      directory.syncReceivedSnapshots();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
     getLifeCycle().transition(LifeCycle.State.PAUSING);
     getLifeCycle().transition(LifeCycle.State.PAUSED);
   }
@@ -113,7 +160,7 @@ final class RatisStateMachine extends BaseStateMachine {
       return write.join();
     }
     if (write == null
-        && appliedByteCount.get() >= snapshotDueByteCount
+        && (appliedByteCount.get() >= snapshotDueByteCount || isLatestSnapshotDamaged())
         && System.nanoTime() - nextSnapshotNanos >= 0) {
       appliedByteCount.set(0);
       TermIndex applied = getLastAppliedTermIndex();
@@ -164,6 +211,14 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+    if (member.getPeerId().equals(leader)) {
+      try {
+        directory.storeLogId(proposedLogId);
+      } catch (IOException failure) {
+        LOGGER.error("cannot store the query log's ID", failure);
+        hasLogFailed = true;
+      }
+    }
     onChange.run();
   }
 

@@ -23,6 +23,9 @@ public interface ReplicatedState {
   /** Replaces the whole state. */
   void readSnapshot(DataInputStream input) throws IOException;
 
+  /** Returns whether part of the state is unreadable, so that the log must be replayed. */
+  boolean isDamaged();
+
   /** Returns to the initial state. */
   void clear();
 }

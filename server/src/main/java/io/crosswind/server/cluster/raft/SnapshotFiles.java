@@ -2,6 +2,8 @@ package io.crosswind.server.cluster.raft;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -13,9 +15,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +62,41 @@ final class SnapshotFiles {
     }
   }
 
-  private static void syncPath(@Nullable Path path) throws IOException {
+  /** Returns the last entry of the newest snapshot, or null. Throws if that snapshot is damaged. */
+  static @Nullable TermIndex verifyDirectory(Path directory) throws IOException {
+    NavigableMap<TermIndex, Path> snapshots = new TreeMap<>();
+    for (Path path : MoreFiles.listFiles(directory)) {
+      if (SimpleStateMachineStorage.SNAPSHOT_REGEX
+          .matcher(path.getFileName().toString())
+          .matches()) {
+        // Throws for a malformed digest, which would make Ratis ignore every snapshot.
+        MD5FileUtil.readStoredMd5ForFile(path.toFile());
+        snapshots.put(SimpleStateMachineStorage.getTermIndexFromSnapshotFile(path.toFile()), path);
+      }
+    }
+    if (snapshots.isEmpty()) {
+      return null;
+    }
+    Path newest = snapshots.lastEntry().getValue();
+    if (!MD5FileUtil.getDigestFileForFile(newest.toFile()).exists()) {
+      // writeFile was interrupted after its rename. Reading to the end verifies Zstandard's
+      // checksum.
+      try (InputStream file = Files.newInputStream(newest);
+          var input = new ZstdInputStream(file)) {
+        ByteStreams.exhaust(input);
+      }
+      MD5FileUtil.computeAndSaveMd5ForFile(newest.toFile());
+    }
+    verifyFile(newest);
+    return snapshots.lastKey();
+  }
+
+  /** Throws unless the snapshot at {@code path} has its stored digest. */
+  static void verifyFile(Path path) throws IOException {
+    MD5FileUtil.verifySavedMD5(path.toFile(), MD5FileUtil.computeMd5ForFile(path.toFile()));
+  }
+
+  static void syncPath(@Nullable Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(Objects.requireNonNull(path))) {
       channel.force(true);
     }

@@ -35,7 +35,12 @@ class RaftVoterTest {
 
   private static final class PermissivePolicy implements ElectionPolicy {
     @Override
-    public boolean isElectable(long lastIndex) {
+    public boolean isElectable(LogPosition lastPosition, boolean isLocalLogIncomplete) {
+      return true;
+    }
+
+    @Override
+    public boolean canLeadAlone(LogPosition lastPosition) {
       return true;
     }
 
@@ -85,6 +90,11 @@ class RaftVoterTest {
       input.readShort();
       restoredCount = input.readInt();
       commandCount = restoredCount;
+    }
+
+    @Override
+    public boolean isDamaged() {
+      return false;
     }
 
     @Override

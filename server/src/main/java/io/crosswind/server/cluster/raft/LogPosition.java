@@ -1,0 +1,34 @@
+package io.crosswind.server.cluster.raft;
+
+import java.util.Comparator;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies one entry of one log.
+ *
+ * @param logId positive for a new log, negative for one that 0.2.0 or an earlier version created,
+ *     and 0 until the log's first leader of this version has chosen it
+ */
+public record LogPosition(long logId, long term, long index) {
+  public static final LogPosition NONE = new LogPosition(0, 0, -1);
+  public static final Comparator<LogPosition> ORDER =
+      Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
+
+  /** A null {@code entry}, or one of term 0, is the position of an empty log. */
+  static LogPosition of(long logId, @Nullable TermIndex entry) {
+    return entry == null || entry.getTerm() == 0
+        ? new LogPosition(logId, 0, -1)
+        : new LogPosition(logId, entry.getTerm(), entry.getIndex());
+  }
+
+  /** Returns a key that is equal for an upgraded log and for its copies that have no ID yet. */
+  public static long getHistoryKey(long logId) {
+    return Math.max(logId, 0);
+  }
+
+  /** Returns false for positions in unrelated logs. */
+  public boolean isAfter(LogPosition other) {
+    return getHistoryKey(logId) == getHistoryKey(other.logId) && ORDER.compare(this, other) > 0;
+  }
+}

@@ -1,0 +1,367 @@
+package io.crosswind.server.cluster;
+
+import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Bytes;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Voters whose files are old, damaged, or from another log. */
+class LogRecoveryTest {
+  private static final String[] VOTERS = {"n0", "n1", "n2"};
+  private static final String LARGE_SQL = "x".repeat(1 << 20);
+
+  /** Exceeds both the reports that stay in memory and the log that a snapshot replaces. */
+  private static final int LARGE_QUERY_COUNT = 64;
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void electsNoLeaderWithTheVoteOfADamagedSegment() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    stopNodes("n0");
+    saveQuery("n1", "acknowledged", "SELECT 1");
+    crashNodes("n1", "n2");
+    Path segment = listFiles("n1", "log_inprogress.*").getFirst();
+    flipBit(
+        segment,
+        Bytes.indexOf(
+            Files.readAllBytes(segment), "acknowledged".getBytes(StandardCharsets.UTF_8)));
+
+    startNodes("n0", "n1");
+    assertNoLeader("n0");
+    startNodes("n2");
+    assertSaved("acknowledged", VOTERS);
+  }
+
+  @Test
+  void recoversAfterAPowerLossHasTornEveryLog() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("acknowledged");
+    crashNodes(VOTERS);
+    for (String node : VOTERS) {
+      flipBit(listFiles(node, "log_inprogress.*").getFirst(), 1 << 20);
+    }
+
+    startNodes(VOTERS);
+    assertSaved("acknowledged", VOTERS);
+  }
+
+  @Test
+  void electsNoLeaderWhoseLongLogIsFromAnEarlierTerm() throws IOException {
+    startCluster(4);
+    saveOnAllVoters("first");
+    String leader = cluster.getNode("n3").cluster().findLeader().orElseThrow();
+    String[] followers =
+        Stream.of(VOTERS).filter(node -> !node.equals(leader)).toArray(String[]::new);
+    // Only the leader keeps the next entries, as if the followers had never received them.
+    stopNodes("n3");
+    createBackups(followers);
+    for (int index = 0; index < 50; index++) {
+      saveQuery(leader, "uncommitted" + index, "SELECT 1");
+    }
+    crashNodes(leader);
+    stopNodes(followers);
+    restoreBackups(followers);
+    startNodes(followers[0], followers[1], "n3");
+    saveQuery("n3", "acknowledged", "SELECT 1");
+    // A status that follows the commit by a second includes it.
+    long committedIndex = getMembership("n3").getHighestCommittedIndex();
+    waitUntil(() ->
+        cluster.getLog("n3").findQuery("unknown").isEmpty()
+            && getMembership("n3").getHighestCommittedIndex() > committedIndex + 5);
+
+    stopNodes(followers);
+    restoreBackups(followers[1]);
+    startNodes(leader, followers[1]);
+    assertNoLeader("n3");
+    startNodes(followers[0]);
+    assertSaved("acknowledged", VOTERS);
+  }
+
+  @Test
+  void prefersTheNewestLogAfterAllVotersRestartWithOneOldDisk() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    createBackups("n1");
+    stopNodes("n0");
+    saveQuery("n2", "acknowledged", "SELECT 1");
+    crashNodes("n2");
+    stopNodes("n1");
+    restoreBackups("n1");
+
+    startNodes("n2", "n0", "n1");
+    assertSaved("acknowledged", VOTERS);
+  }
+
+  @Test
+  void discardsABackupFromWhenTheNodeWasTheOnlyVoter() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    cluster =
+        new TestCluster(directory, ClusterTest.selectNodes(config, config.nodes().subList(0, 1)));
+    createBackups("n0");
+    cluster.updateConfig(config);
+    startNodes("n1", "n2");
+    saveOnAllVoters("acknowledged");
+    stopNodes(VOTERS);
+    restoreBackups("n0");
+
+    startNodes("n0");
+    assertNoLeader("n0");
+    startNodes("n1", "n2");
+    assertSaved("acknowledged", VOTERS);
+    saveOnAllVoters("later");
+  }
+
+  @Test
+  void discardsALongerLogFromBeforeAReset() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("old");
+    stopNodes(VOTERS);
+    startNodes(VOTERS);
+    for (int index = 0; index < 20; index++) {
+      saveOnAllVoters("old" + index);
+    }
+    stopNodes(VOTERS);
+    createBackups("n0");
+    for (String node : VOTERS) {
+      cluster.eraseDisk(node);
+    }
+    startNodes(VOTERS);
+    saveOnAllVoters("acknowledged");
+
+    stopNodes("n0");
+    restoreBackups("n0");
+    startNodes("n0");
+    waitUntil(() -> Files.exists(directory.resolve("n0", "query-log.damaged")));
+    saveOnAllVoters("later");
+    assertSaved("acknowledged", VOTERS);
+    assertThat(cluster.getLog("n0").findQuery("old")).isEmpty();
+  }
+
+  @Test
+  void formsAQuorumAfterTheOperatorCopiesTheLastLogToAnEmptyVoter() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("acknowledged");
+    stopNodes(VOTERS);
+    cluster.eraseDisk("n1");
+    startNodes("n0", "n1");
+    assertNoLeader("n0");
+    assertThat(cluster.getLog("n0").describeQuorum()).contains("without a complete log: [n1]");
+
+    stopNodes("n0", "n1");
+    replaceDirectory(directory.resolve("n0", "query-log"), directory.resolve("n1", "query-log"));
+    startNodes("n0", "n1");
+    assertSaved("acknowledged", "n0", "n1");
+  }
+
+  @Test
+  void replacesADamagedSnapshotOrDigest() throws IOException {
+    startCluster(3);
+    compactLog();
+    for (String node : List.of("n0", "n1")) {
+      for (Path snapshot : listFiles(node, "snapshot[.][0-9_]+")) {
+        flipBit(snapshot, 100);
+      }
+    }
+    stopNodes("n2");
+    cluster.eraseDisk("n2");
+    startNodes("n2");
+    saveOnAllVoters("after replacement");
+
+    stopNodes("n2");
+    Files.writeString(listFiles("n2", "snapshot.*md5").getFirst(), "damaged");
+    startNodes("n2");
+    waitUntil(() -> Files.exists(directory.resolve("n2", "query-log.damaged")));
+    saveOnAllVoters("after repair");
+    assertSaved("large0", VOTERS);
+  }
+
+  @Test
+  void compactsLargeEntriesAndSendsTheSnapshotAsSoonAsAVoterReturns() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    stopNodes("n2");
+    compactLog();
+
+    startNodes("n2");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptions()
+        .until(() -> !listFiles("n2", "snapshot[.]\\d+_\\d\\d+").isEmpty());
+  }
+
+  @Test
+  void rebuildsDamagedReportFilesInsteadOfServingThem() throws IOException {
+    startCluster(3);
+    saveLargeQueries();
+    String leader = cluster.getNode("n0").cluster().findLeader().orElseThrow();
+    String follower = leader.equals("n2") ? "n1" : "n2";
+    Path file = directory.resolve(follower, "reports", "0");
+    waitUntil(() -> Files.exists(file.resolveSibling("1")));
+    flipBit(file, 1_000);
+
+    assertThat(
+            cluster
+                .getLog(follower)
+                .findQuery("large0")
+                .orElseThrow()
+                .report()
+                .sql()
+                .replace("x", ""))
+        .isEmpty();
+    waitUntil(() -> !Files.exists(file));
+    saveOnAllVoters("after repair");
+  }
+
+  @Test
+  void listsEveryAcknowledgedQueryOnEveryVoter() throws IOException {
+    startCluster(3);
+    for (int count = 1; count <= 5; count++) {
+      saveQuery("n0", "q" + count, "SELECT 1");
+      for (String node : VOTERS) {
+        assertThat(cluster.getLog(node).listRecentReports(null, 100)).hasSize(count);
+      }
+    }
+  }
+
+  private void startCluster(int nodeCount) throws IOException {
+    cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, nodeCount, "sources: []"));
+  }
+
+  private void startNodes(String... nodes) {
+    Stream.of(nodes).forEach(cluster::startNode);
+  }
+
+  private void stopNodes(String... nodes) {
+    Stream.of(nodes).forEach(cluster::stopNode);
+  }
+
+  /** Leaves the files as a crash does, without the snapshot of an orderly stop. */
+  private void crashNodes(String... nodes) throws IOException {
+    createBackups(nodes);
+    stopNodes(nodes);
+    restoreBackups(nodes);
+  }
+
+  private void createBackups(String... nodes) throws IOException {
+    for (String node : nodes) {
+      replaceDirectory(directory.resolve(node, "query-log"), directory.resolve(node + ".backup"));
+    }
+  }
+
+  private void restoreBackups(String... nodes) throws IOException {
+    for (String node : nodes) {
+      replaceDirectory(directory.resolve(node + ".backup"), directory.resolve(node, "query-log"));
+    }
+  }
+
+  private static void replaceDirectory(Path source, Path target) throws IOException {
+    if (Files.exists(target)) {
+      MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    ClusterTest.copyDirectory(source, target);
+  }
+
+  private void saveLargeQueries() {
+    for (int index = 0; index < LARGE_QUERY_COUNT; index++) {
+      saveQuery("n0", "large" + index, LARGE_SQL);
+    }
+  }
+
+  private void compactLog() {
+    saveLargeQueries();
+    waitUntil(
+        () -> listFiles("n0", "log_\\d-.*").isEmpty() && listFiles("n1", "log_\\d-.*").isEmpty());
+  }
+
+  private void saveQuery(String node, String id, String sql) {
+    QueryReport report =
+        Reports.replaceContent(
+            TestCluster.createReport(id, node, 1, QueryState.SUCCEEDED), sql, List.of());
+    SavedQuery query = TestCluster.createQuery(id, node, null).withReport(report, List.of());
+    waitUntil(() -> cluster.getLog(node).saveQuery(query).join() != null);
+  }
+
+  /** Returns once each of the three voters has the query in a segment, and may vote. */
+  private void saveOnAllVoters(String id) {
+    waitUntil(() ->
+        Stream.of(VOTERS)
+            .allMatch(node -> {
+              NodeStatus.Role role = getMembership(node).findStatus(node).orElseThrow().role();
+              return role.activeVoters().size() == VOTERS.length && role.isLogComplete();
+            }));
+    saveQuery("n1", id, "SELECT 1");
+    for (String node : VOTERS) {
+      waitUntil(() -> hasEntry(node, id));
+    }
+  }
+
+  private boolean hasEntry(String node, String id) throws IOException {
+    for (Path segment : listFiles(node, "log_.*")) {
+      if (Files.readString(segment, StandardCharsets.ISO_8859_1).contains(id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void assertSaved(String id, String... nodes) {
+    cluster.awaitQuorum();
+    for (String node : nodes) {
+      assertThat(cluster.getLog(node).findQuery(id)).as(node).isPresent();
+    }
+  }
+
+  private void assertNoLeader(String node) {
+    await()
+        .during(Duration.ofSeconds(5))
+        .atMost(Duration.ofSeconds(15))
+        .until(() -> getMembership(node).findLeader().isEmpty());
+  }
+
+  private GossipMembership getMembership(String node) {
+    return (GossipMembership) cluster.getNode(node).cluster().getMembership();
+  }
+
+  private List<Path> listFiles(String node, String namePattern) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve(node, "query-log"))) {
+      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
+    }
+  }
+
+  private static void flipBit(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(TIMEOUT).pollDelay(Duration.ZERO).ignoreExceptions().until(condition);
+  }
+}
