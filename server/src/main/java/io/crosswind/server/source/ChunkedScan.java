@@ -12,6 +12,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -122,6 +123,7 @@ final class ChunkedScan implements Turn {
       StatementListener listener) {
     creationNanosByChunk.put(chunk, System.nanoTime());
     PageRange range = chunk.range;
+    var completion = new CompletableFuture<Boolean>();
     statements.startStatement(
         statement
             .get()
@@ -141,7 +143,12 @@ final class ChunkedScan implements Turn {
                   "kind",
                   "used")
               .increment((double) range.pageCount());
+          completion.complete(true);
         });
+    if (server.hasSerialSnapshots()) {
+      // A second chunk would wait for this one, in a turn that another scan can use.
+      statements.getToken().await(completion);
+    }
   }
 
   private void startFixedChunks(

@@ -7,10 +7,19 @@ package io.crosswind.server.source;
  * @param timeline increases with each promotion; a lower bound on a server in recovery
  */
 public record LogPosition(String systemId, long timeline, long offset, boolean isInRecovery) {
-  /** Returns whether a replica at this position replays the log of {@code primary}. */
+  /**
+   * Returns whether a replica at this position can be replaying the log of {@code primary}. On an
+   * earlier timeline it may have passed the point at which the primary left that timeline.
+   */
   boolean follows(LogPosition primary) {
-    return isInRecovery
-        && systemId.equals(primary.systemId)
-        && (primary.isInRecovery || timeline <= primary.timeline);
+    return isInRecovery && systemId.equals(primary.systemId) && timeline == primary.timeline;
+  }
+
+  /**
+   * Returns whether a replica at this position has replayed only what {@code laterPrimary}, which
+   * was read afterwards, has written. A primary that is itself a standby may be behind.
+   */
+  boolean isConfirmedBy(LogPosition laterPrimary) {
+    return follows(laterPrimary) && (laterPrimary.isInRecovery || offset <= laterPrimary.offset);
   }
 }

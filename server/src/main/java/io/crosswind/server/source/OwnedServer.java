@@ -109,6 +109,11 @@ final class OwnedServer implements AutoCloseable {
     return findSession().map(ServerSession::getRoundTripSeconds).orElse(0.0);
   }
 
+  /** Returns whether the statements of one snapshot are known to run one after the other. */
+  boolean hasSerialSnapshots() {
+    return findSession().filter(opened -> !opened.canShareSnapshots()).isPresent();
+  }
+
   /** Waits for a slot for work that belongs to no query. */
   <T> T runInSlot(
       double idleSeconds, Function<ServerSession, T> action, CancellationToken cancellation) {

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An upper bound of a replica's lag: the time since the newest instant whose primary log position
- * the replica has replayed. Without new measurements it grows with the clock. Thread-safe.
+ * the replica has replayed. Without new measurements it grows with the clock. A replica that is
+ * ahead of its primary has another history, so a first proof needs a position of the primary that
+ * is not behind. Thread-safe.
  */
 final class ReplicaLag {
   private static final int MAX_PENDING_COUNT = 1_000;
@@ -18,21 +20,43 @@ final class ReplicaLag {
   private final LongSupplier nanoClock;
   private final Deque<Checkpoint> pendingCheckpoints = new ArrayDeque<>();
   private @Nullable Checkpoint replayedCheckpoint;
+  private @Nullable LogPosition replicaPosition;
 
   ReplicaLag(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
-  /** Records the primary's answer to a request that was sent at {@code requestNanos}. */
+  /**
+   * Records the primary's answer to a request that was sent at {@code requestNanos}, after the last
+   * {@link #recordReplica}.
+   */
   synchronized void recordPrimary(long requestNanos, LogPosition position) {
     if (pendingCheckpoints.size() == MAX_PENDING_COUNT) {
       // Dropping the newest lets a replica with a long but allowed lag reach the older ones.
       pendingCheckpoints.removeLast();
     }
     pendingCheckpoints.add(new Checkpoint(requestNanos, position));
+    if (replicaPosition == null) {
+      return;
+    }
+    if (replicaPosition.isConfirmedBy(position)) {
+      advanceProof(replicaPosition);
+    } else {
+      replayedCheckpoint = null;
+      pendingCheckpoints.removeIf(checkpoint -> !checkpoint.position().equals(position));
+    }
   }
 
   synchronized void recordReplica(LogPosition position) {
+    replicaPosition = position;
+    if (replayedCheckpoint != null
+        || (!pendingCheckpoints.isEmpty()
+            && position.isConfirmedBy(pendingCheckpoints.getLast().position()))) {
+      advanceProof(position);
+    }
+  }
+
+  private void advanceProof(LogPosition position) {
     pendingCheckpoints.removeIf(checkpoint -> !position.follows(checkpoint.position()));
     while (!pendingCheckpoints.isEmpty()
         && pendingCheckpoints.getFirst().position().offset() <= position.offset()) {
@@ -47,6 +71,7 @@ final class ReplicaLag {
 
   /** Forgets the proof, because the server may have been restored or replaced. */
   synchronized void reset() {
+    replicaPosition = null;
     replayedCheckpoint = null;
   }
 

@@ -2,6 +2,7 @@ package io.crosswind.server.source;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.SnapshotReport;
@@ -43,9 +44,25 @@ public interface ServerSession extends AutoCloseable {
   /**
    * Returns, without waiting for the server, a snapshot that is taken after {@code notBeforeNanos}.
    *
-   * @param isSingleStatement whether only one statement will use it
+   * @param isSingleStatement whether only one statement will use it; must be true unless {@link
+   *     #canShareSnapshots}
    */
   Snapshot acquireSnapshot(long notBeforeNanos, boolean isSingleStatement);
+
+  /**
+   * Returns whether several connections can read one snapshot. Otherwise, a snapshot for several
+   * statements occupies a connection, on which they run one after the other.
+   */
+  boolean canShareSnapshots();
+
+  /**
+   * Waits for a connection to occupy, and returns a snapshot that is taken on it after {@code
+   * notBeforeNanos}. The caller must hold no slot.
+   */
+  Snapshot reserveSnapshot(long notBeforeNanos, CancellationToken cancellation);
+
+  /** Like {@link #reserveSnapshot}, but returns empty unless connections are to spare. */
+  Optional<Snapshot> tryReserveSnapshot();
 
   /** Runs {@code action} on a connection that counts as one running statement. */
   <T> T readSchema(Function<SchemaReader, T> action, CancellationToken cancellation);
@@ -65,6 +82,9 @@ public interface ServerSession extends AutoCloseable {
   ProbeSample probeLoad(int clockReadCount, int paddingByteCount);
 
   LogPosition readLogPosition();
+
+  /** Returns each table's current definition hash, or 0 if it is missing. Needs no slot. */
+  List<Long> readDefinitionHashes(List<TableVersion> tables);
 
   /** Returns the time since the server last answered. */
   long getSilenceNanos();

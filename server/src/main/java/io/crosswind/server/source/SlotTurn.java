@@ -14,7 +14,8 @@ record SlotTurn(
     OwnedServer server,
     SlotScheduler.Slot slot,
     Function<ServerSession, ServerSession.Snapshot> snapshotFinder,
-    long requestNanos)
+    long requestNanos,
+    Runnable onClose)
     implements Turn {
 
   /** An error names the source, unless {@code output} has thrown it. */
@@ -59,5 +60,6 @@ record SlotTurn(
   @Override
   public void close() {
     slot.close();
+    onClose.run();
   }
 }

@@ -6,6 +6,7 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.config.LoadBalancingPolicy;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.scheduling.QueuedWork;
@@ -34,6 +35,12 @@ public final class SnapshotLease implements AutoCloseable {
   private final long openNanos = System.nanoTime();
   private boolean isSingleStatement;
   private ServerSession.@Nullable Snapshot snapshot;
+
+  /** Becomes the snapshot at the first statement, at a server that cannot share snapshots. */
+  private ServerSession.@Nullable Snapshot reservedSnapshot;
+
+  /** At such a server, a statement takes this permit first, so that it waits without a slot. */
+  private final FairSemaphore serialTurns = new FairSemaphore(1, 0);
 
   private boolean isClosed;
   private volatile long queryStartNanos = openNanos;
@@ -68,8 +75,8 @@ public final class SnapshotLease implements AutoCloseable {
     OwnedServer server = serverFinder.get();
     Operation.Chunking chunking = statement.chunking();
     if (chunking != null
-        && chunking.fixedBoundaries().isEmpty()
-        && server.getDisk().isSingleChunk(statement)) {
+        && ((chunking.fixedBoundaries().isEmpty() && server.getDisk().isSingleChunk(statement))
+            || !tryReserveForChunks(server))) {
       return executeUnchunked(statement, listener, output, cancellation);
     }
     if (chunking != null && chunking.partitionSql() != null && statement.partitions().isEmpty()) {
@@ -85,7 +92,7 @@ public final class SnapshotLease implements AutoCloseable {
             ? server.getDisk().predictIdleSeconds(statement)
             : Operation.Chunking.CHUNK_SECONDS);
     Optional<SourceTiming> timing =
-        policies.contains(LoadBalancingPolicy.MERGED_SCANS)
+        policies.contains(LoadBalancingPolicy.MERGED_SCANS) && !server.hasSerialSnapshots()
             ? server
                 .getMerger()
                 .addMember(this, statement, listener, cancellation)
@@ -100,7 +107,7 @@ public final class SnapshotLease implements AutoCloseable {
             statement,
             server.getDisk().getSchedule().getDisk(),
             server.getRoundTripSeconds(),
-            server.getScheduler().getFreeConnectionCount());
+            server.hasSerialSnapshots() ? 0 : server.getScheduler().getFreeConnectionCount());
     return parts.size() == 1
         ? executePart(server, statement, listener, output, cancellation)
         : executeParts(
@@ -145,10 +152,41 @@ public final class SnapshotLease implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    if (!isClosed && snapshot != null) {
-      snapshot.close();
+    ServerSession.Snapshot opened = snapshot != null ? snapshot : reservedSnapshot;
+    if (!isClosed && opened != null) {
+      opened.close();
     }
     isClosed = true;
+  }
+
+  /** Returns false if only its chunks would make a scan wait for a connection to occupy. */
+  private synchronized boolean tryReserveForChunks(OwnedServer server) {
+    if (isSingleStatement && needsSnapshot() && server.hasSerialSnapshots()) {
+      reservedSnapshot =
+          server.findSession().flatMap(ServerSession::tryReserveSnapshot).orElse(null);
+      return reservedSnapshot != null;
+    }
+    return true;
+  }
+
+  private synchronized boolean needsSnapshot() {
+    return snapshot == null && reservedSnapshot == null && !isClosed;
+  }
+
+  private void reserveSnapshot(ServerSession session, CancellationToken cancellation) {
+    synchronized (this) {
+      if (isSingleStatement || !needsSnapshot()) {
+        return;
+      }
+    }
+    ServerSession.Snapshot reserved = session.reserveSnapshot(openNanos, cancellation);
+    synchronized (this) {
+      if (needsSnapshot()) {
+        reservedSnapshot = reserved;
+      } else {
+        reserved.close();
+      }
+    }
   }
 
   private SourceTiming executeUnchunked(
@@ -207,7 +245,7 @@ public final class SnapshotLease implements AutoCloseable {
    * The members share a new snapshot, which is therefore taken after all their leases were opened.
    */
   private List<ScanMerger.Member> claimMembers(OwnedServer server, ScanMerger.Member leader) {
-    Optional<ServerSession> session = server.findSession();
+    Optional<ServerSession> session = server.findSession().filter(ServerSession::canShareSnapshots);
     if (!leader.hasCandidates() || session.isEmpty() || server.isLagging()) {
       return List.of();
     }
@@ -220,7 +258,7 @@ public final class SnapshotLease implements AutoCloseable {
 
   /** Returns false if the lease already has a snapshot, or is suspended or closed. */
   private synchronized boolean tryShareSnapshot(ServerSession.Snapshot shared) {
-    if (snapshot != null || isClosed || !tryBind()) {
+    if (!needsSnapshot() || !tryBind()) {
       return false;
     }
     snapshot = shared.addReference();
@@ -263,13 +301,21 @@ public final class SnapshotLease implements AutoCloseable {
       return new ChunkedScan(server, createPartExecutor(server), statement, chunking, cancellation);
     }
     long startNanos = System.nanoTime();
+    Runnable onClose = () -> {};
     try {
+      ServerSession current = server.awaitSessionForQuery(cancellation);
+      if (!current.canShareSnapshots()) {
+        onClose = serialTurns.acquirePermit(statement.user(), cancellation)::close;
+        reserveSnapshot(current, cancellation);
+      }
       return new SlotTurn(
           server,
           awaitSlot(server, statement, cancellation),
           session -> getSnapshot(server, session),
-          startNanos);
+          startNanos,
+          onClose);
     } catch (QueryException failure) {
+      onClose.run();
       cancellation.throwIfCancelled();
       throw new QueryException(
           SourceErrors.nameSource(server.getConfig(), failure.getError()), failure);
@@ -335,11 +381,13 @@ public final class SnapshotLease implements AutoCloseable {
     if (snapshot == null) {
       server.throwIfLagging();
       snapshot =
-          session.acquireSnapshot(
-              policies.contains(LoadBalancingPolicy.SHARED_SNAPSHOTS)
-                  ? openNanos
-                  : System.nanoTime(),
-              isSingleStatement);
+          reservedSnapshot != null
+              ? reservedSnapshot
+              : session.acquireSnapshot(
+                  policies.contains(LoadBalancingPolicy.SHARED_SNAPSHOTS)
+                      ? openNanos
+                      : System.nanoTime(),
+                  isSingleStatement);
     }
     return snapshot;
   }

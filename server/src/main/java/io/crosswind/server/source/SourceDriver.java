@@ -1,5 +1,6 @@
 package io.crosswind.server.source;
 
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
 import java.util.function.Function;
@@ -18,7 +19,8 @@ public interface SourceDriver {
    * Ends the sessions of the server's earlier gateways and connects. Fails if a gateway with a
    * higher epoch is connected.
    */
-  ServerSession openSession(ServerConfig server, SecurityConfig security, Ownership ownership);
+  ServerSession openSession(
+      ServerConfig server, SecurityConfig security, Ownership ownership, SpoolFactory spoolFactory);
 
   /** Runs {@code action} on one new connection, without disturbing the server's gateway. */
   <T> T inspectServer(

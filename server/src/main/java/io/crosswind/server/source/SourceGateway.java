@@ -3,6 +3,8 @@ package io.crosswind.server.source;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
@@ -10,6 +12,7 @@ import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.scheduling.QueuedWork;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +31,7 @@ public final class SourceGateway implements AutoCloseable {
   private final Membership membership;
   private final Exchange exchange;
   private final SourceDriver driver;
+  private final SpoolFactory spoolFactory;
   private final Map<String, OwnedServer> servers = new ConcurrentHashMap<>();
   private volatile ClusterConfig config;
   private boolean isClosed;
@@ -37,6 +41,21 @@ public final class SourceGateway implements AutoCloseable {
 
   public SourceGateway(
       ClusterConfig config, Membership membership, Exchange exchange, SourceDriver driver) {
+    this(
+        config,
+        membership,
+        exchange,
+        driver,
+        new SpoolFactory(Path.of(System.getProperty("java.io.tmpdir")), 8 << 20, 1L << 30));
+  }
+
+  public SourceGateway(
+      ClusterConfig config,
+      Membership membership,
+      Exchange exchange,
+      SourceDriver driver,
+      SpoolFactory spoolFactory) {
+    this.spoolFactory = spoolFactory;
     this.config = config;
     this.membership = membership;
     this.exchange = exchange;
@@ -48,9 +67,32 @@ public final class SourceGateway implements AutoCloseable {
   }
 
   /** Reconnects to the servers whose settings changed, and leaves the others alone. */
-  public void updateConfig(ClusterConfig newConfig) {
+  public synchronized void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     updateOwnership();
+  }
+
+  /** Returns the configuration that the owned servers were last built from. */
+  public synchronized ClusterConfig getConfig() {
+    return config;
+  }
+
+  /**
+   * Returns each table's current definition hash, or 0 if it is missing, in one round trip and
+   * without a slot. Fails at once if the server is unreachable or late in answering.
+   */
+  public List<Long> readDefinitionHashes(String serverName, List<TableVersion> tables) {
+    OwnedServer server = getServer(serverName);
+    return nameSourceInErrors(
+        server,
+        () -> {
+          ServerSession session = server.awaitSession(new CancellationToken());
+          if (!session.isResponsive()) {
+            throw new QueryException(
+                SourceErrors.createUnreachableError("the server does not answer"));
+          }
+          return session.readDefinitionHashes(tables);
+        });
   }
 
   /**
@@ -173,7 +215,7 @@ public final class SourceGateway implements AutoCloseable {
         new OwnedServer(
             server,
             epoch,
-            () -> driver.openSession(server, config.security(), ownership),
+            () -> driver.openSession(server, config.security(), ownership, spoolFactory),
             () -> fetchLogPosition(server.source()),
             () -> config.limits().maxReplicaLagMs() / 1e3);
     OwnedServer previous = servers.put(server.name(), owned);

@@ -15,6 +15,7 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
@@ -350,7 +351,13 @@ class CatalogServiceTest {
   private CatalogService startNode(ClusterConfig config, String node) {
     var exchange = new TcpExchange(config, node);
     var membership = new FakeMembership(config, node, "n0", 1);
-    var gateway = new SourceGateway(config, membership, exchange, new PostgresDriver(_ -> null));
+    var gateway =
+        new SourceGateway(
+            config,
+            membership,
+            exchange,
+            new PostgresDriver(_ -> null),
+            new SpoolFactory(directory.resolve("spill"), 1 << 20, 1L << 30));
     var service =
         new CatalogService(config, membership, exchange, gateway, directory.resolve(node));
     resources.addAll(List.of(exchange, gateway, service));

@@ -8,6 +8,7 @@ import io.crosswind.server.local.PostgresInstallation;
 import io.crosswind.server.local.PostgresProcess;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
@@ -21,19 +22,16 @@ public final class TestPostgres implements AutoCloseable {
   }
 
   public TestPostgres(Path directory, Path binaryDirectory) {
-    process =
-        PostgresProcess.start(
-            binaryDirectory,
-            directory,
-            Map.of(
-                "listen_addresses",
-                "127.0.0.1",
-                "port",
-                Integer.toString(port),
-                "synchronous_commit",
-                "on",
-                "autovacuum",
-                "off"));
+    this(directory, binaryDirectory, Map.of());
+  }
+
+  public TestPostgres(Path directory, Path binaryDirectory, Map<String, String> extraSettings) {
+    Map<String, String> settings = new HashMap<>(extraSettings);
+    settings.put("listen_addresses", "127.0.0.1");
+    settings.put("port", Integer.toString(port));
+    settings.put("synchronous_commit", "on");
+    settings.put("autovacuum", "off");
+    process = PostgresProcess.start(binaryDirectory, directory, settings);
     executeScript("postgres", "CREATE ROLE reader LOGIN IN ROLE pg_read_all_data");
   }
 

@@ -167,7 +167,8 @@ class ChunkedScanTest {
         driver.openSession(
             config.listServers().getFirst(),
             config.security(),
-            new SourceDriver.Ownership("other", 1))) {
+            new SourceDriver.Ownership("other", 1),
+            TestGateway.createSpoolFactory())) {
       return session
           .readStorage(
               reader -> reader.readPages(new TableName("public", "t"), 0, 1),

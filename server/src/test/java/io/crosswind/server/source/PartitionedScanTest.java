@@ -11,9 +11,11 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,6 +82,32 @@ class PartitionedScanTest {
     try (SnapshotLease lease = gateway.openSnapshot()) {
       assertThat(TestGateway.executeStatement(lease, statement, new CancellationToken()))
           .hasSizeGreaterThan(3);
+    }
+  }
+
+  @Test
+  void omitsADetachingPartitionThatHasTheNameOfAnother() {
+    server.executeScript(
+        "postgres",
+        """
+        DROP TABLE nested; CREATE SCHEMA other;
+        CREATE TABLE other.p0 PARTITION OF t FOR VALUES FROM (2100) TO (4200) WITH (fillfactor = 10);
+        INSERT INTO t SELECT generate_series(2100, 4199)\
+        """);
+    try (PostgresConnection reader = server.openConnection("postgres");
+        PostgresConnection migration = server.openConnection("postgres")) {
+      reader.executeScript("BEGIN; SELECT FROM t LIMIT 1");
+      var detachment =
+          TestGateway.startTask(
+              () -> migration.execute("ALTER TABLE t DETACH PARTITION other.p0 CONCURRENTLY"));
+      TestPostgres.waitUntil(
+          () -> server.queryLong("SELECT count(*) FROM pg_inherits WHERE inhdetachpending") == 1);
+      reader.execute("SELECT pg_cancel_backend(%d)".formatted(migration.getProcessId()));
+      assertThat(detachment).failsWithin(Duration.ofMinutes(1));
+    }
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(countRows(lease, "true").stream().mapToLong(Long::longValue).sum())
+          .isEqualTo(2_100);
     }
   }
 

@@ -2,6 +2,7 @@ package io.crosswind.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,30 @@ class ReplicaLagTest {
     nowNanos.set(60_000_000_000L);
     lag.recordReplica(new LogPosition("a", 1, 900, true));
     assertThat(lag.getLagSeconds()).isEqualTo(56);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 500", "2, 900", "1, 500"})
+  void isUnknownIfThePrimaryWasReplacedByAnOlderCopy(long primaryTimeline, long primaryOffset) {
+    var replica = new LogPosition("a", 1, 900, true);
+    lag.recordPrimary(0, new LogPosition("a", 1, 900, false));
+    lag.recordReplica(replica);
+    var newGatewayLag = new ReplicaLag(nowNanos::get);
+    for (ReplicaLag each : List.of(lag, newGatewayLag, lag, newGatewayLag)) {
+      each.recordPrimary(0, new LogPosition("a", primaryTimeline, primaryOffset, false));
+      assertThat(each.getLagSeconds()).isInfinite();
+      each.recordReplica(replica);
+      assertThat(each.getLagSeconds()).isInfinite();
+    }
+  }
+
+  @Test
+  void provesTheReplicaOfABusyPrimaryAtTheSecondReading() {
+    lag.recordPrimary(0, new LogPosition("a", 1, 100, false));
+    lag.recordReplica(new LogPosition("a", 1, 150, true));
+    nowNanos.set(1_000_000_000L);
+    lag.recordPrimary(nowNanos.get(), new LogPosition("a", 1, 200, false));
+    assertThat(lag.getLagSeconds()).isEqualTo(1);
   }
 
   @ParameterizedTest

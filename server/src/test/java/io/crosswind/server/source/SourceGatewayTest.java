@@ -5,6 +5,7 @@ import static io.crosswind.server.source.TestGateway.createStatement;
 import static io.crosswind.server.source.TestGateway.executeStatement;
 import static io.crosswind.server.source.TestGateway.getError;
 import static io.crosswind.server.source.TestGateway.queryValue;
+import static io.crosswind.server.source.TestGateway.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -34,7 +35,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -588,10 +588,6 @@ class SourceGatewayTest {
       assertThat(row.getFirst()).matches("crosswind \\w{8} 1 01J .*").endsWith(statement.user());
       assertThat(row.getLast()).isEqualTo("/* query_id=01J user=a*%2F+b%2F* */ " + statement.sql());
     }
-  }
-
-  private static <T> CompletableFuture<T> startTask(Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
   }
 
   private static void executeScript(String script) {

@@ -7,6 +7,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
@@ -17,6 +18,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A gateway of one source, {@code s}, with shortcuts for running statements. */
 final class TestGateway implements AutoCloseable {
@@ -30,7 +33,12 @@ final class TestGateway implements AutoCloseable {
             config,
             new FakeMembership(config, "n0", "n0", epoch),
             exchange,
-            new PostgresDriver(_ -> null));
+            new PostgresDriver(_ -> null),
+            createSpoolFactory());
+  }
+
+  static SpoolFactory createSpoolFactory() {
+    return new SpoolFactory(Path.of(System.getProperty("java.io.tmpdir")), 1 << 20, 1L << 30);
   }
 
   static ClusterConfig createConfig(Path directory, int port, int maxConnections)
@@ -72,6 +80,10 @@ final class TestGateway implements AutoCloseable {
   static QueryError getError(SnapshotLease lease, String sql, TableVersion... tables) {
     return catchThrowableOfType(QueryException.class, () -> queryValue(lease, sql, tables))
         .getError();
+  }
+
+  static <T> CompletableFuture<T> startTask(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
   }
 
   SnapshotLease openSnapshot() {

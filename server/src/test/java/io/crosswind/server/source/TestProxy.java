@@ -23,6 +23,7 @@ final class TestProxy implements AutoCloseable {
   private final Duration responseDelay;
   private final AtomicReference<String> heldText = new AtomicReference<>("");
   private final CompletableFuture<Boolean> closing = new CompletableFuture<>();
+  private volatile boolean holdsDisconnections;
 
   TestProxy(int serverPort, Duration responseDelay) throws IOException {
     this.responseDelay = responseDelay;
@@ -40,6 +41,11 @@ final class TestProxy implements AutoCloseable {
   /** Holds back one connection, from its next response that contains {@code text} on. */
   void holdConnection(String text) {
     heldText.set(text);
+  }
+
+  /** Hides from the server that a client has closed its connection, until the proxy closes. */
+  void holdDisconnections() {
+    holdsDisconnections = true;
   }
 
   void releaseResponses() {
@@ -84,6 +90,9 @@ final class TestProxy implements AutoCloseable {
           }
         }
         to.getOutputStream().write(buffer, 0, count);
+      }
+      if (!isResponse && holdsDisconnections) {
+        closing.join();
       }
     } catch (IOException closed) {
       // The other direction has closed both sockets.

@@ -6,6 +6,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.SourceUrl;
+import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.ConnectionOptions;
 import io.crosswind.server.postgres.Endpoint;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -33,6 +34,12 @@ record Connector(
 
   /** How often a busy backend checks that its client is still connected. */
   static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /** How long a statement waits for a lock. */
+  static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Only the login role may see and end its own sessions, not a group that it acts as. */
+  static final String LOGIN_ROLE_SQL = "SET ROLE NONE";
 
   private static final int MAX_PASSWORD_FILE_BYTE_COUNT = 1 << 16;
   private static final String SILENCE_MILLIS = Long.toString(SILENCE_TIMEOUT.toMillis());
@@ -62,7 +69,7 @@ record Connector(
           Map.entry("tcp_user_timeout", SILENCE_MILLIS),
           Map.entry("tcp_keepalives_idle", "30"),
           Map.entry("tcp_keepalives_interval", "3"),
-          Map.entry("lock_timeout", "5s"),
+          Map.entry("lock_timeout", Long.toString(LOCK_TIMEOUT.toMillis())),
           Map.entry("statement_timeout", "5min"));
 
   PostgresConnection openWorker(String applicationName) {
@@ -77,8 +84,11 @@ record Connector(
     PostgresConnection connection = openConnection(applicationName, SILENCE_MILLIS);
     connection.setReadTimeout(ANSWER_TIMEOUT);
     try {
-      connection.execute(
-          "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'");
+      connection.executePipeline(
+          List.of(
+              Command.of(
+                  "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'"),
+              Command.of(LOGIN_ROLE_SQL)));
       return connection;
     } catch (QueryException failure) {
       connection.close();

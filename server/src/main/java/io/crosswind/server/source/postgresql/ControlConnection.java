@@ -8,6 +8,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -45,14 +46,20 @@ final class ControlConnection {
   }
 
   /** Runs {@code command} in the open transaction, or else in one of its own. */
-  synchronized CompletableFuture<CommandResult> submitCommand(Command command) {
+  CompletableFuture<CommandResult> submitCommand(Command command) {
+    return submitCommands(List.of(command));
+  }
+
+  /** Like {@link #submitCommand}, with no other command in between. Returns the last result. */
+  synchronized CompletableFuture<CommandResult> submitCommands(List<Command> commands) {
+    List<Command> pipeline = new ArrayList<>(commands);
     if (isInTransaction) {
       // A transaction otherwise keeps its first view of pg_stat_activity.
-      return sendCommands(Command.of("SELECT pg_stat_clear_snapshot()").withCaching(), command)
-          .thenApply(List::getLast);
+      pipeline.addFirst(Command.of("SELECT pg_stat_clear_snapshot()").withCaching());
+    } else {
+      transactionCount++;
     }
-    transactionCount++;
-    return sendCommands(command).thenApply(List::getLast);
+    return sendCommands(pipeline.toArray(Command[]::new)).thenApply(List::getLast);
   }
 
   /** Runs {@code command} in the open transaction, and begins one if there is none. */

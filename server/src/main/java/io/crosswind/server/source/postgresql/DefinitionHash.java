@@ -19,7 +19,7 @@ final class DefinitionHash {
         UNION
         SELECT next.* FROM member, LATERAL (
           SELECT inhrelid, xmin::text FROM pg_inherits WHERE inhparent = member.id
-            AND (SELECT relhassubclass FROM pg_class WHERE oid = member.id)
+            AND NOT inhdetachpending AND (SELECT relhassubclass FROM pg_class WHERE oid = member.id)
           UNION ALL
           SELECT d.refobjid, r.xmin::text FROM pg_rewrite r
           JOIN pg_depend d ON d.classid = 'pg_rewrite'::regclass AND d.objid = r.oid
@@ -27,6 +27,14 @@ final class DefinitionHash {
           WHERE r.ev_class = member.id AND r.rulename = '_RETURN'
             AND (SELECT relkind FROM pg_class WHERE oid = member.id) = 'v') AS next
         WHERE c.relkind = 'v' OR c.relhassubclass)
+      """;
+
+  /** What decides which expressions mean the same at the source. Columns depend on the version. */
+  private static final String DATABASE_SQL =
+      """
+      SELECT concat(encoding, datcollate, datctype, d ->> 'datlocprovider', d ->> 'datlocale',
+        d ->> 'daticulocale', d ->> 'daticurules', current_setting('server_version_num')::int / 10000)
+      FROM pg_database, to_json(pg_database) AS d WHERE datname = current_database()\
       """;
 
   /** The user-defined types of the columns, and the types that those consist of. */
@@ -45,7 +53,7 @@ final class DefinitionHash {
           ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = used.id ORDER BY enumsortorder),
           ARRAY(SELECT ROW(attname, atttypid, atttypmod, attcollation) FROM pg_attribute
             WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum),
-          ARRAY(SELECT ROW(k.oid, convalidated) FROM pg_constraint k
+          ARRAY(SELECT ROW(conbin::text, convalidated) FROM pg_constraint k
             WHERE conrelid = 0 AND contypid = used.id ORDER BY conname))
         FROM pg_type WHERE oid = used.id)
       FROM used ORDER BY id\
@@ -59,8 +67,8 @@ final class DefinitionHash {
       MEMBERS_SQL
           + """
           SELECT DISTINCT (SELECT concat(relkind, relrowsecurity,
-              ARRAY(SELECT ROW(oid, convalidated) FROM pg_constraint
-                WHERE conrelid = member.id AND contype = 'c' AND conislocal ORDER BY conname),
+              ARRAY(SELECT ROW(conname, convalidated, connoinherit, CASE WHEN conislocal THEN conbin::text END)
+                FROM pg_constraint WHERE conrelid = member.id AND contype = 'c' ORDER BY conname),
               ARRAY(SELECT xmin::text FROM pg_policy WHERE polrelid = member.id ORDER BY polname),
               (SELECT concat(r.xmin, ARRAY(
                   SELECT (SELECT xmin::text FROM pg_proc WHERE oid = refobjid) FROM pg_depend
@@ -91,19 +99,19 @@ final class DefinitionHash {
   private static String formatHash(String membersSql) {
     return """
     hashtextextended(concat(c.relkind, c.relhassubclass, c.relrowsecurity, ARRAY(
-        SELECT ROW(attname, atttypid, atttypmod, attnotnull, attcollation,
+        SELECT ROW(attnum, attname, atttypid, atttypmod, attnotnull, attcollation,
           CASE WHEN attcollation > 100 THEN attcollation::regcollation END,
           CASE WHEN atttypid IN (790, 791) THEN %s END)
         FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
         ORDER BY attnum),
-      ARRAY(SELECT ROW(contype, conkey, convalidated, CASE contype WHEN 'c' THEN oid END)
+      ARRAY(SELECT ROW(contype, conkey, convalidated, CASE contype WHEN 'c' THEN conbin::text END)
         FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('p', 'c', 'n')
         ORDER BY contypid, conname),
       ARRAY(SELECT ROW(indkey, indimmediate, indpred IS NULL) FROM pg_index
         WHERE indrelid = c.oid AND indisunique AND indisvalid ORDER BY indkey),
-      ARRAY(%s),
+      ARRAY(%s), (%s),
       %s), 0)\
     """
-        .formatted(MONEY_SAMPLE_SQL, TYPES_SQL, membersSql);
+        .formatted(MONEY_SAMPLE_SQL, TYPES_SQL, DATABASE_SQL, membersSql);
   }
 }

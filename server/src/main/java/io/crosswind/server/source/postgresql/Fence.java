@@ -1,9 +1,11 @@
 package io.crosswind.server.source.postgresql;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceErrors;
@@ -50,9 +52,26 @@ final class Fence {
     return prefix + epoch + " worker";
   }
 
-  /** Returns the name of a worker while it runs a query. The server truncates it to 63 bytes. */
+  /**
+   * Returns the name of a worker while it runs a query. The server truncates it to 63 bytes, and
+   * its encoding may have nothing beyond ASCII.
+   */
   String formatWorkerName(String queryId, String user) {
-    return "%s%d %s %s".formatted(prefix, epoch, queryId, user);
+    return "%s%d %s %s"
+        .formatted(prefix, epoch, queryId, CharMatcher.ascii().negate().replaceFrom(user, '?'));
+  }
+
+  /**
+   * Returns a command that calls {@code function} on this gateway's backend, and has no row once
+   * that has exited.
+   */
+  Command createSignalCommand(String function, int processId) {
+    return Command.of(
+            "SELECT %s(pid) FROM pg_stat_get_activity($1::int) WHERE starts_with(application_name, $2)"
+                .formatted(function),
+            Integer.toString(processId),
+            prefix + epoch + " ")
+        .withCaching();
   }
 
   /** Claims the server through the session's first connection, before any other is opened. */

@@ -57,7 +57,7 @@ final class PartitionLister {
                     "EXPLAIN (FORMAT JSON) " + statement.sql(),
                     statement.tables(),
                     statement.inputs())));
-    // The plan has no schemas. A further partition of the same name adds no row.
+    // The plan has no schemas. A pruned partition of the same name adds no row.
     Map<String, Boolean> isScannedByName = new HashMap<>();
     collectRelations(plan.path(0).path("Plan"), isScannedByName);
     List<SourceStatement.Input> inputs =

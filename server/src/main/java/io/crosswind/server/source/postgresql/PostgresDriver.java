@@ -1,5 +1,6 @@
 package io.crosswind.server.source.postgresql;
 
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
@@ -21,9 +22,15 @@ public final class PostgresDriver implements SourceDriver {
 
   @Override
   public ServerSession openSession(
-      ServerConfig server, SecurityConfig security, Ownership ownership) {
+      ServerConfig server,
+      SecurityConfig security,
+      Ownership ownership,
+      SpoolFactory spoolFactory) {
     return PostgresSession.open(
-        server, new Connector(server, security, environment), new Fence(server.name(), ownership));
+        server,
+        new Connector(server, security, environment),
+        new Fence(server.name(), ownership),
+        spoolFactory);
   }
 
   @Override

@@ -7,6 +7,8 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
@@ -22,14 +24,13 @@ import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
 import io.crosswind.server.source.StorageReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Assembles the connections of a {@link ServerSession} and keeps them alive. */
 final class PostgresSession implements ServerSession {
@@ -40,6 +41,7 @@ final class PostgresSession implements ServerSession {
   /** The server ends a control connection that is idle for the silence timeout. */
   private static final long KEEPALIVE_NANOS = Connector.SILENCE_TIMEOUT.toNanos() / 2;
 
+  private static final long LOGIN_STATE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** From this limit on, there is a second control connection, and one is left for a takeover. */
@@ -53,7 +55,8 @@ final class PostgresSession implements ServerSession {
   private static final String LOG_POSITION_SQL =
       """
       SELECT (pg_control_system()).system_identifier,
-        CASE WHEN r THEN (pg_control_recovery()).min_recovery_end_timeline
+        CASE WHEN r THEN greatest((pg_control_recovery()).min_recovery_end_timeline,
+            (pg_control_checkpoint()).timeline_id)
           ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
         CASE WHEN r THEN coalesce(pg_last_wal_replay_lsn(), '0/0')
           ELSE pg_current_wal_flush_lsn() END - '0/0', r
@@ -69,12 +72,19 @@ final class PostgresSession implements ServerSession {
   private final ExporterPool exporters;
   private final StatementMonitor statementMonitor;
   private final WorkerPool workers;
-  private final Semaphore holdPermits;
+  private final HeldTransactionPool heldTransactions;
+  private final SpoolFactory spoolFactory;
+  private final LoginState loginState;
   private final Map<TableName, TableAccess> accessByTable = new ConcurrentHashMap<>();
   private volatile double roundTripSeconds;
 
   private PostgresSession(
-      ServerConfig server, Connector connector, Fence fence, CancellationToken sessionToken) {
+      ServerConfig server,
+      Connector connector,
+      Fence fence,
+      SpoolFactory spoolFactory,
+      CancellationToken sessionToken) {
+    this.spoolFactory = spoolFactory;
     this.server = server;
     this.connector = connector;
     this.fence = fence;
@@ -82,29 +92,35 @@ final class PostgresSession implements ServerSession {
     PostgresConnection first = connector.openControl(fence.getControlName());
     sessionToken.onCancel(first::close);
     fence.claimServer(first);
+    loginState =
+        LoginState.parseResult(
+            first.executePipeline(List.of(LoginState.createCommand())).getFirst());
     monitorControl = new ControlConnection(first, sessionToken);
     boolean hasSpares = server.maxConnections() >= MIN_CONNECTIONS_WITH_SPARES;
     workers =
         new WorkerPool(
-            this::openWorker, server.maxConnections() - (hasSpares ? 3 : 1), sessionToken);
+            this::openWorker,
+            this::awaitBackendExit,
+            server.maxConnections() - (hasSpares ? 3 : 1),
+            sessionToken);
     controls =
         hasSpares
             ? List.of(
                 new ControlConnection(connector.openControl(fence.getControlName()), sessionToken),
                 monitorControl)
             : List.of(monitorControl);
-    // Statements can always run on the other half, so holders cannot deadlock.
-    holdPermits = new Semaphore(workers.getMaxSize() / 2);
+    heldTransactions = new HeldTransactionPool(this, workers.getMaxSize());
     workers.growPool(0);
     roundTripSeconds = sessionToken.await(monitorControl.sendHeartbeat());
-    exporters = new ExporterPool(controls, server);
+    exporters = new ExporterPool(canShareSnapshots() ? controls : List.of(), server);
     statementMonitor = new StatementMonitor(monitorControl, server.name());
   }
 
-  static PostgresSession open(ServerConfig server, Connector connector, Fence fence) {
+  static PostgresSession open(
+      ServerConfig server, Connector connector, Fence fence, SpoolFactory spoolFactory) {
     var sessionToken = new CancellationToken();
     try {
-      var session = new PostgresSession(server, connector, fence, sessionToken);
+      var session = new PostgresSession(server, connector, fence, spoolFactory, sessionToken);
       Thread.startVirtualThread(session::maintainConnections);
       return session;
     } catch (RuntimeException failure) {
@@ -115,8 +131,31 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public Snapshot acquireSnapshot(long notBeforeNanos, boolean isSingleStatement) {
+    if (!isSingleStatement && !canShareSnapshots()) {
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.SERIALIZATION_FAILURE, "the server can no longer share snapshots"));
+    }
     return new PostgresSnapshot(
         this, exporters, isSingleStatement ? null : exporters.acquireExport(notBeforeNanos));
+  }
+
+  @Override
+  public boolean canShareSnapshots() {
+    return loginState.canShareSnapshots();
+  }
+
+  @Override
+  public Snapshot reserveSnapshot(long notBeforeNanos, CancellationToken cancellation) {
+    return new PostgresSnapshot(
+        this, exporters, heldTransactions.acquireTransaction(notBeforeNanos, cancellation));
+  }
+
+  @Override
+  public Optional<Snapshot> tryReserveSnapshot() {
+    return heldTransactions
+        .tryAcquireSpareTransaction()
+        .map(transaction -> new PostgresSnapshot(this, exporters, transaction));
   }
 
   @Override
@@ -169,6 +208,22 @@ final class PostgresSession implements ServerSession {
             .await(monitorControl.submitCommand(Command.of(LOG_POSITION_SQL).withCaching()))
             .getFirstRow();
     return new LogPosition(row.getString(0), row.getLong(1), row.getLong(2), row.getBoolean(3));
+  }
+
+  @Override
+  public List<Long> readDefinitionHashes(List<TableVersion> tables) {
+    List<Long> hashes = new ArrayList<>();
+    executeOnControl(
+        tables.stream()
+            .map(table ->
+                TableState.createCommand(table.name(), table.traits())
+                    .withResultListener(result -> {
+                      TableState state = TableState.parseResult(result);
+                      hashes.add(state == null ? 0 : state.definitionHash());
+                    }))
+            .toList(),
+        sessionToken);
+    return hashes;
   }
 
   @Override
@@ -237,13 +292,15 @@ final class PostgresSession implements ServerSession {
 
   WorkerLease leaseWorker(boolean canShare, CancellationToken cancellation) {
     Worker worker = workers.acquireWorker(canShare, cancellation);
-    return createLease(worker, () -> workers.releaseWorker(worker));
+    return createLease(worker, /* keepsConnection= */ false, () -> workers.releaseWorker(worker));
   }
 
-  WorkerLease createLease(Worker worker, Runnable onClose) {
+  /** {@code keepsConnection} is whether an aborted statement leaves the connection open. */
+  WorkerLease createLease(Worker worker, boolean keepsConnection, Runnable onClose) {
     var lease =
         new WorkerLease(
             worker,
+            keepsConnection ? () -> cancelStatement(worker) : null,
             closed -> {
               statementMonitor.removeLease(closed);
               onClose.run();
@@ -252,25 +309,24 @@ final class PostgresSession implements ServerSession {
     return lease;
   }
 
-  /** Returns a worker for several statements, or null if too many are held. */
-  @Nullable Worker tryHoldWorker(CancellationToken cancellation) {
-    if (!holdPermits.tryAcquire()) {
-      return null;
-    }
-    try {
-      Worker worker = workers.acquireWorker(false, cancellation);
-      statementMonitor.addHeldWorker(worker);
-      return worker;
-    } catch (RuntimeException failure) {
-      holdPermits.release();
-      throw failure;
-    }
+  HeldTransactionPool getHeldTransactions() {
+    return heldTransactions;
+  }
+
+  Spool createSpool(String user) {
+    return spoolFactory.createSpool(user);
+  }
+
+  /** Returns a worker for several statements. */
+  Worker holdWorker(CancellationToken cancellation) {
+    Worker worker = workers.acquireWorker(false, cancellation);
+    statementMonitor.addHeldWorker(worker);
+    return worker;
   }
 
   void releaseHeldWorker(Worker worker) {
     statementMonitor.removeHeldWorker(worker);
     workers.releaseWorker(worker);
-    holdPermits.release();
   }
 
   TableCheck createTableCheck(List<TableVersion> tables) {
@@ -289,9 +345,40 @@ final class PostgresSession implements ServerSession {
     return fence.formatWorkerName(statement.queryId(), statement.user());
   }
 
-  /** Runs {@code commands}, each in a new snapshot, in one round trip. */
-  void executeOnControl(List<Command> commands) {
-    commands.stream().map(monitorControl::submitCommand).toList().forEach(sessionToken::await);
+  /** Runs {@code commands} as a worker's role, each in a new snapshot, in one round trip. */
+  void executeOnControl(List<Command> commands, CancellationToken cancellation) {
+    List<Command> pipeline = new ArrayList<>(commands);
+    pipeline.addFirst(Command.of("RESET ROLE"));
+    pipeline.add(Command.of(Connector.LOGIN_ROLE_SQL));
+    cancellation.await(monitorControl.submitCommands(pipeline));
+  }
+
+  private CompletableFuture<CommandResult> cancelStatement(Worker worker) {
+    return monitorControl.submitCommand(
+        fence.createSignalCommand("pg_cancel_backend", worker.connection.getProcessId()));
+  }
+
+  /** The server may not have received the end of the connection. */
+  private void awaitBackendExit(int processId) {
+    do {
+      Uninterruptibles.sleepUninterruptibly(Connector.DISCONNECT_CHECK_INTERVAL);
+    } while (monitorControl
+        .submitCommand(fence.createSignalCommand("pg_terminate_backend", processId))
+        .handle((result, failure) -> failure == null && !result.batches().isEmpty())
+        .join());
+  }
+
+  /** Closes the session if a new connection would differ from the earlier ones. */
+  private Command createLoginCheck() {
+    return LoginState.createCommand()
+        .withResultListener(result -> {
+          if (!LoginState.parseResult(result).equals(loginState)) {
+            sessionToken.cancel(
+                SourceErrors.createTransientError(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the role's settings have changed, or the server was promoted"));
+          }
+        });
   }
 
   /**
@@ -307,7 +394,9 @@ final class PostgresSession implements ServerSession {
     }
     try {
       CompletableFuture<Double> heartbeat = monitorControl.sendHeartbeat();
-      connection.executePipeline(StatementPipeline.createWarmUpCommands(), sessionToken);
+      List<Command> commands = new ArrayList<>(StatementPipeline.createWarmUpCommands());
+      commands.add(commands.size() - 1, createLoginCheck());
+      connection.executePipeline(commands, sessionToken);
       sessionToken.await(heartbeat);
       return connection;
     } catch (QueryException failure) {
@@ -317,7 +406,13 @@ final class PostgresSession implements ServerSession {
   }
 
   private void maintainConnections() {
+    long loginCheckNanos = System.nanoTime();
     while (!sessionToken.isCancelled()) {
+      if (System.nanoTime() - loginCheckNanos > LOGIN_STATE_INTERVAL_NANOS) {
+        loginCheckNanos = System.nanoTime();
+        var _ = controls.getFirst().submitCommand(createLoginCheck());
+      }
+      heldTransactions.sendKeepalives();
       statementMonitor.sampleStatements(roundTripSeconds);
       statementMonitor.checkHeldWorkers();
       for (ControlConnection control : controls) {

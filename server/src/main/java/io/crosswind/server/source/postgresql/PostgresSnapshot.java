@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.ServerSession;
+import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
 import io.crosswind.server.source.SourceTiming;
 import io.crosswind.server.source.StatementListener;
@@ -23,7 +25,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs statements in an exported snapshot, or a single statement in a snapshot of its own. */
+/**
+ * Runs statements in an exported snapshot or a {@link HeldTransaction}, or a single statement in a
+ * snapshot of its own.
+ */
 final class PostgresSnapshot implements ServerSession.Snapshot {
   /** Recovery conflict, deadlock, too many connections, lock timeout and snapshot too old. */
   private static final Set<String> TRANSIENT_STATES =
@@ -52,13 +57,25 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   private final PostgresSession session;
   private final ExporterPool exporters;
   private final @Nullable Export export;
-  private final ForeignTransaction foreignTransaction;
+
+  /** Runs all statements if there is no export, and otherwise those that read foreign tables. */
+  private @Nullable HeldTransaction heldTransaction;
+
+  private boolean isClosed;
+
+  /** The transaction that has read a foreign table first. */
+  private final AtomicReference<@Nullable Object> firstForeignReaderId = new AtomicReference<>();
 
   /** Shared by all references to the snapshot. */
   private final AtomicReference<@Nullable SnapshotReport> report;
 
   PostgresSnapshot(PostgresSession session, ExporterPool exporters, @Nullable Export export) {
     this(session, exporters, export, new AtomicReference<>());
+  }
+
+  PostgresSnapshot(PostgresSession session, ExporterPool exporters, HeldTransaction transaction) {
+    this(session, exporters, null, new AtomicReference<>());
+    heldTransaction = transaction;
   }
 
   private PostgresSnapshot(
@@ -70,7 +87,6 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
     this.session = session;
     this.exporters = exporters;
     this.export = export;
-    foreignTransaction = new ForeignTransaction(session);
   }
 
   /** Marks the errors after which a new snapshot or a new catalog may succeed. */
@@ -130,24 +146,21 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
                 input -> ArrayLiterals.encodeColumns(input.batches(), input.columnCount()).stream())
             .toList();
     for (int attempt = 1; ; attempt++) {
-      WorkerLease foreignWorker =
-          export != null && session.readsForeignTable(statement)
-              ? foreignTransaction.tryLeaseWorker(cancellation)
-              : null;
-      try (WorkerLease worker =
-              foreignWorker != null
-                  ? foreignWorker
+      HeldTransaction transaction = findTransaction(statement);
+      try (var pipeline =
+              new StatementPipeline(
+                  session, statement, parameters, export, cancellation, reportListener, output);
+          WorkerLease worker =
+              transaction != null
+                  ? transaction.leaseWorker(statement.user(), cancellation)
                   : session.leaseWorker(
                       attempt == 1 && session.canShareWorker(statement), cancellation);
           var _ = cancellation.onCancel(() -> abortAfterGrace(worker, cancellation))) {
         cancellation.throwIfCancelled();
         worker.setListener(listener);
-        var pipeline =
-            new StatementPipeline(
-                session, statement, parameters, export, cancellation, reportListener, output);
 
         try {
-          executePipeline(pipeline, worker, foreignWorker != null);
+          executePipeline(pipeline, worker, transaction, session.readsForeignTable(statement));
           // Behind other statements, this one is queued until a round trip before its turn.
           double executionSeconds =
               Math.min(
@@ -168,7 +181,14 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
             throw new QueryException(sessionFailure.get(), failure);
           }
           if (pipeline.hasSnapshot()) {
-            throw classifyFailure(failure);
+            // The primary can do what recovery rules out, such as reading an unlogged table.
+            boolean needsPrimary =
+                session.getServer().isReplica()
+                    && failure.getError().sqlState().equals(SqlState.FEATURE_NOT_SUPPORTED);
+            throw needsPrimary
+                ? new QueryException(
+                    failure.getError().withKind(QueryError.Kind.TRANSIENT), failure)
+                : classifyFailure(failure);
           }
           // Each pooled connection may have been terminated, and one import may be mispredicted.
           if (attempt > session.getConnectionLimit() + 1) {
@@ -198,24 +218,45 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   }
 
   @Override
-  public void close() {
-    foreignTransaction.close();
+  public synchronized void close() {
+    isClosed = true;
+    if (heldTransaction != null) {
+      session.getHeldTransactions().releaseTransaction(heldTransaction);
+    }
     if (export != null) {
       exporters.releaseExport(export);
     }
   }
 
+  /** Returns null if the statement runs in a transaction of its own. */
+  private synchronized @Nullable HeldTransaction findTransaction(SourceStatement statement) {
+    if (export != null && !session.readsForeignTable(statement)) {
+      return null;
+    }
+    if (export != null && heldTransaction == null && !isClosed) {
+      heldTransaction = session.getHeldTransactions().tryAcquireTransaction().orElse(null);
+    }
+    return heldTransaction;
+  }
+
   private void executePipeline(
-      StatementPipeline pipeline, WorkerLease worker, boolean isInForeignTransaction) {
-    Object transactionId = pipeline;
-    if (isInForeignTransaction) {
-      pipeline.executeWithoutCommit(worker, foreignTransaction.isOpen());
-      transactionId = foreignTransaction.keepOpen();
+      StatementPipeline pipeline,
+      WorkerLease worker,
+      @Nullable HeldTransaction transaction,
+      boolean readsForeignTable) {
+    if (transaction != null) {
+      pipeline.executeInTransaction(worker, transaction, readsForeignTable);
     } else {
       pipeline.executeOn(worker);
     }
-    if (pipeline.hasReadForeignTable()) {
-      foreignTransaction.checkReader(transactionId);
+    Object readerId = transaction != null && readsForeignTable ? transaction : pipeline;
+    if (pipeline.hasReadForeignTable()
+        && !firstForeignReaderId.compareAndSet(null, readerId)
+        && !readerId.equals(firstForeignReaderId.get())) {
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.SERIALIZATION_FAILURE,
+              "foreign tables were read in two transactions, whose remote snapshots can differ"));
     }
     pipeline.flushOutput();
   }

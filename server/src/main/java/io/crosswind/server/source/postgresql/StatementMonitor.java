@@ -32,19 +32,24 @@ final class StatementMonitor {
       SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientWrite',
              pid IN (SELECT unnest(pg_blocking_pids(waiter.pid)) FROM pg_locks AS waiter
                      WHERE NOT granted AND locktype = 'relation'),
-             wait_event_type IS NOT DISTINCT FROM 'IO' OR wait_event IS NOT DISTINCT FROM 'BufferIO'
+             wait_event_type IS NOT DISTINCT FROM 'IO' OR wait_event IS NOT DISTINCT FROM 'BufferIO',
+             wait_event_type IS NOT DISTINCT FROM 'Lock' AND pid IN (SELECT pid FROM pg_locks
+               WHERE waitstart < clock_timestamp() - $2::interval)
       FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1::int[]) AND state <> 'idle'
         AND wait_event IS DISTINCT FROM 'ClientRead'\
       """;
 
   private static final String BLOCKERS_SQL =
-      "SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE NOT granted AND locktype = 'relation'";
+      """
+      SELECT pid FROM pg_stat_get_activity(NULL) WHERE state <> 'active' AND pid IN (
+        SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE NOT granted AND locktype = 'relation')\
+      """;
 
   private final ControlConnection control;
   private final Counter abortCounter;
   private final Set<WorkerLease> leases = ConcurrentHashMap.newKeySet();
 
-  /** The workers that keep their locks between statements. */
+  /** The workers that may keep locks between statements. */
   private final Set<Worker> heldWorkers = ConcurrentHashMap.newKeySet();
 
   private final Sleeper sleeper = new Sleeper();
@@ -80,7 +85,9 @@ final class StatementMonitor {
     heldWorkers.remove(worker);
   }
 
-  /** Closes each held worker whose lock blocks another session, without waiting for the answer. */
+  /**
+   * Closes each idle held worker whose lock blocks another session, without waiting for the answer.
+   */
   void checkHeldWorkers() {
     if (!heldWorkers.isEmpty()) {
       var _ =
@@ -114,7 +121,10 @@ final class StatementMonitor {
       var _ =
           control
               .submitCommand(
-                  Command.of(SAMPLE_SQL, ArrayLiterals.encodeStrings(leasesByProcessId.keySet()))
+                  Command.of(
+                          SAMPLE_SQL,
+                          ArrayLiterals.encodeStrings(leasesByProcessId.keySet()),
+                          Connector.LOCK_TIMEOUT.toString())
                       .withCaching())
               .thenAccept(result -> applySamples(leasesByProcessId, result.getRows()));
     }
@@ -164,6 +174,10 @@ final class StatementMonitor {
           SourceErrors.createTransientError(
               SqlState.LOCK_NOT_AVAILABLE,
               "the statement was stopped because its lock blocked another session"));
+    } else if (row.getBoolean(4)) {
+      lease.abortStatement(
+          SourceErrors.createTransientError(
+              SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.crosswind.server.source.postgresql;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -27,13 +29,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to run a statement, in one round trip. The last batch is held back until the {@link
- * TableCheck} has passed.
+ * One attempt to run a statement, in one round trip. No row leaves before the {@link TableCheck}
+ * has passed.
  */
-final class StatementPipeline {
+final class StatementPipeline implements AutoCloseable {
   private static final String BEGIN_SQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
   private static final String GATE_SQL = "SELECT pg_advisory_xact_lock_shared($1::int, $2::int)";
   private static final String REPORT_SQL = "SELECT " + SnapshotExporter.REPORT_COLUMNS;
+  private static final String SAVEPOINT_SQL = "SAVEPOINT stage";
+  private static final String ROLLBACK_SQL = "ROLLBACK TO " + SAVEPOINT_SQL;
   private static final String PORTAL_NAME = "stage";
 
   /** A portal is created once its parameters have arrived, so their upload is not counted. */
@@ -55,9 +59,10 @@ final class StatementPipeline {
   private final @Nullable Export export;
   private final CancellationToken cancellation;
   private final Consumer<SnapshotReport> reportListener;
-  private final Consumer<Batch> output;
+  private final CheckedOutput output;
   private final TableCheck tableCheck;
-  private @Nullable Batch heldBatch;
+  private @Nullable SnapshotReport report;
+  private boolean hasOutputFailed;
   private boolean hasSnapshot;
   private double serverSeconds;
 
@@ -77,7 +82,8 @@ final class StatementPipeline {
     this.export = export;
     this.cancellation = cancellation;
     this.reportListener = reportListener;
-    this.output = output;
+    this.output =
+        new CheckedOutput(output, this::tryCheckEarly, () -> session.createSpool(statement.user()));
   }
 
   /** Returns commands that prepare and plan the checks, and fill the backend's catalog caches. */
@@ -85,7 +91,8 @@ final class StatementPipeline {
     return List.of(
         Command.of(BEGIN_SQL).withCaching(),
         TableState.createCommand(new TableName("pg_catalog", "pg_am"), TableTraits.STORED),
-        Command.of(GATE_SQL, "0", "0").withCaching(),
+        // A null key takes no lock, so it cannot wait for an application's.
+        Command.of(GATE_SQL, null, null).withCaching(),
         Command.of(REPORT_SQL).withCaching(),
         Command.of(DURATION_SQL).withCaching(),
         Command.of(SETTINGS_SQL, "{}", "{}").withCaching(),
@@ -95,30 +102,51 @@ final class StatementPipeline {
   /** Runs the statement in a transaction of its own. */
   void executeOn(WorkerLease worker) {
     List<Command> commands = createBeginCommands();
-    commands.addAll(createStatementCommands(Map.of()));
+    commands.addAll(createStatementCommands(this::acceptBatch));
     commands.add(Command.of("COMMIT"));
     commands.addAll(tableCheck.createFinalCommands());
     executeCommands(worker, commands);
   }
 
-  /** Runs the statement in a transaction that stays open, and may already be. */
-  void executeWithoutCommit(WorkerLease worker, boolean isTransactionOpen) {
-    hasSnapshot = isTransactionOpen;
-    List<Command> commands = isTransactionOpen ? new ArrayList<>() : createBeginCommands();
-    commands.addAll(
-        createStatementCommands(Map.of("idle_in_transaction_session_timeout", formatTimeout())));
-    commands.add(Command.of("CLOSE " + PORTAL_NAME));
+  /**
+   * Runs the statement in {@code transaction}, and begins that if no earlier statement has.
+   *
+   * @param keepsLocks whether the statement's locks stay until the transaction ends, which alone
+   *     protects a foreign table from DDL at its remote server
+   */
+  void executeInTransaction(WorkerLease worker, HeldTransaction transaction, boolean keepsLocks) {
+    List<Command> commands = new ArrayList<>();
+    SnapshotReport heldReport = transaction.getReport();
+    if (heldReport == null) {
+      commands.addAll(createBeginCommands());
+      commands.add(
+          Command.of(SAVEPOINT_SQL)
+              .withResultListener(_ -> transaction.markBegun(requireNonNull(report))));
+    } else {
+      acceptSnapshot(heldReport);
+      // The previous statement may have failed.
+      commands.add(Command.of(ROLLBACK_SQL));
+    }
+    commands.addAll(createStatementCommands(batch -> acceptBatchOrAbort(batch, worker)));
+    (keepsLocks
+            ? List.of("CLOSE " + PORTAL_NAME, "RELEASE " + SAVEPOINT_SQL, SAVEPOINT_SQL)
+            : List.of(ROLLBACK_SQL))
+        .forEach(sql -> commands.add(Command.of(sql)));
     executeCommands(worker, commands);
-    session.executeOnControl(tableCheck.createFinalCommands());
+    // A function may have caught the cancellation.
+    worker.throwIfAborted();
+    session.executeOnControl(tableCheck.createFinalCommands(), cancellation);
     tableCheck.throwIfFailed();
   }
 
-  /** Delivers the batch that was held back. */
+  /** Delivers the batches that were held back. */
   void flushOutput() {
-    cancellation.throwIfCancelled();
-    if (heldBatch != null) {
-      output.accept(heldBatch);
-    }
+    output.releaseBatches(cancellation);
+  }
+
+  @Override
+  public void close() {
+    output.close();
   }
 
   /** Returns the statement's duration on the server's clock. */
@@ -161,10 +189,13 @@ final class StatementPipeline {
     return commands;
   }
 
-  private List<Command> createStatementCommands(Map<String, String> transactionSettings) {
+  private List<Command> createStatementCommands(Consumer<Batch> batchConsumer) {
     List<Command> commands = new ArrayList<>(tableCheck.createCommandsBefore());
     Map<String, String> settings = new HashMap<>(statement.settings().toStageParameters());
-    settings.putAll(transactionSettings);
+    if (statement.tables().stream().anyMatch(table -> table.traits().isView())) {
+      // A function could catch the error of lock_timeout, so the StatementMonitor ends the wait.
+      settings.put("lock_timeout", "0");
+    }
     settings.putAll(PlanHints.chooseSettings(statement));
     settings.put("statement_timeout", formatTimeout());
     settings.put("application_name", session.formatSessionName(statement));
@@ -174,7 +205,7 @@ final class StatementPipeline {
                 ArrayLiterals.encodeStrings(settings.keySet()),
                 ArrayLiterals.encodeStrings(settings.values()))
             .withCaching());
-    Command select = createSelect().withPortal(PORTAL_NAME);
+    Command select = createSelect(batchConsumer).withPortal(PORTAL_NAME);
     parameters.forEach(select::withParameter);
     statement
         .range()
@@ -191,7 +222,7 @@ final class StatementPipeline {
   /**
    * A statement that reads a view runs under the role's {@code search_path}, so it stays as it is.
    */
-  private Command createSelect() {
+  private Command createSelect(Consumer<Batch> batchConsumer) {
     String comment = statement.formatComment();
     boolean isPacked =
         ResultFormat.isPacked(
@@ -202,11 +233,11 @@ final class StatementPipeline {
             ? PackedRows.findFormat(statement.columnTypes(), statement.settings())
             : Optional.empty();
     return format.isPresent()
-        ? format.get().createCommand(comment, statement.sql(), this::acceptBatch)
+        ? format.get().createCommand(comment, statement.sql(), batchConsumer)
         : Command.of(comment + statement.sql())
             .withBinaryColumns(
                 RowReader.selectBinaryColumns(statement.columnTypes(), statement.settings()))
-            .withOutput(this::acceptBatch);
+            .withOutput(batchConsumer);
   }
 
   private String formatTimeout() {
@@ -242,7 +273,8 @@ final class StatementPipeline {
             }));
   }
 
-  private void acceptSnapshot(SnapshotReport report) {
+  private void acceptSnapshot(SnapshotReport newReport) {
+    report = newReport;
     hasSnapshot = true;
     if (session.getServer().isReplica() && report.replayLsn() == null) {
       throw new QueryException(
@@ -255,9 +287,29 @@ final class StatementPipeline {
 
   private void acceptBatch(Batch batch) {
     tableCheck.throwIfFailed();
-    if (heldBatch != null && !cancellation.isCancelled()) {
-      output.accept(heldBatch);
+    if (!cancellation.isCancelled()) {
+      output.addBatch(batch);
     }
-    heldBatch = batch;
+  }
+
+  /** An exception from a callback would close the connection, and end its transaction. */
+  private void acceptBatchOrAbort(Batch batch, WorkerLease worker) {
+    try {
+      if (!hasOutputFailed) {
+        acceptBatch(batch);
+      }
+    } catch (QueryException failure) {
+      hasOutputFailed = true;
+      worker.abortStatement(failure.getError());
+    }
+  }
+
+  private boolean tryCheckEarly() {
+    if (!tableCheck.hasKnownInputs()) {
+      return false;
+    }
+    session.executeOnControl(tableCheck.createComparisonCommands(), cancellation);
+    tableCheck.throwIfFailed();
+    return true;
   }
 }

@@ -25,16 +25,22 @@ import org.jspecify.annotations.Nullable;
  * The catalogs do not say which tables a function reads, but the transaction's locks do.
  */
 final class TableCheck {
-  /** The hash of the names, files, children and view definitions of the relations {@code ids}. */
+  /** The hash of the names, files, children and definitions of the relations {@code ids}. */
   private static final String RELATIONS_HASH_SQL =
       """
       (SELECT hashtextextended(concat(string_agg(concat(
-          ROW(c.oid, c.relnamespace, c.relname, c.relfilenode),
+          ROW(c.oid, (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace), c.relname,
+            c.relfilenode, c.relrowsecurity, c.relforcerowsecurity, c.relowner), %s,
+          ARRAY(SELECT ROW(attnum, attname, atttypid, attcollation) FROM pg_attribute
+            WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
+          ARRAY(SELECT xmin FROM pg_policy WHERE polrelid = c.oid ORDER BY polname),
+          (SELECT xmin FROM pg_foreign_table WHERE ftrelid = c.oid),
           ARRAY(SELECT ROW(inhrelid, xmin) FROM pg_inherits WHERE inhparent = c.oid ORDER BY inhrelid),
           ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY oid)),
         ',' ORDER BY c.oid)), 0)
       FROM pg_class c WHERE c.oid = ANY (ids) AND c.relkind NOT IN ('i', 'I'))\
-      """;
+      """
+          .formatted(TableState.STANDBY_INDEXES_SQL);
 
   /** The setting carries the IDs past COMMIT, which saves a round trip. */
   private static final String LOCKED_RELATIONS_SQL =
@@ -92,12 +98,7 @@ final class TableCheck {
    * earlier commands have been answered, on any connection.
    */
   List<Command> createFinalCommands() {
-    List<Command> commands = new ArrayList<>();
-    for (TableVersion table : tables) {
-      commands.add(
-          TableState.createCommand(table.name(), table.traits())
-              .withResultListener(result -> checkUnchanged(table, TableState.parseResult(result))));
-    }
+    List<Command> commands = new ArrayList<>(createComparisonCommands());
     if (checksLocks) {
       commands.add(
           Command.of(CURRENT_RELATIONS_SQL, relationIds)
@@ -109,6 +110,24 @@ final class TableCheck {
               }));
     }
     return commands;
+  }
+
+  /**
+   * Returns whether {@link #createComparisonCommands} are the whole check once the statement has
+   * returned a row. It then holds a lock on every relation that it reads.
+   */
+  boolean hasKnownInputs() {
+    return statesInSnapshot.values().stream().allMatch(TableState::hasKnownInputs);
+  }
+
+  /** Returns the commands that compare the named tables in a new snapshot. */
+  List<Command> createComparisonCommands() {
+    return tables.stream()
+        .map(table ->
+            TableState.createCommand(table.name(), table.traits())
+                .withResultListener(
+                    result -> checkUnchanged(table, TableState.parseResult(result))))
+        .toList();
   }
 
   boolean hasReadForeignTable() {
@@ -164,6 +183,7 @@ final class TableCheck {
   private static QueryError createChangeError(String subject) {
     return SourceErrors.createTransientError(
         SqlState.SERIALIZATION_FAILURE,
-        subject + " was truncated, rewritten or repartitioned after the snapshot was taken");
+        subject
+            + " was truncated, rewritten, repartitioned, reindexed or redefined after the snapshot was taken");
   }
 }

@@ -14,28 +14,77 @@ import org.jspecify.annotations.Nullable;
  * @param storageHash identifies the files of the table and of every relation that it reads, and the
  *     versions of the catalog rows that link them
  * @param isDirect see {@link TableAccess#DIRECT}
+ * @param hasKnownInputs whether the hashes cover every relation that a scan can read
  */
-record TableState(long definitionHash, long storageHash, boolean isDirect) {
+record TableState(long definitionHash, long storageHash, boolean isDirect, boolean hasKnownInputs) {
+  /**
+   * The valid indexes of the {@code pg_class} row {@code c} on a standby. An index omits the rows
+   * that no snapshot at the primary needed when it was built.
+   */
+  static final String STANDBY_INDEXES_SQL =
+      """
+      CASE WHEN pg_is_in_recovery() THEN ARRAY(
+        SELECT ROW(indexrelid, (SELECT relfilenode FROM pg_class WHERE oid = indexrelid))
+        FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY indexrelid) END\
+      """;
+
   private static final String FILE_HASH_SQL =
-      "hashtextextended(concat(c.oid, '::', c.relfilenode), 0)";
+      "hashtextextended(concat(c.oid, '::', c.relfilenode, %s), 0)".formatted(STANDBY_INDEXES_SQL);
+
+  /**
+   * Whether no {@code member} is a foreign table, or has a view or policy that can read an unlisted
+   * relation. The dependencies of those omit built-in objects.
+   */
+  private static final String KNOWN_INPUTS_SQL =
+      DefinitionHash.MEMBERS_SQL
+          + """
+          SELECT NOT EXISTS (SELECT FROM member JOIN pg_foreign_table ON ftrelid = id)
+            AND NOT EXISTS (SELECT FROM member, LATERAL (
+                SELECT tableoid, oid, ev_action FROM pg_rewrite WHERE ev_class = id AND rulename = '_RETURN'
+                  AND (SELECT relkind FROM pg_class WHERE oid = id) = 'v'
+                UNION ALL SELECT tableoid, oid, polqual FROM pg_policy WHERE polrelid = id
+                OFFSET 0) AS definition (class_id, object_id, tree)
+              WHERE EXISTS (SELECT FROM pg_depend WHERE classid = class_id AND objid = object_id
+                  AND (refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+                    OR (classid = 'pg_policy'::regclass AND refclassid = 'pg_class'::regclass
+                      AND refobjid <> id)) OFFSET 0)
+                OR EXISTS (SELECT FROM regexp_matches(tree::text, ' :funcid ([0-9]+)', 'g') AS match
+                  WHERE (SELECT proname FROM pg_proc WHERE oid = match[1]::oid)
+                    ~ '_to_xml|^ts_(stat|rewrite)$'))\
+          """;
+
+  /** The catalogs do not say which functions a function calls, so this covers all of them. */
+  private static final String FUNCTIONS_HASH_SQL =
+      """
+      (SELECT hashtextextended(concat(sum(hashtextextended(concat(p.oid, ':', p.xmin, ':', nspname), 0))), 0)
+      FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+      WHERE p.oid >= 16384 AND prokind <> 'p' AND prorettype <> 'trigger'::regtype AND nspname !~ '^pg_temp_')\
+      """;
+
   private static final String FROM_SQL =
       " FROM pg_class c WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)";
 
   private static final String SQL =
       """
-      SELECT %s AS d, CASE WHEN c.relkind <> 'v' AND NOT c.relhassubclass THEN %s ELSE (%s
+      SELECT %1$s AS d, CASE WHEN c.relkind <> 'v' AND NOT c.relhassubclass THEN %2$s ELSE (%3$s
         SELECT hashtextextended(string_agg(
-          concat(id, ':', link, ':', (SELECT relfilenode FROM pg_class WHERE oid = id)),
-          ',' ORDER BY id, link), 0)
-        FROM member) END AS s,
+          concat(link, ':', (SELECT %2$s FROM pg_class c WHERE oid = id)), ',' ORDER BY id, link), 0)
+        FROM member) END # CASE WHEN c.has_known_inputs THEN 0 ELSE %4$s END AS s,
         NOT (c.relkind IN ('v', 'f') OR c.relrowsecurity
-          OR (c.relhassubclass AND EXISTS (SELECT FROM pg_foreign_table))) AS i %s\
+          OR (c.relhassubclass AND EXISTS (SELECT FROM pg_foreign_table))) AS i, c.has_known_inputs
+      FROM (SELECT c.*, (%5$s) AS has_known_inputs %6$s OFFSET 0) AS c\
       """
-          .formatted(DefinitionHash.SQL, FILE_HASH_SQL, DefinitionHash.MEMBERS_SQL, FROM_SQL);
+          .formatted(
+              DefinitionHash.SQL,
+              FILE_HASH_SQL,
+              DefinitionHash.MEMBERS_SQL,
+              FUNCTIONS_HASH_SQL,
+              KNOWN_INPUTS_SQL,
+              FROM_SQL);
 
   /** If the table is no longer a stored one, its definition hash differs. */
   private static final String STORED_TABLE_SQL =
-      "SELECT %s AS d, %s AS s, true AS i %s"
+      "SELECT %s AS d, %s AS s, true AS i, true AS k %s"
           .formatted(DefinitionHash.STORED_TABLE_SQL, FILE_HASH_SQL, FROM_SQL);
 
   /** {@code traits} are those that the table is expected to have. */
@@ -51,6 +100,7 @@ record TableState(long definitionHash, long storageHash, boolean isDirect) {
         : new TableState(
             result.getFirstRow().getLong(0),
             result.getFirstRow().getLong(1),
-            result.getFirstRow().getBoolean(2));
+            result.getFirstRow().getBoolean(2),
+            result.getFirstRow().getBoolean(3));
   }
 }

@@ -1,13 +1,16 @@
 package io.crosswind.server.source.postgresql;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.StatementListener;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +19,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Aborting closes the socket, and the backend notices within {@link
  * Connector#DISCONNECT_CHECK_INTERVAL}. Unlike a cancel request, that cannot overtake the statement
  * and miss it, or arrive late and hit the next one.
+ *
+ * <p>A {@link HeldTransaction} needs its connection. Its statement is cancelled until it ends, and
+ * the lease stays open until the server has confirmed the last cancellation.
  */
 final class WorkerLease implements AutoCloseable {
   private static final long MIN_RESULT_BYTE_COUNT = 64 << 10;
 
+  private static final Duration CANCEL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_CANCEL_COUNT = 10;
+
   private final Worker worker;
+
+  /** Cancels the backend's statement; null if aborting closes the connection. */
+  private final @Nullable Supplier<CompletableFuture<?>> canceller;
+
+  private CompletableFuture<?> lastCancellation = CompletableFuture.completedFuture(true);
   private final Consumer<WorkerLease> onClose;
   private final long startNanos = System.nanoTime();
 
@@ -36,7 +50,11 @@ final class WorkerLease implements AutoCloseable {
   private int blockedSampleCount;
   private int storageSampleCount;
 
-  WorkerLease(Worker worker, Consumer<WorkerLease> onClose) {
+  WorkerLease(
+      Worker worker,
+      @Nullable Supplier<CompletableFuture<?>> canceller,
+      Consumer<WorkerLease> onClose) {
+    this.canceller = canceller;
     this.worker = worker;
     this.onClose = onClose;
     startByteCount = worker.connection.getReceivedByteCount();
@@ -85,11 +103,15 @@ final class WorkerLease implements AutoCloseable {
     turnStartNanos.join();
   }
 
-  /** Closes the connection, unless it has already gone back to the pool. */
+  /** Stops the statement, unless the lease has closed. */
   synchronized void abortStatement(QueryError reason) {
     if (!isClosed && abortReason == null) {
       abortReason = reason;
-      worker.connection.close();
+      if (canceller == null) {
+        worker.connection.close();
+      } else {
+        Thread.startVirtualThread(() -> cancelUntilClosed(canceller));
+      }
     }
   }
 
@@ -131,11 +153,32 @@ final class WorkerLease implements AutoCloseable {
 
   @Override
   public void close() {
+    CompletableFuture<?> cancellation;
     synchronized (this) {
       isClosed = true;
+      cancellation = lastCancellation;
     }
     startTurn();
-    onClose.accept(this);
+    var _ = cancellation.whenComplete((_, _) -> onClose.accept(this));
+  }
+
+  private void cancelUntilClosed(Supplier<CompletableFuture<?>> cancellationSender) {
+    for (int count = 0; ; count++) {
+      CompletableFuture<?> cancellation;
+      synchronized (this) {
+        if (isClosed) {
+          return;
+        }
+        if (count == MAX_CANCEL_COUNT) {
+          worker.connection.close();
+          return;
+        }
+        cancellation = cancellationSender.get();
+        lastCancellation = cancellation;
+      }
+      cancellation.handle((_, _) -> true).join();
+      Uninterruptibles.sleepUninterruptibly(CANCEL_INTERVAL);
+    }
   }
 
   private void startTurn() {

@@ -1,6 +1,5 @@
 package io.crosswind.server.source.postgresql;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -15,6 +14,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +24,8 @@ final class WorkerPool {
   private static final int MAX_WARMING_COUNT = 4;
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A closed connection counts toward the limit until its backend has noticed. */
-  private static final Duration BACKEND_EXIT_DELAY =
-      Connector.DISCONNECT_CHECK_INTERVAL.multipliedBy(2);
-
   private final Supplier<PostgresConnection> connector;
+  private final IntConsumer backendExitWaiter;
   private final int maxSize;
   private final CancellationToken sessionToken;
   private final Set<Worker> workers = new HashSet<>();
@@ -49,7 +46,16 @@ final class WorkerPool {
 
   private record Waiter(boolean canShare, CompletableFuture<Worker> worker) {}
 
-  WorkerPool(Supplier<PostgresConnection> connector, int maxSize, CancellationToken sessionToken) {
+  /**
+   * {@code backendExitWaiter} returns once the backend with the given process ID has exited. Until
+   * then, its closed connection counts toward {@code maxSize}.
+   */
+  WorkerPool(
+      Supplier<PostgresConnection> connector,
+      IntConsumer backendExitWaiter,
+      int maxSize,
+      CancellationToken sessionToken) {
+    this.backendExitWaiter = backendExitWaiter;
     this.connector = connector;
     this.maxSize = maxSize;
     this.sessionToken = sessionToken;
@@ -191,7 +197,7 @@ final class WorkerPool {
     workers.remove(worker);
     closingCount++;
     Thread.startVirtualThread(() -> {
-      Uninterruptibles.sleepUninterruptibly(BACKEND_EXIT_DELAY);
+      backendExitWaiter.accept(worker.connection.getProcessId());
       synchronized (this) {
         closingCount--;
         growPool(0);

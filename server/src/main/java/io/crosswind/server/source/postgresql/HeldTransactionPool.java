@@ -1,0 +1,126 @@
+package io.crosswind.server.source.postgresql;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
+import io.crosswind.server.source.SourceErrors;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Limits the {@link HeldTransaction}s of a session, so that some workers remain for single
+ * statements.
+ *
+ * <p>Queries that hold a transaction at one server and wait for one at another could deadlock. So a
+ * query that has waited may begin a reserved transaction, or share one that is newer than the
+ * query. A reserved transaction is newer than every query that was waiting with it.
+ */
+final class HeldTransactionPool {
+  private static final Duration RESERVE_DELAY = Duration.ofSeconds(1);
+  private static final Duration ACQUISITION_TIMEOUT = Duration.ofSeconds(30);
+
+  private final PostgresSession session;
+  private final int regularCount;
+  private final int maxCount;
+
+  /** Has one occurrence for each reference to a transaction. */
+  private final Multiset<HeldTransaction> references = LinkedHashMultiset.create();
+
+  /** Includes the transactions that are closing. */
+  private int transactionCount;
+
+  private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+
+  HeldTransactionPool(PostgresSession session, int workerCount) {
+    this.session = session;
+    regularCount = workerCount / 2;
+    maxCount = workerCount - Math.max(1, workerCount / 4);
+  }
+
+  /** Returns a new transaction, unless too many are held. */
+  Optional<HeldTransaction> tryAcquireTransaction() {
+    return tryCreateTransaction(regularCount);
+  }
+
+  /** Like {@link #tryAcquireTransaction}, but leaves half to the queries that must have one. */
+  Optional<HeldTransaction> tryAcquireSpareTransaction() {
+    return tryCreateTransaction(regularCount / 2);
+  }
+
+  /** Waits for a transaction whose snapshot is taken after {@code notBeforeNanos}. */
+  HeldTransaction acquireTransaction(long notBeforeNanos, CancellationToken cancellation) {
+    if (maxCount == 0) {
+      throw createLimitError("that needs max_connections of at least 3");
+    }
+    long startNanos = System.nanoTime();
+    while (true) {
+      long waitNanos = System.nanoTime() - startNanos;
+      boolean canUseReserve = waitNanos >= RESERVE_DELAY.toNanos();
+      CompletableFuture<Boolean> change;
+      synchronized (this) {
+        Optional<HeldTransaction> transaction =
+            canUseReserve
+                ? tryCreateTransaction(maxCount).or(() -> tryShareTransaction(notBeforeNanos))
+                : tryAcquireTransaction();
+        if (transaction.isPresent()) {
+          return transaction.get();
+        }
+        change = nextChange.copy();
+      }
+      if (waitNanos >= ACQUISITION_TIMEOUT.toNanos()) {
+        throw createLimitError(
+            "all %d were in use for %d s".formatted(maxCount, ACQUISITION_TIMEOUT.toSeconds()));
+      }
+      Duration timeout =
+          (canUseReserve ? ACQUISITION_TIMEOUT : RESERVE_DELAY).minusNanos(waitNanos);
+      cancellation.await(Timeouts.completeOnTimeout(change, false, timeout));
+    }
+  }
+
+  synchronized void releaseTransaction(HeldTransaction transaction) {
+    if (references.remove(transaction, 1) == 1) {
+      transaction.close(() -> addTransactions(-1));
+    }
+  }
+
+  synchronized void sendKeepalives() {
+    references.elementSet().forEach(HeldTransaction::sendKeepalive);
+  }
+
+  private synchronized Optional<HeldTransaction> tryCreateTransaction(int limit) {
+    if (transactionCount >= limit) {
+      return Optional.empty();
+    }
+    var transaction = new HeldTransaction(session);
+    references.add(transaction);
+    addTransactions(1);
+    return Optional.of(transaction);
+  }
+
+  private Optional<HeldTransaction> tryShareTransaction(long notBeforeNanos) {
+    Optional<HeldTransaction> leastShared =
+        references.elementSet().stream()
+            .filter(transaction -> transaction.creationNanos - notBeforeNanos > 0)
+            .min(Comparator.comparingInt(references::count));
+    leastShared.ifPresent(references::add);
+    return leastShared;
+  }
+
+  private synchronized void addTransactions(int count) {
+    transactionCount += count;
+    nextChange.complete(true);
+    nextChange = new CompletableFuture<>();
+  }
+
+  private static QueryException createLimitError(String cause) {
+    return new QueryException(
+        SourceErrors.createTransientError(
+            SqlState.TOO_MANY_CONNECTIONS,
+            "a query with several statements must hold a connection to this server, but " + cause));
+  }
+}

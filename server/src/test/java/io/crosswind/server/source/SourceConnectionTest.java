@@ -1,0 +1,158 @@
+package io.crosswind.server.source;
+
+import static io.crosswind.server.postgres.TestPostgres.waitUntil;
+import static io.crosswind.server.source.TestGateway.createStatement;
+import static io.crosswind.server.source.TestGateway.executeStatement;
+import static io.crosswind.server.source.TestGateway.getError;
+import static io.crosswind.server.source.TestGateway.queryValue;
+import static io.crosswind.server.source.TestGateway.startTask;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.local.PostgresInstallation;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A gateway's connections under unusual settings of the server, the database and the role. */
+class SourceConnectionTest {
+  private static final String SESSION_COUNT_SQL =
+      "SELECT count(*) FROM pg_stat_activity WHERE usename = 'reader'";
+  private static final String SLEEP_COUNT_SQL = SESSION_COUNT_SQL + " AND wait_event = 'PgSleep'";
+
+  private static TestPostgres server;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startServer(@TempDir Path serverDirectory) {
+    server = new TestPostgres(serverDirectory);
+    server.executeScript(
+        "postgres",
+        "CREATE ROLE readers IN ROLE pg_read_all_data ROLE reader; CREATE TABLE t AS SELECT 1 AS a");
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @AfterEach
+  void resetRole() {
+    server.executeScript(
+        "postgres",
+        "ALTER ROLE reader RESET ALL; SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'reader'");
+    waitUntil(() -> server.queryLong(SESSION_COUNT_SQL) == 0);
+  }
+
+  @Test
+  void fencesAndYieldsLocksIfTheRoleActsAsItsGroup() throws IOException {
+    server.executeScript("postgres", "ALTER ROLE reader SET role = readers");
+    ClusterConfig config = TestGateway.createConfig(directory, server.getPort(), 10);
+    try (var older = new TestGateway(config, 1)) {
+      assertThat(queryValue(older.openSnapshot(), "SELECT current_user")).isEqualTo("readers");
+      var error =
+          startTask(() -> getError(older.openSnapshot(), "SELECT a FROM public.t, pg_sleep(30)"));
+      waitUntil(() -> server.queryLong(SLEEP_COUNT_SQL) == 1);
+      server.executeScript("postgres", "BEGIN; LOCK t; COMMIT");
+      assertThat(error.join().message()).contains("blocked another session");
+      try (var newer = new TestGateway(config, 2)) {
+        assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
+      }
+    }
+  }
+
+  @Test
+  void connectsWhileAnApplicationHoldsAnAdvisoryLock() throws IOException {
+    try (PostgresConnection application = server.openConnection("postgres")) {
+      application.execute("SELECT pg_advisory_lock(0, 0)");
+      try (var gateway =
+          new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1)) {
+        assertThat(queryValue(gateway.openSnapshot(), "TABLE public.t")).isEqualTo("1");
+      }
+    }
+  }
+
+  @Test
+  void runsTheStatementOfAUserWhoseNameTheEncodingLacks() throws IOException {
+    server.executeScript("postgres", "CREATE DATABASE latin1 ENCODING LATIN1 TEMPLATE template0");
+    String sources =
+        "sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/latin1'}]\n"
+            .formatted(server.getPort());
+    var statement =
+        new SourceStatement(
+            "SELECT 1",
+            List.of(),
+            List.of(),
+            -1,
+            SessionSettings.createDefault("UTC"),
+            "łukasz",
+            "query",
+            0,
+            0,
+            600_000);
+    try (var gateway = new TestGateway(TestConfigs.createConfig(directory, 1, sources), 1)) {
+      assertThat(executeStatement(gateway.openSnapshot(), statement, new CancellationToken()))
+          .containsExactly(List.of("1"));
+    }
+  }
+
+  @Test
+  void endsABackendThatMissedTheCloseBeforeReplacingIt() throws IOException {
+    try (var proxy = new TestProxy(server.getPort(), Duration.ZERO);
+        var gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 2), 1)) {
+      var cancellation = new CancellationToken();
+      var result =
+          startTask(() ->
+              executeStatement(
+                  gateway.openSnapshot(),
+                  createStatement("SELECT pg_sleep(600)", List.of()),
+                  cancellation));
+      waitUntil(() -> server.queryLong(SLEEP_COUNT_SQL) == 1);
+      proxy.holdDisconnections();
+      cancellation.cancel(QueryError.of("57014", "cancelled"));
+      assertThatThrownBy(result::join).hasMessageEndingWith("cancelled");
+      assertThat(queryValue(gateway.openSnapshot(), SESSION_COUNT_SQL)).isEqualTo("2");
+    }
+  }
+
+  /** PostgreSQL never finds an imported snapshot too old. A threshold of 0 expires any at once. */
+  @Test
+  void failsInsteadOfMissingRowsThatWerePrunedEarly(@TempDir Path serverDirectory)
+      throws IOException {
+    assumeTrue(
+        server.queryLong("SHOW server_version_num") < 170_000,
+        "PostgreSQL 17 removed old_snapshot_threshold");
+    try (var limited =
+            new TestPostgres(
+                serverDirectory,
+                PostgresInstallation.findBinaryDirectory(),
+                Map.of("old_snapshot_threshold", "0"));
+        var gateway =
+            new TestGateway(TestGateway.createConfig(directory, limited.getPort(), 10), 1);
+        SnapshotLease lease = gateway.openSnapshot()) {
+      String sql = "SELECT count(*) FROM public.t";
+      limited.executeScript("postgres", "CREATE TABLE t AS SELECT generate_series(1, 10) AS a");
+      assertThat(queryValue(lease, sql)).isEqualTo("10");
+      limited.executeScript("postgres", "DELETE FROM t WHERE a <= 4");
+      limited.executeScript("postgres", "SELECT txid_current(), pg_sleep(6)");
+      limited.executeScript("postgres", "VACUUM t");
+      assertThat(getError(lease, sql).sqlState()).isEqualTo("72000");
+    }
+  }
+}

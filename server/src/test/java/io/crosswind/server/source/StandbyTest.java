@@ -1,0 +1,224 @@
+package io.crosswind.server.source;
+
+import static io.crosswind.server.postgres.TestPostgres.waitUntil;
+import static io.crosswind.server.source.TestGateway.createStatement;
+import static io.crosswind.server.source.TestGateway.executeStatement;
+import static io.crosswind.server.source.TestGateway.getError;
+import static io.crosswind.server.source.TestGateway.queryValue;
+import static io.crosswind.server.source.TestGateway.startTask;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryError.Kind;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.postgres.TestStandby;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The source's URL is a standby, unless a test configures it as a replica. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StandbyTest {
+  private static final String COUNT_SQL = "SELECT count(*) FROM public.t";
+  private static final String SESSION_COUNT_SQL =
+      "SELECT count(*) FROM pg_stat_activity WHERE usename = 'reader'";
+  private static final String SLEEP_COUNT_SQL = SESSION_COUNT_SQL + " AND wait_event = 'PgSleep'";
+
+  private static TestPostgres primary;
+  private static TestStandby standby;
+
+  @TempDir Path directory;
+  private TestGateway gateway;
+
+  @BeforeAll
+  static void startServers(@TempDir Path serverDirectory) {
+    primary = new TestPostgres(serverDirectory);
+    primary.executeScript("postgres", "SELECT pg_create_physical_replication_slot('s', true)");
+    standby = new TestStandby(primary, "-c max_standby_streaming_delay=5s -c primary_slot_name=s");
+  }
+
+  @AfterAll
+  static void stopServers() {
+    standby.close();
+    primary.close();
+  }
+
+  @BeforeEach
+  void createTables() throws IOException {
+    standby.replicateScript(
+        """
+        DROP SCHEMA public CASCADE; CREATE SCHEMA public;
+        CREATE TABLE t AS SELECT generate_series(1, 10000) AS a; CREATE TABLE other (a int);
+        CREATE FUNCTION read_t() RETURNS TABLE (a int) LANGUAGE sql STABLE AS 'TABLE public.t';
+        CREATE VIEW indirect AS SELECT * FROM read_t(); ANALYZE t\
+        """);
+    gateway = new TestGateway(TestGateway.createConfig(directory, standby.getPort(), 10), 1);
+  }
+
+  @AfterEach
+  void closeGateway() {
+    waitUntil(() -> standby.queryLong(SESSION_COUNT_SQL + " AND state LIKE 'idle in %'") == 0);
+    gateway.close();
+    waitUntil(() -> standby.queryLong(SESSION_COUNT_SQL) == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readingDuringManySubtransactionsKeepsTheirRows(boolean isSingleStatement) {
+    TableVersion table = gateway.readVersion("t");
+    SourceStatement scan =
+        createStatement(
+                COUNT_SQL + " WHERE " + Operation.Chunking.formatCondition("t", 0), List.of(table))
+            .withPages(
+                List.of(), new Operation.Chunking(table.name(), 45, 2, List.of("(20,0)"), null));
+    try (PostgresConnection writer = primary.openConnection("postgres");
+        SnapshotLease lease = gateway.gateway.openSnapshot("s", isSingleStatement)) {
+      writer.executeScript(
+          "BEGIN;" + "SAVEPOINT s; INSERT INTO t VALUES (0); RELEASE s;".repeat(100));
+      standby.replicateScript("INSERT INTO other VALUES (1)");
+      List<List<String>> counts = executeStatement(lease, scan, new CancellationToken());
+      assertThat(counts).hasSize(2);
+      assertThat(counts.stream().mapToLong(row -> Long.parseLong(row.getFirst())).sum())
+          .isEqualTo(10_000);
+      writer.executeScript("COMMIT");
+    }
+    standby.replicateScript("SELECT");
+    assertThat(standby.queryLong(COUNT_SQL)).isEqualTo(10_100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "t, SELECT, CREATE INDEX CONCURRENTLY ON t (a)",
+    "t, CREATE INDEX ON t (a), REINDEX TABLE t",
+    "indirect, CREATE INDEX ON t (a), REINDEX TABLE CONCURRENTLY t",
+    "indirect, SELECT, CREATE INDEX ON t (a)"
+  })
+  void failsInsteadOfReadingANewerIndex(String tableName, String setUpSql, String indexSql) {
+    standby.replicateScript(setUpSql);
+    TableVersion table = gateway.readVersion(tableName);
+    String sql = "SELECT count(*) FROM public.%s WHERE a <= 10".formatted(tableName);
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(queryValue(lease, sql, table)).isEqualTo("10");
+      standby.replicateScript("DELETE FROM t WHERE a <= 4");
+      standby.replicateScript(indexSql);
+      assertThat(getError(lease, sql, table).kind()).isEqualTo(Kind.TRANSIENT);
+    }
+  }
+
+  @Test
+  void recoveryConflictFailsAStatementThatStartedAfterIt() {
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("10000");
+      standby.replicateScript("DELETE FROM t WHERE a = 1");
+      primary.executeScript("postgres", "VACUUM t");
+      primary.executeScript("postgres", "SELECT pg_switch_wal()");
+      waitUntil(() ->
+          standby.queryLong(
+                  "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot'")
+              == 1);
+      QueryError error = getError(lease, "SELECT (%s) FROM pg_sleep(6)".formatted(COUNT_SQL));
+      assertThat(error.kind()).isEqualTo(Kind.TRANSIENT);
+      assertThat(getError(lease, COUNT_SQL).kind()).isEqualTo(Kind.TRANSIENT);
+    }
+  }
+
+  @Test
+  void snapshotSurvivesFailedAndCancelledStatementsAndHoldsNoLock() {
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(queryValue(lease, COUNT_SQL + " LEFT JOIN public.other USING (a)"))
+          .isEqualTo("10000");
+      standby.replicateScript("INSERT INTO t VALUES (0); DROP TABLE other");
+      assertThat(getError(lease, "SELECT 1 / 0").sqlState()).isEqualTo("22012");
+      var cancellation = new CancellationToken();
+      var result =
+          startTask(() ->
+              executeStatement(
+                  lease, createStatement("SELECT pg_sleep(600)", List.of()), cancellation));
+      waitUntil(() -> standby.queryLong(SLEEP_COUNT_SQL) == 1);
+      cancellation.cancel(QueryError.of("57014", "cancelled"));
+      assertThatThrownBy(result::join).hasMessageEndingWith("cancelled");
+      assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("10000");
+      assertThat(queryValue(lease, "SELECT pg_current_snapshot()"))
+          .isEqualTo(lease.findReport().orElseThrow().snapshot());
+    }
+  }
+
+  @Test
+  void moreLeasesThanConnectionsCanWaitForEachOther() {
+    List<SnapshotLease> leases = Stream.generate(gateway::openSnapshot).limit(50).toList();
+    var firstStatements = new CountDownLatch(leases.size());
+    var results =
+        leases.stream()
+            .map(lease ->
+                startTask(() -> {
+                  try (lease) {
+                    String firstCount = queryValue(lease, COUNT_SQL);
+                    firstStatements.countDown();
+                    Uninterruptibles.awaitUninterruptibly(firstStatements);
+                    return firstCount.equals(queryValue(lease, COUNT_SQL));
+                  }
+                }))
+            .toList();
+    while (!results.stream().allMatch(CompletableFuture::isDone)) {
+      primary.executeScript("postgres", "INSERT INTO t VALUES (0)");
+      results.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
+    }
+    assertThat(results).extracting(CompletableFuture::join).containsOnly(true);
+  }
+
+  @Test
+  void leaseNeverSharesAnOlderTransaction() throws IOException {
+    gateway.close();
+    gateway = new TestGateway(TestGateway.createConfig(directory, standby.getPort(), 3), 2);
+    SnapshotLease older = gateway.openSnapshot();
+    assertThat(queryValue(older, COUNT_SQL)).isEqualTo("10000");
+    standby.replicateScript("INSERT INTO t VALUES (0)");
+    try (SnapshotLease newer = gateway.openSnapshot()) {
+      var result = startTask(() -> queryValue(newer, COUNT_SQL));
+      assertThat(queryValue(older, COUNT_SQL + ", pg_sleep(1.5)")).isEqualTo("10000");
+      older.close();
+      assertThat(result.join()).isEqualTo("10001");
+    }
+  }
+
+  @Test
+  void unloggedTableFailsRetriablyAtAReplica() throws IOException {
+    standby.replicateScript("CREATE UNLOGGED TABLE unlogged (a int)");
+    gateway.close();
+    String sources =
+        """
+        sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres',
+          replicas: [{name: r, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}]
+        """
+            .formatted(primary.getPort(), standby.getPort());
+    gateway = new TestGateway(TestConfigs.createConfig(directory, 1, sources), 2);
+    waitUntil(() ->
+        gateway.gateway.listOwnedServers().stream()
+            .allMatch(server -> server.replicaLagSeconds() < 5));
+    try (SnapshotLease lease = gateway.gateway.openSnapshot("r", true)) {
+      QueryError error = getError(lease, "TABLE public.unlogged");
+      assertThat(error.sqlState()).isEqualTo("0A000");
+      assertThat(error.kind()).isEqualTo(Kind.TRANSIENT);
+    }
+  }
+}
