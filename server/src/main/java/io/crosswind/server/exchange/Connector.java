@@ -66,11 +66,18 @@ final class Connector {
     }
     int laneCount = link.hasLane(Lane.CONTROL) ? Lane.COUNT : 1;
     for (int index = 0; index < laneCount; index++) {
-      DialKey key = new DialKey(peer.id(), index);
-      if (!link.hasLane(index) && openDials.add(key)) {
-        // Name resolution blocks, so it must not run on the event loop.
-        Thread.startVirtualThread(() -> dialLane(peer, key));
+      if (!link.hasLane(index)) {
+        startDial(peer, index);
       }
+    }
+  }
+
+  /** Does nothing while an earlier connection for {@code laneIndex} is open. */
+  void startDial(NodeConfig peer, int laneIndex) {
+    DialKey key = new DialKey(peer.id(), laneIndex);
+    if (openDials.add(key)) {
+      // Name resolution blocks, so it must not run on the event loop.
+      Thread.startVirtualThread(() -> dialLane(peer, key));
     }
   }
 

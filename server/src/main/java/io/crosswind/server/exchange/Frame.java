@@ -1,11 +1,18 @@
 package io.crosswind.server.exchange;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The unit of transmission on one connection. */
 sealed interface Frame {
-  /** The first frame in each direction. {@code incarnation} changes at each process start. */
-  record Hello(int protocolVersion, String node, long incarnation, int laneIndex)
+  /**
+   * The first frame in each direction.
+   *
+   * @param incarnation changes at each process start
+   * @param address the sender's host and cluster port according to its own configuration
+   */
+  record Hello(
+      int protocolVersion, String node, long incarnation, int laneIndex, @Nullable String address)
       implements Frame {}
 
   /**

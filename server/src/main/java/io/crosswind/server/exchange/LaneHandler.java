@@ -27,6 +27,9 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   /** Changes only with a release that cannot keep to the rules of {@link RecordCodec}. */
   static final int PROTOCOL_VERSION = 4;
 
+  /** The connection only finds out which process listens at an address. */
+  static final int PROBE_LANE_INDEX = -1;
+
   private static final int MAX_FRAME_BYTE_COUNT = 128 << 10;
   private static final int MAX_CONSOLIDATED_FLUSH_COUNT = 64;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
@@ -133,6 +136,23 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
     verifyCertificate(context, hello.node());
     Lane greetedLane = Objects.requireNonNull(lane);
+    if (hello.laneIndex() == PROBE_LANE_INDEX) {
+      if (dialedNode == null) {
+        laneIndex = PROBE_LANE_INDEX;
+        sendHello(greetedLane);
+      } else {
+        greetedLink.confirmIncarnation(hello.incarnation());
+        greetedLane.close();
+      }
+      return;
+    }
+    if (dialedNode == null && !greetedLink.isExpectedProcess(hello)) {
+      transport.probeAddress(greetedLink);
+      throw new ProtocolException(
+          "a process at %s claims to be node %s, and is refused unless it also answers at %s"
+              .formatted(
+                  hello.address(), hello.node(), Transport.formatAddress(greetedLink.getPeer())));
+    }
     if (dialedNode == null) {
       laneIndex = Objects.checkIndex(hello.laneIndex(), Lane.COUNT);
       sendHello(greetedLane);
@@ -186,7 +206,11 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private void sendHello(Lane target) {
     target.writeFrame(
         new Frame.Hello(
-            PROTOCOL_VERSION, transport.getLocalNode(), transport.getIncarnation(), laneIndex));
+            PROTOCOL_VERSION,
+            transport.getLocalNode(),
+            transport.getIncarnation(),
+            laneIndex,
+            transport.formatLocalAddress()));
   }
 
   private static LengthFieldBasedFrameDecoder createFrameDecoder() {

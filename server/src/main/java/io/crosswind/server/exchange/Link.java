@@ -53,6 +53,7 @@ final class Link {
   private final LinkMeter meter;
   private Reassembler reassembler = new Reassembler();
   private long peerIncarnation;
+  private long confirmedIncarnation;
   private volatile Frame.Heartbeat lastHeartbeat =
       new Frame.Heartbeat(0, 0, List.of(), false, List.of(), 0);
   private long lastHeartbeatMicros;
@@ -140,6 +141,18 @@ final class Link {
   /** Returns whether the peer's last heartbeat said that it hears {@code node}. */
   boolean hearsNode(String node) {
     return !lastHeartbeat.unheardNodes().contains(node);
+  }
+
+  /** Records which process has answered at the peer's configured address. */
+  void confirmIncarnation(long incarnation) {
+    confirmedIncarnation = incarnation;
+  }
+
+  /** Returns false if {@code hello} may come from a replaced machine that has the peer's ID. */
+  boolean isExpectedProcess(Frame.Hello hello) {
+    return hello.incarnation() == confirmedIncarnation
+        || (Transport.formatAddress(peer).equals(hello.address())
+            && (hello.incarnation() == peerIncarnation || !isHeard()));
   }
 
   void addLane(int index, Lane lane, long incarnation) {

@@ -89,6 +89,18 @@ final class Transport implements AutoCloseable {
     return localNode.id();
   }
 
+  String formatLocalAddress() {
+    return formatAddress(localNode);
+  }
+
+  static String formatAddress(NodeConfig node) {
+    return node.host() + ":" + node.clusterPort();
+  }
+
+  void probeAddress(Link link) {
+    connector.startDial(link.getPeer(), LaneHandler.PROBE_LANE_INDEX);
+  }
+
   long getIncarnation() {
     return incarnation;
   }

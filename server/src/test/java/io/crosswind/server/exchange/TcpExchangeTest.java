@@ -9,6 +9,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.config.CertificateAuthority;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
 import java.io.IOException;
@@ -85,6 +86,30 @@ class TcpExchangeTest {
               QueryException.class,
               failure -> assertThat(failure.getError()).isEqualTo(QueryError.of("22023", "bad")));
     }
+  }
+
+  @Test
+  void refusesTheOldMachineOfAReplacedNode() throws IOException {
+    ClusterConfig oldConfig = TestConfigs.createConfig(directory, 2, "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace(
+                "cluster_port: " + oldConfig.getNode("n0").clusterPort(),
+                "cluster_port: " + TestConfigs.findFreePort()));
+    TcpExchange peer = startExchange(ConfigLoader.loadConfig(file), "n1");
+
+    startExchange(oldConfig, "n0");
+    await()
+        .during(Duration.ofSeconds(3))
+        .atMost(Duration.ofSeconds(10))
+        .until(() -> !peer.isReachable("n0"));
+
+    // The replacement has another name for its address, as it may behind a proxy.
+    Files.writeString(file, Files.readString(file).replaceFirst("127.0.0.1", "localhost"));
+    startExchange(ConfigLoader.loadConfig(file), "n0");
+    await().atMost(TIMEOUT).until(() -> peer.isReachable("n0"));
   }
 
   @Test
