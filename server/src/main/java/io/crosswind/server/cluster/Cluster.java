@@ -7,6 +7,7 @@ import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.concurrent.Watchdog;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.TcpExchange;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -166,6 +168,11 @@ public final class Cluster implements AutoCloseable {
           leaderTasks.reconcileVoters(raft.voters());
           leaderTasks.moveLeadership(raft.voters());
         });
+  }
+
+  /** {@code check} logs in to a server, and throws a QueryException if this node cannot. */
+  public void setLoginCheck(Consumer<ServerConfig> check) {
+    serverChecker.setLoginCheck(check);
   }
 
   /** Lets the assignment of gateways depend on this node's {@code activity}, which is polled. */

@@ -24,10 +24,17 @@ final class GatewayAssigner {
   /** A server that always has long statements goes to its best gateway after this long. */
   private static final Duration MAX_MOVE_DELAY = Duration.ofMinutes(30);
 
+  /** How long a node that is shutting down waits for its work. */
+  private static final Duration MAX_DRAIN_DELAY = Duration.ofSeconds(20);
+
+  /** A reported age is up to this old when it arrives. */
+  private static final Duration SNAPSHOT_AGE_TOLERANCE = Duration.ofMillis(300);
+
   private final ClusterState state;
   private final GossipMembership membership;
   private final LogService log;
   private final Map<String, Long> moveDueNanos = new HashMap<>();
+  private final Map<String, Long> drainStartNanos = new HashMap<>();
 
   GatewayAssigner(ClusterState state, GossipMembership membership, LogService log) {
     this.state = state;
@@ -41,6 +48,7 @@ final class GatewayAssigner {
     }
     List<GatewayPlanner.Candidate> candidates =
         membership.listAvailableNodes().stream().map(this::createCandidate).toList();
+    drainStartNanos.keySet().removeIf(node -> !membership.isDraining(node));
     List<ServerConfig> servers = membership.getConfig().listServers();
     GatewayTable current = state.getGateways();
     GatewayTable ideal = GatewayPlanner.planGateways(current, servers, candidates, Set.of());
@@ -82,13 +90,21 @@ final class GatewayAssigner {
    */
   private boolean isBusy(String server, String gateway) {
     long nowNanos = System.nanoTime();
+    if (membership.isDraining(gateway)) {
+      // Snapshots from after the drain began would keep the server here until the node exits.
+      long drainNanos = drainStartNanos.computeIfAbsent(gateway, _ -> nowNanos);
+      return nowNanos - drainNanos < MAX_DRAIN_DELAY.toNanos()
+          && membership
+              .findSnapshotStartNanos(gateway, server)
+              .filter(startNanos -> startNanos - drainNanos < SNAPSHOT_AGE_TOLERANCE.toNanos())
+              .isPresent();
+    }
     long dueNanos = moveDueNanos.computeIfAbsent(server, _ -> nowNanos);
     return membership
         .findSnapshotStartNanos(gateway, server)
         .filter(startNanos ->
             membership.isAlive(gateway)
-                ? !membership.isDraining(gateway)
-                    && nowNanos - startNanos > MAX_DISCARDED_SNAPSHOT_AGE.toNanos()
+                ? nowNanos - startNanos > MAX_DISCARDED_SNAPSHOT_AGE.toNanos()
                     && nowNanos - dueNanos < MAX_MOVE_DELAY.toNanos()
                 : membership.isWorthWaitingFor(gateway, startNanos))
         .isPresent();

@@ -1,6 +1,7 @@
 package io.crosswind.server.cluster;
 
 import com.google.common.collect.Maps;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.config.ServerConfig;
 import java.time.Duration;
 import java.util.HashMap;
@@ -8,7 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Finds out which nodes can connect to a server whose gateway has lost it. Every node tries for as
@@ -18,18 +21,37 @@ import java.util.concurrent.ConcurrentHashMap;
 final class ServerChecker {
   private static final long RETRY_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A gateway that is connecting for the first time should cause no further login. */
+  private static final long FIRST_LOGIN_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Each login takes one of the server's connections, so a successful one is rarely repeated. */
+  private static final long LOGIN_VALIDITY_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** The checks of one server, of which one runs at a time. */
+  private static final class Probe {
+    private final long firstLoginNanos = System.nanoTime() + FIRST_LOGIN_DELAY_NANOS;
+    private long nextStartNanos = System.nanoTime();
+    private long nextLoginNanos = firstLoginNanos;
+    private CompletableFuture<?> check = CompletableFuture.completedFuture(true);
+  }
+
   /** See {@link NodeStatus}. */
   record Findings(Map<String, Boolean> reachability, Map<String, Long> snapshotAgeMillis) {}
 
   private final GossipMembership membership;
   private final Runnable onChange;
   private final Map<String, Boolean> reachability = new ConcurrentHashMap<>();
-  private final Map<String, Long> probeStartNanos = new HashMap<>();
+  private final Map<String, Probe> probes = new HashMap<>();
+  private volatile Consumer<ServerConfig> loginCheck = _ -> {};
   private volatile Map<String, Long> snapshotAgeMillis = Map.of();
 
   ServerChecker(GossipMembership membership, Runnable onChange) {
     this.onChange = onChange;
     this.membership = membership;
+  }
+
+  void setLoginCheck(Consumer<ServerConfig> check) {
+    loginCheck = check;
   }
 
   Findings getFindings() {
@@ -51,20 +73,39 @@ final class ServerChecker {
             : membership.getConfig().listServers().stream()
                 .filter(server -> suspects.contains(server.name()))
                 .toList();
-    probeStartNanos.keySet().retainAll(servers.stream().map(ServerConfig::name).toList());
-    reachability.keySet().retainAll(probeStartNanos.keySet());
-    long nowNanos = System.nanoTime();
+    probes.keySet().retainAll(servers.stream().map(ServerConfig::name).toList());
+    reachability.keySet().retainAll(probes.keySet());
     for (ServerConfig server : servers) {
-      Long startNanos = probeStartNanos.get(server.name());
-      if (startNanos == null || nowNanos - startNanos > RETRY_INTERVAL_NANOS) {
-        probeStartNanos.put(server.name(), nowNanos);
-        Thread.startVirtualThread(() -> {
-          Boolean isReachable = RegionProber.measureHandshakeMillis(server).isPresent();
-          if (!isReachable.equals(reachability.put(server.name(), isReachable))) {
-            onChange.run();
-          }
-        });
+      Probe probe = probes.computeIfAbsent(server.name(), _ -> new Probe());
+      if (probe.check.isDone() && System.nanoTime() - probe.nextStartNanos >= 0) {
+        probe.nextStartNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
+        boolean isGatewayFailing = activity.unresponsiveServers().contains(server.name());
+        probe.check =
+            CompletableFuture.runAsync(
+                () -> probeServer(server, probe, isGatewayFailing), Thread::startVirtualThread);
       }
+    }
+  }
+
+  private void probeServer(ServerConfig server, Probe probe, boolean isGatewayFailing) {
+    boolean isLoginDue =
+        System.nanoTime() - (isGatewayFailing ? probe.firstLoginNanos : probe.nextLoginNanos) >= 0;
+    Boolean isReachable =
+        RegionProber.measureHandshakeMillis(server).isPresent()
+            && (!isLoginDue || tryLogIn(server, probe));
+    if (!isReachable.equals(reachability.put(server.name(), isReachable))) {
+      onChange.run();
+    }
+  }
+
+  private boolean tryLogIn(ServerConfig server, Probe probe) {
+    try {
+      loginCheck.accept(server);
+      probe.nextLoginNanos = System.nanoTime() + LOGIN_VALIDITY_NANOS;
+      return true;
+    } catch (QueryException _) {
+      probe.nextLoginNanos = System.nanoTime();
+      return false;
     }
   }
 }
