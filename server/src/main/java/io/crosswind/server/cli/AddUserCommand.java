@@ -80,7 +80,8 @@ final class AddUserCommand implements Callable<Integer> {
           options.name,
           isAdmin,
           grants.parseGrants(),
-          groups.stream().map(String::strip).distinct().toList());
+          groups.stream().map(String::strip).distinct().toList(),
+          "");
     } catch (IllegalArgumentException failure) {
       throw new ConfigException(String.valueOf(failure.getMessage()), failure);
     }

@@ -40,6 +40,7 @@ final class RemoveGroupCommand implements Callable<Integer> {
     List<String> groups =
         user.groups().stream().filter(group -> !group.equals(options.name)).toList();
     return new Account(
-        new User(user.name(), user.isAdmin(), user.grants(), groups), account.verifier());
+        new User(user.name(), user.isAdmin(), user.grants(), groups, user.accountId()),
+        account.verifier());
   }
 }

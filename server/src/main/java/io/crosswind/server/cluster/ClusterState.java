@@ -6,6 +6,7 @@ import io.crosswind.server.query.QueryReport;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +63,13 @@ final class ClusterState implements ReplicatedState {
 
   synchronized long getClockMillis() {
     return clockMillis;
+  }
+
+  /** Returns the advance of the log's clock since the query ended or, until then, was saved. */
+  synchronized Optional<Duration> findAge(String id) {
+    return queries
+        .findQuery(id)
+        .map(query -> Duration.ofMillis(clockMillis - query.finishedClockMillis()));
   }
 
   synchronized int countQueries() {

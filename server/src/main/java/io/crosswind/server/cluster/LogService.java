@@ -30,6 +30,9 @@ final class LogService {
   /** The response is a {@link ViewTable}. */
   record ReadViews() {}
 
+  /** The response is a number of milliseconds. */
+  record ReadAge(String id) {}
+
   record Listing(List<QueryReport> reports) {}
 
   record Queries(List<SavedQuery> queries) {}
@@ -52,6 +55,13 @@ final class LogService {
     this.saveListener = saveListener;
     exchange.registerCallHandler(Commit.class, this::answerCommit);
     exchange.registerCallHandler(ReadViews.class, (_, _) -> state.getViews());
+    exchange.registerCallHandler(
+        ReadAge.class,
+        (_, read) ->
+            state
+                .findAge(read.id())
+                .orElseThrow(() -> createRefusal("it no longer has query " + read.id()))
+                .toMillis());
     exchange.registerCallHandler(Find.class, (_, find) -> findQuery(find.id()));
     exchange.registerCallHandler(ListRecent.class, (_, list) -> listReports(list));
   }

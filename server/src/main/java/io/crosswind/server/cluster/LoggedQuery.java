@@ -12,7 +12,8 @@ import java.util.List;
  * @param summary the query without its stages
  * @param ownerIncarnation the process that runs it, or 0 if none does
  * @param isResubmitted whether a second submission of its idempotency key was given its ID
- * @param finishedClockMillis the log's clock when the state became final
+ * @param finishedClockMillis the log's clock when the state became final or, until then, at the
+ *     save
  */
 record LoggedQuery(
     SavedQuery summary,
@@ -59,7 +60,11 @@ record LoggedQuery(
     QueryReport report =
         Reports.replaceOutcome(getReport(), node, attempt, getReport().state(), null);
     return new LoggedQuery(
-        summary.withReport(report, List.of()), compressedStages, incarnation, isResubmitted, 0);
+        summary.withReport(report, List.of()),
+        compressedStages,
+        incarnation,
+        isResubmitted,
+        finishedClockMillis);
   }
 
   LoggedQuery markResubmitted() {

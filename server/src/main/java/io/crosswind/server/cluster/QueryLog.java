@@ -2,13 +2,17 @@ package io.crosswind.server.cluster;
 
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated record of every acknowledged query. Refusals are QueryExceptions with 57P03. */
+/**
+ * The replicated record of every acknowledged query. Refusals are QueryExceptions with 57P03. A
+ * {@code user} parameter is a {@link QueryReport#formatOwnerKey}.
+ */
 public interface QueryLog {
   /**
    * Completes once a majority of voters has synced the query. If the user has already saved the
@@ -57,9 +61,15 @@ public interface QueryLog {
 
   /**
    * Blocks. Returns the newest queries of {@code user}, or of all users if it is null. They have no
-   * stages and truncated SQL, and may be slightly stale.
+   * stages and truncated SQL.
    */
   List<QueryReport> listRecentReports(@Nullable String user, int maxCount);
+
+  /**
+   * Returns the time since the query ended or, if it is unfinished, was submitted. Blocks if the
+   * wall clock says that this exceeds a minute: the log's monotonic clock must then confirm it.
+   */
+  Duration measureAge(QueryReport report);
 
   /** Returns whether a leader is known, so that a save is expected to succeed. */
   boolean hasQuorum();

@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The logged queries by ID, in the order of their saves. Of a finished query only what finds and
- * expires it stays on the heap. Only {@link #findQuery} and {@link #findByKey} are thread-safe.
+ * expires it stays on the heap. A user is identified by {@code QueryReport.formatOwnerKey}. Only
+ * {@link #findQuery} and {@link #findByKey} are thread-safe.
  */
 final class QueryTable {
   /** A user's {@code Idempotency-Key}. */
   record IdempotencyKey(String user, String key) {
     static Optional<IdempotencyKey> findKey(SavedQuery query) {
       return Optional.ofNullable(query.idempotencyKey())
-          .map(key -> new IdempotencyKey(query.report().user(), key));
+          .map(key -> new IdempotencyKey(query.report().formatOwnerKey(), key));
     }
   }
 
@@ -44,7 +45,7 @@ final class QueryTable {
   private record Unfinished(LoggedQuery query) implements Row {
     @Override
     public String user() {
-      return query.getReport().user();
+      return query.getReport().formatOwnerKey();
     }
 
     @Override
@@ -141,7 +142,7 @@ final class QueryTable {
       unfinishedQueries.remove(id);
       row =
           new Finished(
-              USER_NAMES.intern(query.getReport().user()),
+              USER_NAMES.intern(query.getReport().formatOwnerKey()),
               archive.addRecord(encodeQuery(query)),
               query.finishedClockMillis(),
               key.orElse(null));

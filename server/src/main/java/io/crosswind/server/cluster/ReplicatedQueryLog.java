@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -100,7 +101,7 @@ final class ReplicatedQueryLog implements QueryLog {
   public CompletableFuture<SavedQuery> saveQuery(SavedQuery query) {
     try {
       checkAvailability();
-      checkBudget(query.report().user());
+      checkBudget(query.report());
     } catch (QueryException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
@@ -247,6 +248,21 @@ final class ReplicatedQueryLog implements QueryLog {
         .reports();
   }
 
+  @Override
+  public Duration measureAge(QueryReport report) {
+    long ageMillis =
+        System.currentTimeMillis()
+            - report.submittedEpochMs()
+            - Objects.requireNonNullElse(report.actualMs(), 0L);
+    long maxMillis = LeaderTasks.CLOCK_INTERVAL.toMillis();
+    if (ageMillis > maxMillis) {
+      maxMillis +=
+          callLeader(
+              new LogService.ReadAge(report.id()), Long.class, CALL_TIMEOUT, createElectionWait());
+    }
+    return Duration.ofMillis(Math.clamp(ageMillis, 0, maxMillis));
+  }
+
   /** Stays true during an election, while a majority of voters is alive. */
   @Override
   public boolean hasQuorum() {
@@ -362,15 +378,15 @@ final class ReplicatedQueryLog implements QueryLog {
     }
   }
 
-  private void checkBudget(String user) {
+  private void checkBudget(QueryReport report) {
     for (NodeStatus status : membership.listStatuses()) {
       Set<String> users = status.role().usersOverLogBudget();
-      if (users.contains(user) || users.contains(NodeStatus.ALL_USERS)) {
+      if (users.contains(report.formatOwnerKey()) || users.contains(NodeStatus.ALL_USERS)) {
         throw new QueryException(
             QueryError.ofRefusal(
                 SqlState.INSUFFICIENT_RESOURCES,
                 "the query log is full for user \"%s\"; lower limits.result_retention_s or give the voters more memory"
-                    .formatted(user),
+                    .formatted(report.user()),
                 LeaderTasks.CLOCK_INTERVAL.toMillis()));
       }
     }

@@ -49,7 +49,9 @@ final class Reports {
         stages,
         switches,
         report.sourceMs(),
-        report.skippedSources());
+        report.skippedSources(),
+        null,
+        report.access());
   }
 
   static QueryReport replaceOutcome(
@@ -71,7 +73,9 @@ final class Reports {
         report.stages(),
         report.switches(),
         report.sourceMs(),
-        report.skippedSources());
+        report.skippedSources(),
+        null,
+        report.access());
   }
 
   /** Returns {@code report} with {@code sql}, without stages, and small enough for a log entry. */

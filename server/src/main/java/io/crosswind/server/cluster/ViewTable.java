@@ -53,10 +53,14 @@ record ViewTable(long version, List<SavedView> views, long transactionId) {
     for (SavedView view : viewsByName.values()) {
       view.inputNames().forEach(input -> dependencies.putEdge(view.name(), input));
     }
+    // Only the transaction's own views may read a view that it has dropped and created again.
     boolean isInputDropped =
-        transaction.droppedNames().stream()
-            .anyMatch(
-                name -> !viewsByName.containsKey(name) && dependencies.nodes().contains(name));
+        viewsByName.values().stream()
+            .anyMatch(view ->
+                view.inputNames().stream()
+                    .filter(transaction.droppedNames()::contains)
+                    .anyMatch(input ->
+                        view.version() != transaction.id() || !viewsByName.containsKey(input)));
     return isInputDropped || Graphs.hasCycle(dependencies)
         ? Optional.empty()
         : Optional.of(

@@ -90,7 +90,7 @@ public final class HttpServer implements AutoCloseable {
                   context
                       .contentType("text/plain; version=0.0.4; charset=utf-8")
                       .result(metrics.scrape()));
-          addQueryRoutes(config.routes, new QueryEndpoints(dispatcher));
+          addQueryRoutes(config.routes, new QueryEndpoints(dispatcher, accessControl));
           ConsoleAssets.addRoutes(config.routes);
           addErrorHandlers(config.routes);
         });

@@ -3,15 +3,18 @@ package io.crosswind.server.http;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.io.CountingOutputStream;
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairSemaphore;
+import io.crosswind.server.query.QueryAccess;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultPage;
+import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.session.ApiJson;
 import io.crosswind.server.session.MemoryAccount;
@@ -20,6 +23,7 @@ import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -49,8 +53,10 @@ final class QueryEndpoints {
           RESERVED_PAGE_COUNT);
 
   private final QueryDispatcher dispatcher;
+  private final AccessControl accessControl;
 
-  QueryEndpoints(QueryDispatcher dispatcher) {
+  QueryEndpoints(QueryDispatcher dispatcher, AccessControl accessControl) {
+    this.accessControl = accessControl;
     this.dispatcher = dispatcher;
   }
 
@@ -111,13 +117,32 @@ final class QueryEndpoints {
 
   void getQuery(Context context) {
     context.json(
-        ApiJson.formatReport(
+        formatReport(
+            context,
             getReport(context, Math.min(MAX_WAIT_MILLIS, readCount(context, "wait_ms", 0)))));
   }
 
   void cancelQuery(Context context) {
     dispatcher.cancelQuery(RequestGuard.getClient(context), getReport(context, 0));
-    context.json(ApiJson.formatReport(getReport(context, 0)));
+    context.json(formatReport(context, getReport(context, 0)));
+  }
+
+  /** The counts of a stage, which a switch's reason repeats, precede a granted view's filter. */
+  private ObjectNode formatReport(Context context, QueryReport report) {
+    ObjectNode json = ApiJson.formatReport(report);
+    if (report.access().hasHiddenRows()
+        && !accessControl.getUser(RequestGuard.getClient(context)).canReadAllTables()) {
+      json.path("stages")
+          .forEach(stage ->
+              ((ObjectNode) stage)
+                  .putNull("estimated_rows")
+                  .putNull("actual_rows")
+                  .putNull("bytes"));
+      json.path("switches")
+          .forEach(
+              planSwitch -> ((ObjectNode) planSwitch).put("reason", QueryAccess.HIDDEN_REASON));
+    }
+    return json;
   }
 
   void getResults(Context context) throws IOException {
@@ -152,7 +177,15 @@ final class QueryEndpoints {
   }
 
   private void sendResults(Context context, QueryReport report, String format) throws IOException {
+    Client client = RequestGuard.getClient(context);
+    accessControl
+        .getUser(client)
+        .findRevokedRelation(report.access())
+        .ifPresent(relation -> {
+          throw accessControl.denyTable(client, relation, report.sql());
+        });
     ResultPage page = readPage(context, report, context.queryParam("cursor"));
+    accessControl.recordEvent("read_result", client, Map.of("query_id", report.id()));
     if (!report.skippedSources().isEmpty()) {
       context.header(
           "Crosswind-Skipped-Sources",
@@ -180,19 +213,37 @@ final class QueryEndpoints {
     context
         .contentType("text/csv; charset=utf-8")
         .header("Content-Disposition", "attachment; filename=\"%s.csv\"".formatted(report.id()));
-    var writer = new CsvWriter(firstPage.columns(), isForSpreadsheet, context.outputStream());
+    // CSV has no end marker, so the body must never be delimited by the end of the connection.
+    if (context.protocol().equals("HTTP/1.0")) {
+      var counter = new CountingOutputStream(OutputStream.nullOutputStream());
+      writeCsv(context, report, firstPage, isForSpreadsheet, counter);
+      context.res().setContentLengthLong(counter.getCount());
+    } else {
+      context.header("Transfer-Encoding", "chunked");
+    }
     try {
-      ResultPage page = firstPage;
-      writer.writePage(page);
-      while (page.nextCursor() != null) {
-        page = readPage(context, report, page.nextCursor());
-        writer.writePage(page);
-      }
-    } catch (RuntimeException failure) {
-      // CSV has no end marker, so only a broken connection tells the client that rows are missing.
+      context.res().flushBuffer();
+      writeCsv(context, report, firstPage, isForSpreadsheet, context.outputStream());
+    } catch (IOException | RuntimeException failure) {
       ServletContextRequest.getServletContextRequest(context.req())
           .getServletChannel()
           .abort(failure);
+    }
+  }
+
+  private void writeCsv(
+      Context context,
+      QueryReport report,
+      ResultPage firstPage,
+      boolean isForSpreadsheet,
+      OutputStream output)
+      throws IOException {
+    var writer = new CsvWriter(firstPage.columns(), isForSpreadsheet, output);
+    ResultPage page = firstPage;
+    writer.writePage(page);
+    while (page.nextCursor() != null) {
+      page = readPage(context, report, page.nextCursor());
+      writer.writePage(page);
     }
   }
 

@@ -65,7 +65,7 @@ final class RequestGuard {
   private Client authenticateClient(Context context) {
     Optional<BasicAuthCredentials> credentials = readCredentials(context);
     var client =
-        new Client(
+        accessControl.createClient(
             credentials.map(BasicAuthCredentials::getUsername).orElse(ANONYMOUS_USER),
             "http",
             context.ip());

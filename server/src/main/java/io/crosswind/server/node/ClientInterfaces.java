@@ -7,6 +7,7 @@ import io.crosswind.server.cluster.ViewStore;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.http.HttpServer;
 import io.crosswind.server.local.LocalDatabase;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 
 /** A node's SQL and HTTP ports, with the users and the audit log that they share. */
@@ -55,7 +57,13 @@ final class ClientInterfaces implements AutoCloseable {
     this.config = config;
     this.clusterStatus = clusterStatus;
     accessControl =
-        new AccessControl(config.get().security().usersFile(), dataDirectory.resolve("audit.log"));
+        new AccessControl(
+            config.get().security().usersFile(),
+            dataDirectory.resolve("audit.log"),
+            () ->
+                config.get().sources().stream()
+                    .map(SourceConfig::name)
+                    .collect(Collectors.toSet()));
     views = new ViewCatalog(config, localDatabase, viewStore, accessControl);
     dispatcher =
         new QueryDispatcher(
@@ -109,6 +117,5 @@ final class ClientInterfaces implements AutoCloseable {
   public void close() {
     closeActions.forEach(Runnable::run);
     Metrics.removeRegistry(metrics);
-    accessControl.close();
   }
 }

@@ -1,5 +1,6 @@
 package io.crosswind.server.query;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.crosswind.planner.error.QueryError;
 import java.util.List;
 import java.util.Objects;
@@ -32,10 +33,53 @@ public record QueryReport(
     List<SwitchReport> switches,
     long sourceMs,
     List<String> skippedSources,
-    @Nullable Long remainingMs) {
-  /** A report that an earlier release stored has no {@code skippedSources}. */
+    @Nullable Long remainingMs,
+    @JsonIgnore QueryAccess access) {
+  /** A report that an earlier release stored has no {@code skippedSources} or {@code access}. */
   public QueryReport {
     skippedSources = Objects.requireNonNullElse(skippedSources, List.of());
+    access = Objects.requireNonNullElse(access, QueryAccess.UNKNOWN);
+  }
+
+  public QueryReport(
+      String id,
+      String user,
+      String sql,
+      long submittedEpochMs,
+      QueryState state,
+      String node,
+      int attempt,
+      long estimatedMs,
+      long estimatedP90Ms,
+      @Nullable Long actualMs,
+      long rowCount,
+      @Nullable QueryError error,
+      List<SnapshotReport> snapshots,
+      List<StageReport> stages,
+      List<SwitchReport> switches,
+      long sourceMs,
+      List<String> skippedSources,
+      @Nullable Long remainingMs) {
+    this(
+        id,
+        user,
+        sql,
+        submittedEpochMs,
+        state,
+        node,
+        attempt,
+        estimatedMs,
+        estimatedP90Ms,
+        actualMs,
+        rowCount,
+        error,
+        snapshots,
+        stages,
+        switches,
+        sourceMs,
+        skippedSources,
+        remainingMs,
+        QueryAccess.UNKNOWN);
   }
 
   public QueryReport(
@@ -74,6 +118,12 @@ public record QueryReport(
         switches,
         sourceMs,
         skippedSources,
-        null);
+        null,
+        QueryAccess.UNKNOWN);
+  }
+
+  /** See {@link QueryAccess#formatOwnerKey}. */
+  public String formatOwnerKey() {
+    return QueryAccess.formatOwnerKey(user, access.accountId());
   }
 }

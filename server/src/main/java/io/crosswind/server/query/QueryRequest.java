@@ -12,7 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param parameterValues the values of the parameters of {@code query}
  */
 public record QueryRequest(
-    ClientQuery origin, AnalyzedQuery query, List<@Nullable String> parameterValues) {
+    ClientQuery origin,
+    AnalyzedQuery query,
+    List<@Nullable String> parameterValues,
+    Submitter submitter) {
+  public QueryRequest(
+      ClientQuery origin, AnalyzedQuery query, List<@Nullable String> parameterValues) {
+    this(origin, query, parameterValues, Submitter.NONE);
+  }
+
+  public QueryRequest withSubmitter(Submitter newSubmitter) {
+    return new QueryRequest(origin, query, parameterValues, newSubmitter);
+  }
+
   public String user() {
     return origin.user();
   }
@@ -34,6 +46,6 @@ public record QueryRequest(
   }
 
   public QueryRequest withOptions(PlannerOptions newOptions) {
-    return new QueryRequest(origin.withOptions(newOptions), query, parameterValues);
+    return new QueryRequest(origin.withOptions(newOptions), query, parameterValues, submitter);
   }
 }

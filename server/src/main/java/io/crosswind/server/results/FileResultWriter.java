@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Groups batches into pages in a temporary file, which a commit publishes and replicates. */
 final class FileResultWriter implements ResultWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileResultWriter.class);
-  private static final int FIRST_PAGE_ROW_COUNT = 10_000;
+  private static final long MAX_PAGE_BYTE_COUNT = 16_000_000;
   private static final long FIRST_PAGE_BYTE_COUNT = 1 << 20;
 
   /** Each page is twice the one before, this many times: a large result then takes few requests. */
@@ -37,11 +37,11 @@ final class FileResultWriter implements ResultWriter {
   private final String localNode;
   private final ResultDirectory directory;
   private final ResultReplicator replicator;
+  private final Duration peerTimeout;
   private final Path temporaryPath;
   private final FileChannel file;
   private final List<Long> pageOffsets = new ArrayList<>();
   private final List<byte[]> pageBatches = new ArrayList<>();
-  private long pageRowCount;
   private long pageByteCount;
   private @Nullable ResultUpload upload;
   private boolean hasUploadStarted;
@@ -53,9 +53,11 @@ final class FileResultWriter implements ResultWriter {
       List<ResultColumn> columns,
       String localNode,
       ResultDirectory directory,
-      ResultReplicator replicator)
+      ResultReplicator replicator,
+      Duration peerTimeout)
       throws IOException {
     this.name = name;
+    this.peerTimeout = peerTimeout;
     this.columns = columns;
     this.localNode = localNode;
     this.directory = directory;
@@ -69,25 +71,29 @@ final class FileResultWriter implements ResultWriter {
             StandardOpenOption.WRITE);
   }
 
+  /** Returns the size of JSON at which the page with {@code pageIndex} is full. */
+  static long getPageByteCount(int pageIndex) {
+    return FIRST_PAGE_BYTE_COUNT << Math.min(pageIndex, MAX_PAGE_DOUBLING_COUNT);
+  }
+
   @Override
   public void appendBatch(Batch batch) {
     if (batch.rowCount() == 0) {
       return;
     }
     // A full page is written only when more rows follow, so the last page is never empty.
-    int doublingCount = Math.min(pageOffsets.size(), MAX_PAGE_DOUBLING_COUNT);
-    if (pageRowCount >= FIRST_PAGE_ROW_COUNT << doublingCount
-        || pageByteCount >= FIRST_PAGE_BYTE_COUNT << doublingCount) {
+    long byteCount = JsonRows.countBytes(batch);
+    if (pageByteCount >= getPageByteCount(pageOffsets.size())
+        || (pageByteCount > 0 && pageByteCount + byteCount > MAX_PAGE_BYTE_COUNT)) {
       writePage();
       continueUpload();
     }
     pageBatches.add(BatchCodec.encodeBatch(batch, COMPRESSION_LEVEL));
-    pageRowCount += batch.rowCount();
-    pageByteCount += batch.getByteCount();
+    pageByteCount += byteCount;
   }
 
   @Override
-  public List<String> commit() {
+  public List<String> commit(CancellationToken cancellation) {
     writePage();
     try {
       ResultFile.appendIndex(file, columns, pageOffsets);
@@ -96,7 +102,7 @@ final class FileResultWriter implements ResultWriter {
           CompletableFuture.runAsync(this::publishFile, Thread::startVirtualThread);
       Optional<String> secondNode;
       try {
-        secondNode = finishUpload();
+        secondNode = finishUpload(cancellation);
       } finally {
         new CancellationToken().await(publication);
         isPublished = true;
@@ -139,7 +145,7 @@ final class FileResultWriter implements ResultWriter {
     }
   }
 
-  private Optional<String> finishUpload() throws IOException {
+  private Optional<String> finishUpload(CancellationToken cancellation) throws IOException {
     if (upload != null) {
       try {
         return Optional.of(upload.finish(Duration.ZERO));
@@ -147,7 +153,19 @@ final class FileResultWriter implements ResultWriter {
         LOGGER.debug("result {} is copied again", name, failure);
       }
     }
-    return replicator.replicateFile(name, file, Duration.ZERO);
+    long deadlineNanos = System.nanoTime() + peerTimeout.toNanos();
+    while (true) {
+      boolean hadPeers = !replicator.listPeers().isEmpty();
+      try {
+        return replicator.replicateFile(name, file, Duration.ZERO);
+      } catch (QueryException failure) {
+        if ((hadPeers && !replicator.listPeers().isEmpty())
+            || cancellation.isCancelled()
+            || System.nanoTime() - deadlineNanos > 0) {
+          throw failure;
+        }
+      }
+    }
   }
 
   private void writePage() {
@@ -158,7 +176,6 @@ final class FileResultWriter implements ResultWriter {
       throw ResultDirectory.createStorageError(failure);
     }
     pageBatches.clear();
-    pageRowCount = 0;
     pageByteCount = 0;
   }
 

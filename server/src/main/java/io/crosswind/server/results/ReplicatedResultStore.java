@@ -1,5 +1,7 @@
 package io.crosswind.server.results;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -34,17 +36,25 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(10);
+
+  /** Longer than a report outlives its result. */
+  private static final Duration EXPIRED_NAME_RETENTION = Duration.ofMinutes(15);
+
   private static final long RETRY_AFTER_MILLIS = 1_000;
 
   private record Read(String name, int pageIndex) {}
 
-  private record ReadResponse(Optional<ResultFile.Excerpt> excerpt) {}
+  private record ReadResponse(Optional<ResultFile.Excerpt> excerpt, boolean hasExpired) {}
 
   private final Exchange exchange;
   private final Membership membership;
   private final ResultDirectory directory;
   private final ResultReplicator replicator;
+  private final ResultRepairer repairer;
+  private final Cache<String, Boolean> expiredNames =
+      CacheBuilder.newBuilder().expireAfterWrite(EXPIRED_NAME_RETENTION).build();
   private final List<PeriodicTask> tasks;
+  private volatile Duration queryTimeout = Duration.ZERO;
   private volatile Duration retention = Duration.ZERO;
 
   public ReplicatedResultStore(
@@ -58,7 +68,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     }
     updateConfig(config);
     replicator = new ResultReplicator(directory, exchange, membership);
-    ResultRepairer repairer = new ResultRepairer(directory, replicator, exchange, membership);
+    repairer = new ResultRepairer(directory, replicator, exchange, membership);
     exchange.registerCallHandler(Read.class, (_, read) -> readLocalPage(read));
     var repair =
         new PeriodicTask(
@@ -76,6 +86,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   public void updateConfig(ClusterConfig config) {
     // A result is committed shortly before its query finishes, from which the retention counts.
     retention = MAINTENANCE_INTERVAL.plusSeconds(config.limits().resultRetentionSeconds());
+    queryTimeout = Duration.ofMillis(config.limits().queryTimeoutMs());
   }
 
   @Override
@@ -105,7 +116,8 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
           columns,
           membership.getLocalNode(),
           directory,
-          replicator);
+          replicator,
+          queryTimeout);
     } catch (IOException failure) {
       throw ResultDirectory.createStorageError(failure);
     }
@@ -121,18 +133,22 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
         new Read(
             ResultDirectory.formatName(queryId, attempt),
             cursor == null ? 0 : Integer.parseInt(cursor));
-    Set<String> silentNodes = new TreeSet<>(holders);
-    silentNodes.retainAll(membership.listNodes().stream().map(NodeConfig::id).toList());
+    Set<String> silentNodes =
+        new TreeSet<>(membership.listNodes().stream().map(NodeConfig::id).toList());
     // A repair may have put a copy on any node, so the others are asked after the holders.
     List<String> nodes = new ArrayList<>(replicator.listPeers());
     nodes.sort(Comparator.comparing(node -> !holders.contains(node)));
+    boolean hasExpired = false;
     nodes.addFirst(membership.getLocalNode());
+    Duration timeout =
+        READ_TIMEOUT.plusSeconds(
+            FileResultWriter.getPageByteCount(read.pageIndex())
+                / ResultUpload.MIN_BYTES_PER_SECOND);
     for (String node : nodes) {
       ReadResponse response;
       try {
         response =
-            new CancellationToken()
-                .await(exchange.call(node, read, ReadResponse.class, READ_TIMEOUT));
+            new CancellationToken().await(exchange.call(node, read, ReadResponse.class, timeout));
 
       } catch (QueryException failure) {
         LOGGER.debug("cannot read result {} from node {}", read.name(), node, failure);
@@ -140,11 +156,12 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
         continue;
       }
       silentNodes.remove(node);
+      hasExpired |= response.hasExpired();
       if (response.excerpt().isPresent()) {
         return response.excerpt().map(excerpt -> decodePage(excerpt, read.pageIndex()));
       }
     }
-    if (!silentNodes.isEmpty()) {
+    if (!hasExpired && !silentNodes.isEmpty()) {
       throw new QueryException(
           QueryError.ofRefusal(
               SqlState.CANNOT_CONNECT_NOW,
@@ -163,12 +180,20 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     if (directory.findAge(read.name()).filter(age -> age.compareTo(retention) <= 0).isPresent()) {
       try {
         return new ReadResponse(
-            Optional.of(ResultFile.readExcerpt(directory.getPath(read.name()), read.pageIndex())));
+            Optional.of(ResultFile.readExcerpt(directory.getPath(read.name()), read.pageIndex())),
+            false);
       } catch (IOException failure) {
-        LOGGER.error("cannot read this node's copy of result {}", read.name(), failure);
+        repairer.reportDamage(read.name(), failure);
       }
     }
-    return new ReadResponse(Optional.empty());
+    return new ReadResponse(Optional.empty(), isExpired(read.name()));
+  }
+
+  private boolean isExpired(String name) {
+    return directory
+        .findAge(name)
+        .map(age -> age.compareTo(retention) > 0)
+        .orElseGet(() -> expiredNames.asMap().containsKey(name));
   }
 
   private static ResultPage decodePage(ResultFile.Excerpt excerpt, int pageIndex) {
@@ -184,8 +209,14 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
 
   private void deleteExpiredResults() {
     replicator.removeAbandonedTransfers();
+    try {
+      directory.storeClock();
+    } catch (IOException failure) {
+      LOGGER.warn("cannot store the clock of the results: {}", failure.toString());
+    }
     for (String name : directory.listNames()) {
-      if (directory.findAge(name).filter(age -> age.compareTo(retention) > 0).isPresent()) {
+      if (isExpired(name)) {
+        expiredNames.put(name, true);
         try {
           directory.deleteResult(name);
         } catch (IOException failure) {

@@ -1,23 +1,32 @@
 package io.crosswind.server.results;
 
+import com.google.common.primitives.Longs;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The result files on this node's disk, and their ages on the monotonic clock. */
+/**
+ * The result files on this node's disk, and their ages on the monotonic clock. The modification
+ * times use that clock too. It continues across restarts, so a wrong wall clock expires nothing.
+ */
 final class ResultDirectory {
   private static final Pattern NAME_PATTERN = Pattern.compile("[\\w-]+\\.\\d+");
   private static final String TEMPORARY_SUFFIX = ".tmp";
@@ -25,23 +34,58 @@ final class ResultDirectory {
   /** Results leave this much of the disk to the query log. */
   private static final long RESERVED_BYTE_COUNT = 64 << 20;
 
+  /** Only the wall clock measures a restart, so it counts for at most this long. */
+  private static final Duration MAX_COUNTED_DOWNTIME = Duration.ofMinutes(1);
+
+  private final Path clockFile;
   private final Path directory;
+  private final Instant startTime;
+  private final long startNanos = System.nanoTime();
+  private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> commitNanos = new ConcurrentHashMap<>();
 
   ResultDirectory(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
+    clockFile = directory.resolveSibling(directory.getFileName() + ".clock");
+    startTime = readStoredClock(clockFile);
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         String name = file.getFileName().toString();
         if (name.endsWith(TEMPORARY_SUFFIX)) {
           Files.delete(file);
         } else if (NAME_PATTERN.matcher(name).matches()) {
-          Duration age =
-              Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now());
+          Duration age = Duration.between(Files.getLastModifiedTime(file).toInstant(), startTime);
           commitNanos.put(name, System.nanoTime() - Math.max(0, age.toNanos()));
         }
       }
     }
+  }
+
+  /** The file has the clock's last value, and its modification time is the wall clock's. */
+  private static Instant readStoredClock(Path clockFile) throws IOException {
+    Long storedMillis =
+        Files.exists(clockFile)
+            ? Longs.tryParse(Files.readString(clockFile, StandardCharsets.ISO_8859_1))
+            : null;
+    if (storedMillis == null) {
+      return Instant.now();
+    }
+    long downtimeMillis =
+        System.currentTimeMillis() - Files.getLastModifiedTime(clockFile).toMillis();
+    return Instant.ofEpochMilli(
+        storedMillis + Math.clamp(downtimeMillis, 0, MAX_COUNTED_DOWNTIME.toMillis()));
+  }
+
+  /** Called by one thread, at intervals below {@link #MAX_COUNTED_DOWNTIME}. */
+  void storeClock() throws IOException {
+    Path pendingFile = clockFile.resolveSibling(clockFile.getFileName() + TEMPORARY_SUFFIX);
+    Files.writeString(pendingFile, Long.toString(readClock().toEpochMilli()));
+    Files.setLastModifiedTime(pendingFile, FileTime.from(Instant.now()));
+    Files.move(pendingFile, clockFile, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Instant readClock() {
+    return startTime.plusNanos(System.nanoTime() - startNanos);
   }
 
   static String formatName(String queryId, int attempt) {
@@ -78,6 +122,22 @@ final class ResultDirectory {
     return List.copyOf(commitNanos.keySet());
   }
 
+  /** A damaged file is kept, because the other copy may be damaged in other pages. */
+  boolean hasIntactCopy(String name) {
+    return commitNanos.containsKey(name) && !damagedNames.contains(name);
+  }
+
+  /**
+   * Records that reading the result failed, and returns whether it had counted as intact. Throws if
+   * the file exists but could not be opened, which does not show damage.
+   */
+  boolean recordDamage(String name, IOException failure) {
+    if (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException)) {
+      throw createStorageError(failure);
+    }
+    return commitNanos.containsKey(name) && damagedNames.add(name);
+  }
+
   /** Returns the time since the result was committed; empty if this node does not hold it. */
   Optional<Duration> findAge(String name) {
     return Optional.ofNullable(commitNanos.get(name))
@@ -99,9 +159,11 @@ final class ResultDirectory {
   /** Syncs a temporary file and gives it its final name, durably. */
   void publishFile(FileChannel file, Path temporaryPath, String name, Duration age)
       throws IOException {
-    file.force(false);
+    Files.setLastModifiedTime(temporaryPath, FileTime.from(readClock().minus(age)));
+    file.force(true);
     Files.move(temporaryPath, getPath(name), StandardCopyOption.ATOMIC_MOVE);
     commitNanos.put(name, System.nanoTime() - age.toNanos());
+    damagedNames.remove(name);
     try (FileChannel parent = FileChannel.open(directory)) {
       parent.force(true);
     }
@@ -109,6 +171,7 @@ final class ResultDirectory {
 
   void deleteResult(String name) throws IOException {
     commitNanos.remove(name);
+    damagedNames.remove(name);
     Files.deleteIfExists(getPath(name));
   }
 }

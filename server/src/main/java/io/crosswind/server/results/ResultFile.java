@@ -47,20 +47,34 @@ final class ResultFile {
 
   static Excerpt readExcerpt(Path path, int pageIndex) throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
-      long indexOffset =
-          ByteBuffer.wrap(readBytes(file, file.size() - Long.BYTES, Long.BYTES)).getLong();
-      Index index = readBlock(file, indexOffset, Index.class);
-      if (index.formatVersion() > FORMAT_VERSION) {
-        throw new IOException(
-            "expected a format version up to %d, got %d"
-                .formatted(FORMAT_VERSION, index.formatVersion()));
-      }
+      Index index = readIndex(file);
       List<Long> offsets = index.pageOffsets();
       return new Excerpt(
           index.columns(),
           offsets.size(),
           pageIndex < offsets.size() ? readBlock(file, offsets.get(pageIndex), Page.class) : null);
     }
+  }
+
+  /** Throws unless every block has its checksum. */
+  static void verifyFile(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      for (long offset : readIndex(file).pageOffsets()) {
+        readBlock(file, offset, Page.class);
+      }
+    }
+  }
+
+  private static Index readIndex(FileChannel file) throws IOException {
+    long indexOffset =
+        ByteBuffer.wrap(readBytes(file, file.size() - Long.BYTES, Long.BYTES)).getLong();
+    Index index = readBlock(file, indexOffset, Index.class);
+    if (index.formatVersion() > FORMAT_VERSION) {
+      throw new IOException(
+          "expected a format version up to %d, got %d"
+              .formatted(FORMAT_VERSION, index.formatVersion()));
+    }
+    return index;
   }
 
   static void writeBytes(FileChannel file, long offset, byte[] bytes) throws IOException {

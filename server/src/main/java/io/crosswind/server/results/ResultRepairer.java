@@ -3,6 +3,7 @@ package io.crosswind.server.results;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -14,12 +15,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Restores the second copy of this node's results after another node restarted, perhaps with an
- * empty disk, or has been down for a minute.
+ * empty disk, has found a damaged copy, was removed, or has been down for a minute.
  */
 final class ResultRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultRepairer.class);
@@ -31,6 +33,9 @@ final class ResultRepairer {
   /** The request names results, and the response names those of them that the receiver lacks. */
   private record Names(List<String> names) {}
 
+  /** One of the sender's copies no longer counts. */
+  private record RepairRequest() {}
+
   private record NodeObservation(long incarnation, long nanos) {}
 
   private final ResultDirectory directory;
@@ -38,6 +43,9 @@ final class ResultRepairer {
   private final Exchange exchange;
   private final Membership membership;
   private final Map<String, NodeObservation> observations = new HashMap<>();
+  private final AtomicBoolean isRepairRequested = new AtomicBoolean();
+  private final AtomicBoolean isDamageUnannounced = new AtomicBoolean();
+  private boolean isVerificationDue;
   private boolean isRepairDue;
   private long lastArrivalNanos;
 
@@ -54,14 +62,24 @@ final class ResultRepairer {
         Names.class,
         (_, request) ->
             new Names(
-                request.names().stream()
-                    .filter(name -> directory.findAge(name).isEmpty())
-                    .toList()));
+                request.names().stream().filter(name -> !directory.hasIntactCopy(name)).toList()));
+    exchange.registerCallHandler(RepairRequest.class, (_, _) -> isRepairRequested.getAndSet(true));
+  }
+
+  /** Has the copy of {@code name} replaced, because reading it ended with {@code failure}. */
+  void reportDamage(String name, IOException failure) {
+    if (directory.recordDamage(name, failure)) {
+      LOGGER.error("cannot read this node's copy of result {}", name, failure);
+      isDamageUnannounced.set(true);
+    }
   }
 
   /** Returns whether a repair is due, or a node is missing and may be counted as lost. */
   boolean hasWork() {
-    return isRepairDue || replicator.listPeers().size() < observations.size();
+    return isRepairDue
+        || isRepairRequested.get()
+        || isDamageUnannounced.get()
+        || replicator.listPeers().size() < observations.size();
   }
 
   /** Called by one thread, after each change of membership and while it {@link #hasWork}. */
@@ -73,6 +91,7 @@ final class ResultRepairer {
       NodeObservation previous = observations.put(node, new NodeObservation(incarnation, nowNanos));
       if (previous == null || previous.incarnation() != incarnation) {
         isRepairDue = true;
+        isVerificationDue = true;
         lastArrivalNanos = nowNanos;
       }
     }
@@ -80,17 +99,50 @@ final class ResultRepairer {
         observations
             .values()
             .removeIf(observation -> nowNanos - observation.nanos() > LOSS_TIMEOUT.toNanos());
+    isRepairDue |=
+        observations
+            .keySet()
+            .retainAll(membership.listNodes().stream().map(NodeConfig::id).toList());
+    isRepairDue |= isRepairRequested.getAndSet(false);
     // A node that has just started would otherwise copy results whose holders it has yet to hear.
     boolean isViewSettled =
         peers.size() == membership.listNodes().size() - 1
             || nowNanos - lastArrivalNanos > SETTLING_TIME.toNanos();
-    if (isRepairDue && isViewSettled && !peers.isEmpty()) {
-      try {
+    try {
+      announceDamage(peers);
+      if (isRepairDue && isViewSettled && !peers.isEmpty()) {
         copySingleResults(peers);
+        if (isVerificationDue) {
+          directory.listNames().forEach(this::verifyCopy);
+        }
+        isVerificationDue = false;
         isRepairDue = false;
-      } catch (QueryException failure) {
-        LOGGER.info("the repair of stored results will be retried: {}", failure.toString());
       }
+    } catch (QueryException failure) {
+      LOGGER.info("the repair of stored results will be retried: {}", failure.toString());
+    }
+  }
+
+  private void verifyCopy(String name) {
+    try {
+      ResultFile.verifyFile(directory.getPath(name));
+    } catch (IOException failure) {
+      reportDamage(name, failure);
+    }
+  }
+
+  /** A node that is absent from {@code observations} repairs its results when it returns. */
+  private void announceDamage(List<String> peers) {
+    if (isDamageUnannounced.getAndSet(false)) {
+      long answerCount =
+          peers.stream()
+              .filter(node ->
+                  exchange
+                      .call(node, new RepairRequest(), Boolean.class, CALL_TIMEOUT)
+                      .handle((_, failure) -> failure == null)
+                      .join())
+              .count();
+      isDamageUnannounced.compareAndSet(false, answerCount < observations.size());
     }
   }
 
@@ -113,6 +165,10 @@ final class ResultRepairer {
   }
 
   private void copyResult(String name) {
+    verifyCopy(name);
+    if (!directory.hasIntactCopy(name)) {
+      return;
+    }
     try (FileChannel file = FileChannel.open(directory.getPath(name))) {
       replicator.replicateFile(name, file, directory.findAge(name).orElse(Duration.ZERO));
     } catch (NoSuchFileException expired) {

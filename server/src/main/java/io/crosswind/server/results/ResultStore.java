@@ -18,7 +18,8 @@ public interface ResultStore {
 
   /**
    * Returns a page from any of {@code holders}; empty if the result is lost or expired. Throws
-   * 22023 for an invalid cursor, and 57P03 if the only nodes that may hold it are unreachable.
+   * 22023 for an invalid cursor, and 57P03 if no reachable node has it and some node is
+   * unreachable.
    */
   Optional<ResultPage> readPage(
       String queryId, int attempt, List<String> holders, @Nullable String cursor);

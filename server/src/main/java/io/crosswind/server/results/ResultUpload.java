@@ -20,7 +20,7 @@ final class ResultUpload {
   private static final int CHUNK_BYTE_COUNT = 512 << 10;
   private static final int MAX_IN_FLIGHT_CHUNK_COUNT = 8;
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(3);
-  private static final long MIN_BYTES_PER_SECOND = 50_000;
+  static final long MIN_BYTES_PER_SECOND = 50_000;
 
   /** Chunks arrive in any order, and the one that completes the file publishes it. */
   record Chunk(

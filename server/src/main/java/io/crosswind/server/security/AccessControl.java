@@ -8,21 +8,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a client may do, and writes each decision to the audit log. */
-public final class AccessControl implements AutoCloseable {
+public final class AccessControl {
   private final UserDirectory users;
   private final AuditLog auditLog;
 
   /** {@code usersFile} is null for no authentication. Throws ConfigException. */
-  public AccessControl(@Nullable Path usersFile, Path auditLogFile) {
-    users = new UserDirectory(usersFile);
+  public AccessControl(
+      @Nullable Path usersFile, Path auditLogFile, Supplier<Set<String>> sourceNames) {
+    users = new UserDirectory(usersFile, sourceNames);
     auditLog = new AuditLog(auditLogFile);
   }
 
   public boolean requiresPassword() {
     return users.requiresPassword();
+  }
+
+  /** Binds a client to the current account of {@code userName}. Call it before authentication. */
+  public Client createClient(String userName, String protocol, String address) {
+    return new Client(
+        userName,
+        protocol,
+        address,
+        users.findAccount(userName).map(account -> account.user().accountId()).orElse(""));
   }
 
   public ScramVerifier getVerifier(Client client) {
@@ -38,7 +49,7 @@ public final class AccessControl implements AutoCloseable {
 
   /** Records a failed login and returns its error, which is the same for an unknown user. */
   public QueryException rejectLogin(Client client) {
-    recordEvent("login_failed", client, Map.of());
+    auditLog.recordFailedLogin(client);
     return new QueryException(
         SqlState.INVALID_PASSWORD,
         "password authentication failed for user \"%s\"".formatted(client.userName()));
@@ -50,7 +61,13 @@ public final class AccessControl implements AutoCloseable {
 
   /** Returns the client's current rights, or throws SQLSTATE 28000 if its user has been removed. */
   public User getUser(Client client) {
-    return users.getUser(client.userName());
+    User user = users.getUser(client.userName());
+    if (client.accountId() != null && !client.accountId().equals(user.accountId())) {
+      throw new QueryException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "user \"%s\" was removed after this login".formatted(client.userName()));
+    }
+    return user;
   }
 
   /** Returns the user's current rights; empty for an unknown user. */
@@ -70,17 +87,17 @@ public final class AccessControl implements AutoCloseable {
    */
   public QueryException denyTable(Client client, TableName table, String sql) {
     String tableName = table.schema() + "." + table.name();
-    recordEvent("permission_denied", client, Map.of("table", tableName, "sql", sql));
+    recordEvent(
+        "permission_denied", client, Map.of("table", tableName, "sql", AuditLog.truncateText(sql)));
     return new QueryException(
         SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + tableName);
   }
 
+  /**
+   * Call this before the action. Throws 57P03 if the event cannot be written, and 53000 if the user
+   * writes too much.
+   */
   public void recordEvent(String event, Client client, Map<String, String> details) {
     auditLog.recordEvent(event, client, details);
-  }
-
-  @Override
-  public void close() {
-    auditLog.close();
   }
 }

@@ -18,7 +18,7 @@ public record Accounts(Map<String, Account> users, Map<String, List<Grant>> grou
   }
 
   /** Returns the accounts, each with its groups' grants added to its own. */
-  Map<String, Account> resolveGroups() {
+  Map<String, Account> resolveGrants(Set<String> sourceNames) {
     return ImmutableMap.copyOf(
         Maps.transformValues(
             users,
@@ -27,7 +27,12 @@ public record Accounts(Map<String, Account> users, Map<String, List<Grant>> grou
               Set<Grant> grants = new LinkedHashSet<>(user.grants());
               user.groups().forEach(group -> grants.addAll(groups.getOrDefault(group, List.of())));
               return new Account(
-                  new User(user.name(), user.isAdmin(), List.copyOf(grants), user.groups()),
+                  new User(
+                      user.name(),
+                      user.isAdmin(),
+                      grants.stream().map(grant -> grant.resolveSchema(sourceNames)).toList(),
+                      user.groups(),
+                      user.accountId()),
                   account.verifier());
             }));
   }

@@ -1,80 +1,170 @@
 package io.crosswind.server.security;
 
-import ch.qos.logback.core.ContextBase;
-import ch.qos.logback.core.encoder.EchoEncoder;
-import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
-import ch.qos.logback.core.rolling.RollingFileAppender;
-import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
-import ch.qos.logback.core.util.Duration;
-import ch.qos.logback.core.util.FileSize;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ConfigException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Appends one JSON object per line for each login, query and refusal on this node. */
-final class AuditLog implements AutoCloseable {
+/**
+ * Appends one JSON object per line for each login, query and refusal on this node. It does not use
+ * Logback, whose appenders hide write errors and delete files by count alone.
+ */
+final class AuditLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
   private static final int FORMAT_VERSION = 1;
   private static final long MAX_FILE_BYTE_COUNT = 100L << 20;
-  private static final int MAX_ARCHIVE_COUNT = 10;
+  private static final int MIN_ARCHIVE_COUNT = 10;
+  private static final Duration MIN_RETENTION = Duration.ofDays(1);
+  private static final int MAX_TRUNCATED_LENGTH = 4_096;
+  private static final long RETRY_AFTER_MILLIS = 5_000;
 
-  private final RollingFileAppender<String> appender = new RollingFileAppender<>();
+  /** Each user's token bucket, which bounds the disk space that one user takes in a day. */
+  private static final long QUOTA_BYTES_PER_SECOND = 256 << 10;
+
+  private static final Duration QUOTA_BURST = Duration.ofMinutes(20);
+  private static final int MAX_QUOTA_COUNT = 100_000;
+
+  private final Path file;
+  private final long maxFileByteCount;
+  private final Cache<String, Long> quotaRefillNanos =
+      CacheBuilder.newBuilder().maximumSize(MAX_QUOTA_COUNT).build();
+  private boolean hasWriteFailed;
 
   AuditLog(Path file) {
     this(file, MAX_FILE_BYTE_COUNT);
   }
 
   AuditLog(Path file, long maxFileByteCount) {
-    var context = new ContextBase();
-    appender.setContext(context);
-    appender.setFile(file.toString());
-    appender.setEncoder(
-        new EchoEncoder<>() {
-          @Override
-          public byte[] encode(String line) {
-            return (line + "\n").getBytes(StandardCharsets.UTF_8);
-          }
-        });
-    var rollingPolicy = new FixedWindowRollingPolicy();
-    rollingPolicy.setContext(context);
-    rollingPolicy.setParent(appender);
-    rollingPolicy.setFileNamePattern(file.toString().replace("%", "\\%") + ".%i");
-    rollingPolicy.setMaxIndex(MAX_ARCHIVE_COUNT);
-    rollingPolicy.start();
-    var triggeringPolicy = new SizeBasedTriggeringPolicy<String>();
-    triggeringPolicy.setContext(context);
-    triggeringPolicy.setMaxFileSize(new FileSize(maxFileByteCount));
-    // By default the size is checked once a minute.
-    triggeringPolicy.setCheckIncrement(Duration.buildByMilliseconds(0));
-    triggeringPolicy.start();
-    appender.setRollingPolicy(rollingPolicy);
-    appender.setTriggeringPolicy(triggeringPolicy);
-    appender.start();
-    if (!appender.isStarted()) {
-      throw new ConfigException(file + ": cannot open the audit log for writing");
+    this.file = file;
+    this.maxFileByteCount = maxFileByteCount;
+    try {
+      appendBytes(new byte[0]);
+    } catch (IOException failure) {
+      throw new ConfigException(file + ": cannot open the audit log for writing", failure);
     }
   }
 
+  /** For text that a client sends without any right to act on it. */
+  static String truncateText(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_TRUNCATED_LENGTH
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_TRUNCATED_LENGTH)) + "...";
+  }
+
   void recordEvent(String event, Client client, Map<String, String> details) {
+    appendLine(client.userName(), formatLine(event, client, details));
+  }
+
+  /** Uses the quota of the client's address, because anyone can send any user name. */
+  void recordFailedLogin(Client client) {
+    appendLine("address:" + client.address(), formatLine("login_failed", client, Map.of()));
+  }
+
+  private static byte[] formatLine(String event, Client client, Map<String, String> details) {
     ObjectNode entry =
         JsonNodeFactory.instance
             .objectNode()
             .put("version", FORMAT_VERSION)
             .put("time", Instant.now().toString())
             .put("event", event)
-            .put("user", client.userName())
+            .put("user", truncateText(client.userName()))
             .put("protocol", client.protocol())
             .put("address", client.address());
     new TreeMap<>(details).forEach(entry::put);
-    appender.doAppend(entry.toString());
+    return (entry + "\n").getBytes(StandardCharsets.UTF_8);
   }
 
-  @Override
-  public void close() {
-    appender.stop();
+  private synchronized void appendLine(String quotaKey, byte[] line) {
+    consumeQuota(quotaKey, line.length);
+    try {
+      if (file.toFile().length() >= maxFileByteCount) {
+        rotateFiles();
+      }
+      appendBytes(line);
+      hasWriteFailed = false;
+    } catch (IOException failure) {
+      if (!hasWriteFailed) {
+        LOGGER.error("cannot write {}; refusing every request that must be audited", file, failure);
+      }
+      hasWriteFailed = true;
+      throw new QueryException(
+          QueryError.ofRefusal(
+              SqlState.CANNOT_CONNECT_NOW,
+              "this node cannot write its audit log",
+              RETRY_AFTER_MILLIS),
+          failure);
+    }
+  }
+
+  private void consumeQuota(String quotaKey, int byteCount) {
+    long nowNanos = System.nanoTime();
+    long usedNanos =
+        Math.max(
+            0,
+            Objects.requireNonNullElse(quotaRefillNanos.getIfPresent(quotaKey), nowNanos)
+                - nowNanos);
+    long excessMillis = TimeUnit.NANOSECONDS.toMillis(usedNanos) - QUOTA_BURST.toMillis();
+    if (excessMillis > 0) {
+      throw new QueryException(
+          QueryError.ofRefusal(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "a user may add at most %d KiB a second to a node's audit log"
+                  .formatted(QUOTA_BYTES_PER_SECOND >> 10),
+              excessMillis));
+    }
+    quotaRefillNanos.put(
+        quotaKey,
+        nowNanos + usedNanos + TimeUnit.SECONDS.toNanos(byteCount) / QUOTA_BYTES_PER_SECOND);
+  }
+
+  /** Leaves no partial line after a failure. A FileChannel would fail in an interrupted thread. */
+  private void appendBytes(byte[] bytes) throws IOException {
+    try (var output = new RandomAccessFile(file.toFile(), "rw")) {
+      long length = output.length();
+      output.seek(length);
+      try {
+        output.write(bytes);
+      } catch (IOException failure) {
+        output.setLength(length);
+        throw failure;
+      }
+    }
+  }
+
+  private void rotateFiles() throws IOException {
+    int archiveCount = 0;
+    while (Files.exists(getArchive(archiveCount + 1))) {
+      archiveCount++;
+    }
+    Instant expiry = Instant.now().minus(MIN_RETENTION);
+    while (archiveCount >= MIN_ARCHIVE_COUNT
+        && Files.getLastModifiedTime(getArchive(archiveCount)).toInstant().isBefore(expiry)) {
+      Files.delete(getArchive(archiveCount--));
+    }
+    for (int number = archiveCount; number > 0; number--) {
+      Files.move(getArchive(number), getArchive(number + 1));
+    }
+    Files.move(file, getArchive(1));
+  }
+
+  private Path getArchive(int number) {
+    return file.resolveSibling(file.getFileName() + "." + number);
   }
 }

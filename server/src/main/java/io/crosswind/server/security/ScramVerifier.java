@@ -74,10 +74,13 @@ public final class ScramVerifier {
     if (MessageDigest.isEqual(digest, verifiedDigest)) {
       return true;
     }
-    boolean isMatch =
-        !password.isEmpty()
-            && MessageDigest.isEqual(
-                storedKey, deriveKeys(password, salt, iterationCount).storedKey);
+    boolean isMatch;
+    try {
+      isMatch =
+          MessageDigest.isEqual(storedKey, deriveKeys(password, salt, iterationCount).storedKey);
+    } catch (IllegalArgumentException emptyAfterSaslPrep) {
+      return false;
+    }
     if (isMatch) {
       verifiedDigest = digest;
     }

@@ -1,16 +1,25 @@
 package io.crosswind.server.security;
 
+import com.google.common.graph.Traverser;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.query.NamedRelation;
+import io.crosswind.server.query.QueryAccess;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a user may do.
  *
  * @param isAdmin whether the user reads every table, and sees and cancels every user's queries
  * @param groups the groups whose grants the user has too
+ * @param accountId distinguishes successive accounts of one name; empty if the file has no ID
  */
-public record User(String name, boolean isAdmin, List<Grant> grants, List<String> groups) {
+public record User(
+    String name, boolean isAdmin, List<Grant> grants, List<String> groups, String accountId) {
   /** PostgreSQL's limit on an identifier, in bytes. */
   private static final int MAX_NAME_LENGTH = 63;
 
@@ -24,7 +33,16 @@ public record User(String name, boolean isAdmin, List<Grant> grants, List<String
   }
 
   public User(String name, boolean isAdmin, List<Grant> grants) {
-    this(name, isAdmin, grants, List.of());
+    this(name, isAdmin, grants, List.of(), "");
+  }
+
+  public User withAccountId(String newAccountId) {
+    return new User(name, isAdmin, grants, groups, newAccountId);
+  }
+
+  /** Returns the value that identifies this account as the owner of a query or a view. */
+  public String getOwnerKey() {
+    return QueryAccess.formatOwnerKey(name, accountId);
   }
 
   /**
@@ -43,7 +61,43 @@ public record User(String name, boolean isAdmin, List<Grant> grants, List<String
     return isAdmin || grants.stream().anyMatch(grant -> grant.coversTable(table));
   }
 
-  public boolean canSeeQueriesOf(String userName) {
-    return isAdmin || name.equals(userName);
+  public boolean canSeeQueriesOf(String ownerKey) {
+    return isAdmin || getOwnerKey().equals(ownerKey);
+  }
+
+  /** Returns the grants that this user needs for {@code relations}, all of which are readable. */
+  public QueryAccess describeAccess(List<NamedRelation> relations) {
+    Set<TableName> tables = new LinkedHashSet<>();
+    Set<TableName> barrierViews = new LinkedHashSet<>();
+    Traverser.<NamedRelation>forTree(
+            relation -> isBarrier(relation) ? List.of() : relation.inputs())
+        .depthFirstPreOrder(relations)
+        .forEach(relation -> {
+          if (isBarrier(relation)) {
+            barrierViews.add(relation.name());
+          } else if (relation.viewSql() == null) {
+            tables.add(relation.name());
+          }
+        });
+    return new QueryAccess(accountId, List.copyOf(tables), List.copyOf(barrierViews));
+  }
+
+  /** Returns a relation of {@code access} that this user may no longer read. */
+  public Optional<TableName> findRevokedRelation(QueryAccess access) {
+    return Stream.concat(
+            access.tables().stream().filter(table -> !canReadTable(table)),
+            access.barrierViews().stream()
+                .filter(view -> !hasGrantOnView(view) && !canReadAllTables()))
+        .findFirst();
+  }
+
+  private boolean isBarrier(NamedRelation relation) {
+    return hasGrantOnView(relation.name()) && !canReadEveryTable(relation);
+  }
+
+  private boolean canReadEveryTable(NamedRelation relation) {
+    return relation.viewSql() == null
+        ? canReadTable(relation.name())
+        : relation.inputs().stream().allMatch(this::canReadEveryTable);
   }
 }

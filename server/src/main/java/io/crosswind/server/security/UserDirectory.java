@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,13 +26,19 @@ import org.slf4j.LoggerFactory;
 final class UserDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(UserDirectory.class);
 
+  private static final Duration RELOAD_RETRY_INTERVAL = Duration.ofSeconds(1);
+
   private final @Nullable Path file;
+  private final Supplier<Set<String>> sourceNames;
+  private String loadError = "";
+  private long nextRetryNanos;
   private Map<String, Account> accounts = Map.of();
   private Set<Grant> allGrants = Set.of();
   private String fileVersion = "";
 
   /** Throws ConfigException if {@code file} is not a valid users file. */
-  UserDirectory(@Nullable Path file) {
+  UserDirectory(@Nullable Path file, Supplier<Set<String>> sourceNames) {
+    this.sourceNames = sourceNames;
     this.file = file;
     if (file != null) {
       if (Files.notExists(file)) {
@@ -84,7 +92,7 @@ final class UserDirectory {
   }
 
   private void loadAccounts(Path usersFile) {
-    accounts = UsersFile.readAccounts(usersFile).resolveGroups();
+    accounts = UsersFile.readAccounts(usersFile).resolveGrants(sourceNames.get());
     allGrants =
         accounts.values().stream()
             .flatMap(account -> account.user().grants().stream())
@@ -93,22 +101,36 @@ final class UserDirectory {
 
   private void reloadIfChanged(Path usersFile) {
     String currentVersion = readFileVersion(usersFile);
-    if (currentVersion.equals(fileVersion)) {
+    // A change of the owner or mode makes a file readable without changing its version.
+    if (currentVersion.equals(fileVersion)
+        && (loadError.isEmpty() || System.nanoTime() - nextRetryNanos < 0)) {
       return;
     }
     fileVersion = currentVersion;
     try {
       loadAccounts(usersFile);
+      loadError = "";
       LOGGER.info("Loaded {} users from {}", accounts.size(), usersFile);
     } catch (ConfigException failure) {
-      LOGGER.error("Keeping the previous users: {}", failure.getMessage());
+      nextRetryNanos = System.nanoTime() + RELOAD_RETRY_INTERVAL.toNanos();
+      if (!loadError.equals(failure.getMessage())) {
+        loadError = String.valueOf(failure.getMessage());
+        LOGGER.error("Keeping the previous users: {}", loadError);
+      }
     }
   }
 
-  private static String readFileVersion(Path usersFile) {
+  /** Includes the names of the sources, on which the meaning of a grant depends. */
+  private String readFileVersion(Path usersFile) {
     try {
       BasicFileAttributes attributes = Files.readAttributes(usersFile, BasicFileAttributes.class);
-      return attributes.fileKey() + " " + attributes.lastModifiedTime() + " " + attributes.size();
+      return attributes.fileKey()
+          + " "
+          + attributes.lastModifiedTime()
+          + " "
+          + attributes.size()
+          + " "
+          + sourceNames.get().hashCode();
     } catch (IOException failure) {
       return failure.toString();
     }

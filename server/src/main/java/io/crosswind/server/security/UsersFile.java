@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 
 /** Reads and writes the YAML file that lists the users. */
 public final class UsersFile {
-  /** Version 2 adds groups. A file without any is written as version 1, which older nodes read. */
-  private static final int FORMAT_VERSION = 2;
+  /** Version 2 adds groups, and version 3 the IDs of accounts. */
+  private static final int FORMAT_VERSION = 3;
 
   private static final YAMLMapper YAML =
       YAMLMapper.builder()
@@ -46,7 +46,7 @@ public final class UsersFile {
       }
     }
     for (YamlValue entry : root.listItems("users")) {
-      entry.checkKeys("name", "password", "admin", "grants", "groups");
+      entry.checkKeys("name", "id", "password", "admin", "grants", "groups");
       boolean isAdmin = entry.findValue("admin").map(YamlValue::asBoolean).orElse(false);
       List<String> groups = new ArrayList<>();
       for (YamlValue group : entry.listItems("groups")) {
@@ -56,7 +56,11 @@ public final class UsersFile {
         groups.add(group.asString());
       }
       List<Grant> grants = readGrants(entry);
-      User user = entry.getValue("name").parseWith(name -> new User(name, isAdmin, grants, groups));
+      String accountId = entry.findValue("id").map(YamlValue::asString).orElse("");
+      User user =
+          entry
+              .getValue("name")
+              .parseWith(name -> new User(name, isAdmin, grants, groups, accountId));
       var account = new Account(user, entry.getValue("password").parseWith(ScramVerifier::parse));
       if (accounts.users().put(user.name(), account) != null) {
         throw entry.getValue("name").createError("duplicate user \"%s\"".formatted(user.name()));
@@ -86,8 +90,7 @@ public final class UsersFile {
 
   /** Replaces the file atomically. A new file is readable by its owner only. */
   private static void writeAccounts(Path file, Accounts accounts) throws IOException {
-    ObjectNode root =
-        YAML.createObjectNode().put("version", accounts.groups().isEmpty() ? 1 : FORMAT_VERSION);
+    ObjectNode root = YAML.createObjectNode().put("version", FORMAT_VERSION);
     accounts
         .groups()
         .forEach((name, grants) ->
@@ -102,6 +105,9 @@ public final class UsersFile {
               .put("name", user.name())
               .put("password", account.verifier().formatText())
               .put("admin", user.isAdmin());
+      if (!user.accountId().isEmpty()) {
+        entry.put("id", user.accountId());
+      }
       putStrings(entry, "grants", user.grants());
       if (!user.groups().isEmpty()) {
         putStrings(entry, "groups", user.groups());

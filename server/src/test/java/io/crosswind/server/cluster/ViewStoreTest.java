@@ -65,6 +65,10 @@ class ViewStoreTest {
           createSave(createView("dependent", 2, "base"), SavedView.ABSENT_VERSION));
       assertThat(otherStore.readLatestSnapshot().views()).hasSize(2);
 
+      assertConflict(
+          store,
+          new ViewTransaction(
+              6, Map.of("base", 1L), List.of("base"), List.of(createView("base", 6))));
       assertConflict(store, createSave(createView("base", 3, "dependent"), 1));
       assertConflict(
           store,

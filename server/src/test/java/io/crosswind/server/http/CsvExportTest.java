@@ -2,8 +2,15 @@ package io.crosswind.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ascii;
 import io.crosswind.server.node.TestCluster;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvExportTest {
   private static final String SQL =
@@ -45,6 +52,43 @@ class CsvExportTest {
       assertThat(client.getPath(path).parseJson().hasNonNull("next_cursor")).isTrue();
       assertThat(client.getPath(path + "?format=csv").body().lines().distinct().count())
           .isEqualTo(40_001);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HTTP/1.1, transfer-encoding: chunked", "HTTP/1.0, content-length: 1440007"})
+  void delimitsTheBodyForAClientThatClosesTheConnection(String protocol, String expectedHeader)
+      throws Exception {
+    TestCluster cluster = TestCluster.getOpen();
+    try (var client = new ApiClient(cluster, 0, "ana", "");
+        var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getNode(0).httpPort())) {
+      String path = client.waitForQuery(client.postSql("SELECT md5(id::text) FROM orders"));
+      String request =
+          "GET %s/results?format=csv_raw %s\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+              .formatted(path, protocol);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      var response = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+      assertThat(response.lines().takeWhile(line -> !line.isEmpty()).map(Ascii::toLowerCase))
+          .contains(expectedHeader);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM orders, generate_series(1, 10)",
+        "SELECT repeat(chr(1), 200) FROM orders"
+      })
+  void limitsJsonPagesByTheirEscapedSize(String sql) throws Exception {
+    try (var client = new ApiClient(TestCluster.getOpen(), 0, "ana", "")) {
+      String path = client.waitForQuery(client.postSql(sql)) + "/results?cursor=";
+      for (String cursor = "0"; cursor != null; ) {
+        ApiClient.Response page = client.getPath(path + cursor);
+        cursor = page.parseJson().path("next_cursor").textValue();
+        assertThat(page.status()).isEqualTo(200);
+        assertThat(page.body().length()).isBetween(cursor == null ? 0 : 1_000_000, 16_001_000);
+      }
     }
   }
 }

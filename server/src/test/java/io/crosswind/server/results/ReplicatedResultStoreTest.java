@@ -9,15 +9,20 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.cluster.TestCluster;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +81,73 @@ class ReplicatedResultStoreTest {
     }
   }
 
+  @Test
+  void replacesACopyThatAReadHasFoundDamaged() throws IOException {
+    try (TestCluster cluster = startCluster(2)) {
+      ResultStore store = cluster.getNode("n0").results();
+      List<String> holders = writeResult(store, List.of("value"));
+      Path file = directory.resolve("n0", "results", "q.1");
+      byte[] intactBytes = Files.readAllBytes(file);
+      Files.write(file, new byte[intactBytes.length]);
+
+      assertThat(readValues(store, holders)).containsExactly("value");
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() -> assertThat(file).hasBinaryContent(intactBytes));
+    }
+  }
+
+  @Test
+  void reportsALossOnlyAfterEveryNodeHasAnswered() throws IOException {
+    try (TestCluster cluster = startCluster(3)) {
+      cluster.stopNode("n2");
+      ResultStore store = cluster.getNode("n0").results();
+
+      assertThatThrownBy(() -> store.readPage("q", 1, List.of("n0", "n1"), null))
+          .hasMessageContaining("unreachable: [n2]");
+    }
+  }
+
+  @Test
+  void waitsForASecondNodeInsteadOfDiscardingTheResult() throws IOException {
+    try (TestCluster cluster = startCluster(2)) {
+      cluster.stopNode("n1");
+      var holders =
+          CompletableFuture.supplyAsync(
+              () -> writeResult(cluster.getNode("n0").results(), List.of("value")),
+              Thread::startVirtualThread);
+      await()
+          .during(Duration.ofSeconds(7))
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> !holders.isDone());
+
+      cluster.startNode("n1");
+      assertThat(holders).succeedsWithin(TestCluster.TIMEOUT).isEqualTo(List.of("n0", "n1"));
+    }
+  }
+
+  @Test
+  void keepsAResultAcrossARestartWithTheWallClockADayAhead() throws IOException {
+    try (TestCluster cluster = startCluster(1)) {
+      List<String> holders = writeResult(cluster.getNode("n0").results(), List.of("value"));
+      Path clockFile = directory.resolve("n0", "results.clock");
+      await().atMost(TestCluster.TIMEOUT).until(() -> Files.exists(clockFile));
+      cluster.stopNode("n0");
+      // Moving every stored time back is equivalent to moving the wall clock ahead.
+      var time = FileTime.from(Instant.now().minus(Duration.ofDays(1)));
+      Files.setLastModifiedTime(Files.writeString(clockFile, Long.toString(time.toMillis())), time);
+      Files.setLastModifiedTime(directory.resolve("n0", "results", "q.1"), time);
+
+      cluster.startNode("n0");
+      assertThat(readValues(cluster.getNode("n0").results(), holders)).containsExactly("value");
+    }
+  }
+
+  private TestCluster startCluster(int nodeCount) throws IOException {
+    return new TestCluster(
+        directory, TestConfigs.createConfig(directory, nodeCount, "sources: []"));
+  }
+
   private static List<String> writeResult(ResultStore store, List<String> values) {
     try (ResultWriter writer = store.createResult("q", 1, COLUMNS)) {
       BatchBuilder builder = new BatchBuilder(1, writer::appendBatch);
@@ -84,7 +156,7 @@ class ReplicatedResultStoreTest {
         builder.finishRow();
       }
       builder.flush();
-      return writer.commit();
+      return writer.commit(new CancellationToken());
     }
   }
 

@@ -1,22 +1,25 @@
 package io.crosswind.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuditLogTest {
   @Test
   void rotatesAtSizeLimitHoweverFastEventsArrive(@TempDir Path directory) throws IOException {
-    try (var log = new AuditLog(directory.resolve("audit.log"), 100_000)) {
-      for (int index = 0; index < 500; index++) {
-        log.recordEvent(
-            "query", new Client("ana", "sql", "127.0.0.1"), Map.of("sql", "x".repeat(1000)));
-      }
+    var log = new AuditLog(directory.resolve("audit.log"), 100_000);
+    for (int index = 0; index < 500; index++) {
+      log.recordEvent(
+          "query", new Client("ana", "sql", "127.0.0.1"), Map.of("sql", "x".repeat(1000)));
     }
     long lineCount = 0;
     try (var files = Files.newDirectoryStream(directory)) {
@@ -26,5 +29,49 @@ class AuditLogTest {
       }
     }
     assertThat(lineCount).isEqualTo(500);
+  }
+
+  @Test
+  void deletesOnlyFilesThatAreOlderThanADay(@TempDir Path directory) throws IOException {
+    var log = new AuditLog(directory.resolve("audit.log"), 1);
+    for (int index = 0; index <= 20; index++) {
+      recordQuery(log, "ana", "SELECT " + index);
+    }
+    assertThat(directory.resolve("audit.log.20")).content().contains("SELECT 0");
+
+    for (Path file : MoreFiles.listFiles(directory)) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    }
+    recordQuery(log, "ana", "SELECT 21");
+    assertThat(MoreFiles.listFiles(directory)).hasSize(11);
+  }
+
+  @Test
+  void refusesEventsWhileTheDiskIsFullAndWritesTheFirstOneAfterwards(@TempDir Path directory)
+      throws IOException {
+    Path file = Files.createSymbolicLink(directory.resolve("audit.log"), Path.of("/dev/full"));
+    var log = new AuditLog(file);
+    assertThatThrownBy(() -> recordQuery(log, "ana", "SELECT 1"))
+        .hasMessageContaining("cannot write its audit log");
+
+    Files.delete(file);
+    recordQuery(log, "ana", "SELECT 2");
+    assertThat(Files.readAllLines(file)).singleElement().asString().contains("SELECT 2");
+  }
+
+  @Test
+  void refusesOnlyTheUserWhoExceedsTheQuota(@TempDir Path directory) throws IOException {
+    var log =
+        new AuditLog(
+            Files.createSymbolicLink(directory.resolve("audit.log"), Path.of("/dev/null")));
+    String sql = "x".repeat(4 << 20);
+
+    assertThatThrownBy(() -> IntStream.range(0, 100).forEach(_ -> recordQuery(log, "bob", sql)))
+        .hasMessageContaining("KiB a second");
+    recordQuery(log, "ana", sql);
+  }
+
+  private static void recordQuery(AuditLog log, String user, String sql) {
+    log.recordEvent("query", new Client(user, "sql", "127.0.0.1"), Map.of("sql", sql));
   }
 }

@@ -2,12 +2,16 @@ package io.crosswind.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.crosswind.planner.schema.TableName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +30,7 @@ class UsersFileTest {
   void preservesNamesThatYamlWouldConvert(String name, String grant) throws IOException {
     var user = new User(name, false, List.of(Grant.parse(grant)));
     Path file = writeUser(user);
-    assertThat(new UserDirectory(file).getUser(name)).isEqualTo(user);
+    assertThat(new UserDirectory(file, Set::of).getUser(name)).isEqualTo(user);
     assertThat(Files.readString(file)).doesNotContain("secret");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
@@ -35,12 +39,50 @@ class UsersFileTest {
   @Test
   void keepsPreviousUsersIfFileBecomesInvalid() throws IOException {
     Path file = writeUser(new User("a", true, List.of()));
-    var users = new UserDirectory(file);
+    var users = new UserDirectory(file, Set::of);
     Files.writeString(file, "users:\n  - {name: a, password: plaintext}\n");
     assertThat(users.getVerifier("a").matchesPassword("secret")).isTrue();
-    assertThatThrownBy(() -> new UserDirectory(file))
+    assertThatThrownBy(() -> new UserDirectory(file, Set::of))
         .hasMessageContaining("users.yaml:2: users[0].password")
         .hasMessageNotContaining("plaintext");
+  }
+
+  @Test
+  void loadsAFileAgainThatBecameReadableWithoutANewTimestamp() throws IOException {
+    Path file = writeUser(new User("removed", true, List.of()));
+    var users = new UserDirectory(file, Set::of);
+    String text = Files.readString(file).replace("removed", "added");
+    FileTime time = Files.getLastModifiedTime(Files.writeString(file, "?".repeat(text.length())));
+    assertThat(users.findAccount("added")).isEmpty();
+
+    Files.setLastModifiedTime(Files.writeString(file, text), time);
+
+    await().until(() -> users.findAccount("removed").isEmpty());
+    assertThat(users.findAccount("added")).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "crm.eu.orders | true",
+        "crm.eu.* | true",
+        "\"crm.eu\".orders | true",
+        "crm.\"eu.orders\" | false",
+        "crm.* | false"
+      })
+  void resolvesGrantsOnASourceWithADotInItsName(String grant, boolean isForDottedSource)
+      throws IOException {
+    Path file = writeUser(new User("a", false, List.of(Grant.parse(grant))));
+    User user = new UserDirectory(file, () -> Set.of("crm", "crm.eu")).getUser("a");
+
+    assertThat(user.canReadTable(new TableName("crm.eu", "orders"))).isEqualTo(isForDottedSource);
+    assertThat(user.canReadTable(new TableName("crm", "eu.orders"))).isEqualTo(!isForDottedSource);
+  }
+
+  @Test
+  void rejectsPasswordsThatSaslPrepMapsToNothing() {
+    assertThat(List.of("", "\u00AD", "\u200B")).noneMatch(VERIFIER::matchesPassword);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.server.query.QueryAccess;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.StageReport;
 import io.crosswind.server.query.SwitchReport;
@@ -13,19 +14,29 @@ final class ExplainFormatter {
 
   static List<String> formatPlan(
       String coordinator, long estimatedMillis, long p90Millis, List<StageReport> stages) {
+    return formatPlan(coordinator, estimatedMillis, p90Millis, stages, QueryAccess.UNKNOWN);
+  }
+
+  static List<String> formatPlan(
+      String coordinator,
+      long estimatedMillis,
+      long p90Millis,
+      List<StageReport> stages,
+      QueryAccess access) {
     List<String> lines = new ArrayList<>();
     lines.add(
         "Federated plan on %s: estimated_ms=%d p90_ms=%d"
             .formatted(coordinator, estimatedMillis, p90Millis));
     for (StageReport stage : stages) {
       lines.add(formatHeading(stage));
-      lines.add(formatEstimate(stage));
+      lines.add(formatEstimate(stage, access));
       stage.sql().lines().forEach(line -> lines.add("    " + line));
     }
     return lines;
   }
 
   static List<String> formatReport(QueryReport report) {
+    QueryAccess access = report.access();
     List<String> lines = new ArrayList<>();
     lines.add(
         "Federated plan on %s: query_id=%s estimated_ms=%d p90_ms=%d actual_ms=%d rows=%d plan_switches=%d"
@@ -39,18 +50,18 @@ final class ExplainFormatter {
                 report.switches().size()));
     for (StageReport stage : report.stages()) {
       lines.add(formatHeading(stage) + (stage.isInFinalPlan() ? "" : " (abandoned)"));
-      lines.add(formatEstimate(stage));
+      lines.add(formatEstimate(stage, access));
       lines.add(
           String.format(
               Locale.ROOT,
-              "  actual:    rows=%d ms=%.1f (queue=%.1f source=%.1f network=%.1f) start_ms=%.1f bytes=%d state=%s",
-              stage.actualRows(),
+              "  actual:    rows=%s ms=%.1f (queue=%.1f source=%.1f network=%.1f) start_ms=%.1f bytes=%s state=%s",
+              formatCount(stage.actualRows(), access),
               stage.actualMs(),
               stage.queueMs(),
               stage.sourceMs(),
               stage.networkMs(),
               stage.startMs(),
-              stage.bytes(),
+              formatCount(stage.bytes(), access),
               stage.state()));
       stage.sql().lines().forEach(line -> lines.add("    " + line));
     }
@@ -61,7 +72,7 @@ final class ExplainFormatter {
               "Switch at %.0f ms (%s): %s; kept stages %s, abandoned %s, predicted gain %.0f ms",
               planSwitch.atMs(),
               String.valueOf(planSwitch.kind()).toLowerCase(Locale.ROOT),
-              planSwitch.reason(),
+              access.hasHiddenRows() ? QueryAccess.HIDDEN_REASON : planSwitch.reason(),
               planSwitch.keptStages(),
               planSwitch.abandonedStages(),
               planSwitch.predictedGainMs()));
@@ -78,8 +89,15 @@ final class ExplainFormatter {
         .formatted(stage.id(), site, stage.inputs().isEmpty() ? "" : ", inputs " + stage.inputs());
   }
 
-  private static String formatEstimate(StageReport stage) {
+  private static String formatEstimate(StageReport stage, QueryAccess access) {
     return String.format(
-        Locale.ROOT, "  estimated: rows=%d ms=%.1f", stage.estimatedRows(), stage.estimatedMs());
+        Locale.ROOT,
+        "  estimated: rows=%s ms=%.1f",
+        formatCount(stage.estimatedRows(), access),
+        stage.estimatedMs());
+  }
+
+  private static String formatCount(long count, QueryAccess access) {
+    return access.hasHiddenRows() ? "hidden" : Long.toString(count);
   }
 }

@@ -121,7 +121,7 @@ final class StoredQuery {
         writer.appendBatch(batch);
       }
       var _ = attempt.finishExecution();
-      return writer.commit();
+      return writer.commit(attempt.getCancellation());
     }
   }
 }
