@@ -135,9 +135,9 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
       case Relation.Window window ->
           canHashAll(window.partitionKeys())
               && canSortBy(window.order())
-              && isSupportedFrame(window.frame())
+              && window.listFrames().stream().allMatch(JavaSupport::isSupportedFrame)
               && window.calls().stream()
-                  .allMatch(call -> canEvaluateWindowCall(call, window.frame()));
+                  .allMatch(call -> canEvaluateWindowCall(call, window.getFrame(call)));
       case Relation.DistinctOn distinct ->
           canHashAll(distinct.keys())
               && canSortBy(

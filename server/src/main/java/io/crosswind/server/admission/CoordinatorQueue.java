@@ -19,6 +19,9 @@ final class CoordinatorQueue {
   /** Bounds memory and threads, whatever the predictions say. */
   private static final int MAX_QUERY_COUNT = 4_000;
 
+  /** A client that leaks cursors must leave the rest to other users. */
+  private static final int MAX_USER_QUERY_COUNT = MAX_QUERY_COUNT / 4 * 3;
+
   private static final int CORE_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 24);
 
@@ -30,6 +33,11 @@ final class CoordinatorQueue {
 
   /** A lower target makes refusals faster, but leaves cores idle. */
   private static final Duration TARGET_SCHEDULING_DELAY = Duration.ofMillis(10);
+
+  /** Below this fraction of the target, averaged over about half a second, the cores are idle. */
+  private static final double MIN_BUSY_DELAY_RATIO = 0.25;
+
+  private static final double DELAY_GAIN = 0.02;
 
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(10);
 
@@ -51,6 +59,9 @@ final class CoordinatorQueue {
 
   /** The recent wait for each query that was ahead; 0 while there is no queue. */
   private double measuredQuerySeconds;
+
+  /** The recent scheduling delay over its target; 0 unless an overload is being sampled. */
+  private volatile double meanDelayRatio;
 
   CoordinatorQueue(UserLedger ledger, LongSupplier nanoClock, BooleanSupplier isCpuSaturated) {
     this.ledger = ledger;
@@ -83,18 +94,19 @@ final class CoordinatorQueue {
 
   /**
    * Users take turns, so a query waits for no more of each user's queries than its own user has.
-   * Unless the cores are busy, queries that have been planned are waiting for something else.
+   * Unless the cores are busy, queries that have been planned are waiting for something else. Those
+   * whose stages have all ended wait only for their clients.
    */
   boolean tryAdmit(String user, double maxQueueSeconds) {
+    if (countQueries() >= MAX_QUERY_COUNT || countQueries(user) >= MAX_USER_QUERY_COUNT) {
+      return false;
+    }
     int userCount = Math.max(ledger.getUserCount(), preparingUsers.elementSet().size()) + 1;
-    int queuedCount =
-        controller.isOverloaded() || isCpuSaturated.getAsBoolean()
-            ? countQueries()
-            : preparingCount.get();
+    boolean isBusy = meanDelayRatio > MIN_BUSY_DELAY_RATIO || isCpuSaturated.getAsBoolean();
+    int queuedCount = preparingCount.get() + (isBusy ? ledger.getRunningQueryCount() : 0);
     int precedingCount = Math.min(queuedCount, (countQueries(user) + 1) * userCount);
-    if (countQueries() < MAX_QUERY_COUNT
-        && (precedingCount < MIN_QUERY_COUNT
-            || controller.tryAdmit(precedingCount * getQuerySeconds(), maxQueueSeconds))) {
+    if (precedingCount < MIN_QUERY_COUNT
+        || controller.tryAdmit(precedingCount * getQuerySeconds(), maxQueueSeconds)) {
       return true;
     }
     if (!isSampling.getAndSet(true)) {
@@ -117,16 +129,23 @@ final class CoordinatorQueue {
   }
 
   private void sampleDuringOverload() {
+    double mean = 0;
     while (controller.isOverloaded()) {
       long startNanos = System.nanoTime();
       Uninterruptibles.sleepUninterruptibly(SAMPLE_INTERVAL);
       long elapsedNanos = System.nanoTime() - startNanos;
+      double delayRatio =
+          (double) Math.max(1, elapsedNanos - SAMPLE_INTERVAL.toNanos())
+              / (double) TARGET_SCHEDULING_DELAY.toNanos();
+      mean += DELAY_GAIN * (Math.min(1, delayRatio) - mean);
+      meanDelayRatio = mean;
       controller.recordDelay(
           Math.min(MAX_SAMPLE_SECONDS, elapsedNanos / 1e9),
-          (double) Math.max(1, elapsedNanos - SAMPLE_INTERVAL.toNanos())
-              / (double) TARGET_SCHEDULING_DELAY.toNanos(),
-          Math.max(MIN_QUERY_COUNT, countQueries()) * getQuerySeconds());
+          delayRatio,
+          Math.max(MIN_QUERY_COUNT, preparingCount.get() + ledger.getRunningQueryCount())
+              * getQuerySeconds());
     }
+    meanDelayRatio = 0;
     isSampling.set(false);
   }
 }

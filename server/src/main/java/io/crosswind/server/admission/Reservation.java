@@ -21,6 +21,7 @@ public final class Reservation implements AutoCloseable {
   private final Map<Long, Telemetry.StageReservation> stageReservations = new HashMap<>();
   private final Set<Long> releasedStageIds = new HashSet<>();
   private boolean isClosed;
+  private boolean isRunning;
 
   Reservation(Telemetry telemetry, UserLedger ledger, String user) {
 
@@ -55,6 +56,7 @@ public final class Reservation implements AutoCloseable {
         demands.forEach(demand -> ledger.addDemand(user, demand));
       }
     });
+    updateRunningState();
   }
 
   /** Releases a stage that has ended. */
@@ -79,5 +81,13 @@ public final class Reservation implements AutoCloseable {
         .getOrDefault(stageId, List.of())
         .forEach(demand -> ledger.removeDemand(user, demand));
     demandsByStage.remove(stageId);
+    updateRunningState();
+  }
+
+  private void updateRunningState() {
+    if (isRunning == stageReservations.isEmpty()) {
+      isRunning = !isRunning;
+      ledger.addRunningQueries(isRunning ? 1 : -1);
+    }
   }
 }

@@ -12,6 +12,7 @@ final class UserLedger {
   private final Map<String, Integer> queryCountsByUser = new HashMap<>();
   private final Map<Resource, Multimap<String, Demand>> demands = new HashMap<>();
   private int queryCount;
+  private int runningQueryCount;
 
   /** The demands at one resource, as one user competes with them. */
   record Usage(Backlog ownBacklog, Backlog totalBacklog, int otherUserCount) {}
@@ -32,6 +33,15 @@ final class UserLedger {
           byUser.remove(user, demand);
           return byUser.isEmpty() ? null : byUser;
         });
+  }
+
+  synchronized void addRunningQueries(int count) {
+    runningQueryCount += count;
+  }
+
+  /** Returns the number of queries that have an unfinished stage. */
+  synchronized int getRunningQueryCount() {
+    return runningQueryCount;
   }
 
   synchronized int getUserCount() {

@@ -63,6 +63,15 @@ public record Batch(int rowCount, List<ColumnVector> vectors, byte @Nullable [] 
     return byteCount;
   }
 
+  /** Returns the sum of {@link ColumnVector#getExpandedByteCount}. */
+  public long getExpandedByteCount() {
+    long byteCount = 64L + (compressedForm == null ? 0 : compressedForm.length);
+    for (ColumnVector vector : vectors) {
+      byteCount += vector.getExpandedByteCount();
+    }
+    return byteCount;
+  }
+
   /** Returns an upper bound of the bytes that one row takes in memory. */
   public long getMaxRowByteCount() {
     return vectors.stream().mapToLong(ColumnVector::getMaxValueByteCount).sum();

@@ -14,6 +14,9 @@ public final class BatchBuilder {
   private static final int MAX_BYTE_COUNT = 256 * 1024;
   private static final int INITIAL_ROW_CAPACITY = 16;
 
+  /** A NULL or an empty value has no bytes, but it has an offset. */
+  private static final int MAX_VALUE_COUNT = 128 * 1024;
+
   private final Consumer<Batch> output;
 
   private final byte[][] bytes;
@@ -80,7 +83,9 @@ public final class BatchBuilder {
 
   public void finishRow() {
     rowCount++;
-    if (rowCount == MAX_ROW_COUNT || byteCount >= MAX_BYTE_COUNT) {
+    if (rowCount == MAX_ROW_COUNT
+        || byteCount >= MAX_BYTE_COUNT
+        || rowCount * offsets.length >= MAX_VALUE_COUNT) {
       flush();
     } else if (offsets.length > 0 && rowCount + 1 == offsets[0].length) {
       Arrays.setAll(offsets, column -> Arrays.copyOf(offsets[column], 2 * rowCount + 1));

@@ -25,6 +25,11 @@ public sealed interface ColumnVector permits TextColumn, LongVector, DictionaryV
 
   long getHeapByteCount();
 
+  /** Returns the heap size without a dictionary, which a concatenation or a key may discard. */
+  default long getExpandedByteCount() {
+    return getHeapByteCount();
+  }
+
   /** Returns an upper bound of the bytes that one value takes in memory. */
   int getMaxValueByteCount();
 }

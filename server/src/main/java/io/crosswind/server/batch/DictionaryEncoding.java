@@ -37,7 +37,7 @@ final class DictionaryEncoding implements ColumnEncoding {
     for (int entry = 0; entry < lengths.length; entry++) {
       offsets[entry + 1] = offsets[entry] + (int) lengths[entry];
     }
-    byte[] entries = LargeArrays.allocateBytes(offsets[lengths.length]);
+    byte[] entries = LargeArrays.allocateBatchBuffer(offsets[lengths.length]);
     reader.readSection(entries);
     long[] indexes = reader.readLongs(rowCount - nulls.cardinality());
     int[] codes = new int[rowCount];

@@ -25,6 +25,9 @@ public final class DictionaryVector implements ColumnVector {
   private final BitSet nulls;
   private volatile @Nullable WeakReference<TextColumn> recentText;
 
+  /** Negative until it is computed. */
+  private volatile long textByteCount = -1;
+
   /**
    * Takes ownership of {@code codes}, which are indexes into {@code entries}, and -1 in the rows of
    * {@code nulls}.
@@ -173,16 +176,24 @@ public final class DictionaryVector implements ColumnVector {
 
   @Override
   public long getTextByteCount() {
-    long byteCount = 0;
-    for (int code : codes) {
-      byteCount += code < 0 ? 0 : entries.getLength(code);
+    if (textByteCount < 0) {
+      long byteCount = 0;
+      for (int code : codes) {
+        byteCount += code < 0 ? 0 : entries.getLength(code);
+      }
+      textByteCount = byteCount;
     }
-    return byteCount;
+    return textByteCount;
   }
 
   @Override
   public long getHeapByteCount() {
     return 64 + entries.getHeapByteCount() + (long) Integer.BYTES * codes.length;
+  }
+
+  @Override
+  public long getExpandedByteCount() {
+    return getHeapByteCount() + getTextByteCount();
   }
 
   @Override

@@ -18,6 +18,15 @@ public final class LargeArrays {
   /** The rest of the heap is left to small allocations and the collector. */
   private static final double MAX_HEAP_FRACTION = 0.7;
 
+  /** The buffer of a batch of narrow rows is smaller, and is never refused. */
+  private static final int MIN_CHECKED_BUFFER_BYTE_COUNT = 8 << 20;
+
+  /** Only a whole input's column of narrow values is this large. */
+  private static final int MIN_CHECKED_NARROW_BYTE_COUNT = 16 << 20;
+
+  /** Operators reserve the memory of narrow values, so this limit only catches a wrong estimate. */
+  private static final double MAX_NARROW_HEAP_FRACTION = 0.9;
+
   /** An array leaves this fraction of its size free, so that the largest are refused first. */
   private static final double HEADROOM_FRACTION = 0.25;
 
@@ -27,39 +36,41 @@ public final class LargeArrays {
 
   private LargeArrays() {}
 
-  /** Returns a new array, or throws SQLSTATE 53200. */
+  /** Returns a new array for one row or message, or throws SQLSTATE 53200. */
   public static byte[] allocateBytes(int byteCount) {
-    return allocateArray(byteCount, () -> new byte[byteCount]);
+    return allocateForValues(byteCount, 1, () -> new byte[byteCount]);
   }
 
-  /**
-   * Allocates an array of {@code byteCount} bytes for {@code valueCount} values. It is checked only
-   * if they are wide, because operators reserve the memory of many narrow values.
-   */
+  /** Like {@link #allocateBytes}, for an encoded batch, which is large only if a row is. */
+  public static byte[] allocateBatchBuffer(int byteCount) {
+    return byteCount < MIN_CHECKED_BUFFER_BYTE_COUNT
+        ? new byte[byteCount]
+        : allocateBytes(byteCount);
+  }
+
+  /** Allocates an array of {@code byteCount} bytes for {@code valueCount} values. */
   public static <T> T allocateForValues(long byteCount, int valueCount, Supplier<T> allocator) {
-    return byteCount / Math.max(1, valueCount) < MIN_WIDE_VALUE_BYTE_COUNT
-        ? allocator.get()
-        : allocateArray(byteCount, allocator);
-  }
-
-  private static <T> T allocateArray(long byteCount, Supplier<T> allocator) {
-    if (byteCount < MIN_CHECKED_BYTE_COUNT) {
+    boolean isWide = byteCount / Math.max(1, valueCount) >= MIN_WIDE_VALUE_BYTE_COUNT;
+    if (byteCount < (isWide ? MIN_CHECKED_BYTE_COUNT : MIN_CHECKED_NARROW_BYTE_COUNT)) {
       return allocator.get();
     }
+    double maxHeapFraction = isWide ? MAX_HEAP_FRACTION : MAX_NARROW_HEAP_FRACTION;
     LOCK.lock();
     try {
-      if (!hasHeapSpace(byteCount)) {
+      if (!hasHeapSpace(byteCount, maxHeapFraction)) {
         // The launcher makes this a concurrent cycle, which frees unreachable large arrays.
         System.gc();
-        if (!hasHeapSpace(byteCount)) {
+        if (!hasHeapSpace(byteCount, maxHeapFraction)) {
           throw new QueryException(
               QueryError.ofRefusal(
                   SqlState.OUT_OF_MEMORY,
-                  "no memory for a row of %d bytes: wide rows may fill the node's heap of %d MB up to %.0f%%"
+                  "no memory for %s of %d bytes: %s rows may fill the node's heap of %d MB up to %.0f%%"
                       .formatted(
+                          valueCount > 1 ? "a column" : "a row",
                           byteCount,
+                          isWide ? "wide" : "narrow",
                           Runtime.getRuntime().maxMemory() >> 20,
-                          100 * MAX_HEAP_FRACTION),
+                          100 * maxHeapFraction),
                   RETRY_MILLIS));
         }
       }
@@ -78,10 +89,10 @@ public final class LargeArrays {
     return copy;
   }
 
-  private static boolean hasHeapSpace(long byteCount) {
+  private static boolean hasHeapSpace(long byteCount, double maxHeapFraction) {
     Runtime runtime = Runtime.getRuntime();
     return (double) (runtime.totalMemory() - runtime.freeMemory())
             + (double) byteCount * (1 + HEADROOM_FRACTION)
-        <= MAX_HEAP_FRACTION * (double) runtime.maxMemory();
+        <= maxHeapFraction * (double) runtime.maxMemory();
   }
 }

@@ -38,7 +38,8 @@ final class SectionWriter implements AutoCloseable {
       if (compressor == null) {
         compressor = new ZstdCompressCtx().setLevel(level).setContentSize(false).setMagicless(true);
       }
-      byte[] compressed = LargeArrays.allocateBytes(Math.toIntExact(Zstd.compressBound(count)));
+      byte[] compressed =
+          LargeArrays.allocateBatchBuffer(Math.toIntExact(Zstd.compressBound(count)));
       int compressedCount =
           compressor.compressByteArray(compressed, 0, compressed.length, source, offset, count);
       if (compressedCount < count) {
@@ -99,7 +100,7 @@ final class SectionWriter implements AutoCloseable {
   }
 
   byte[] toByteArray() {
-    return length == bytes.length ? bytes : LargeArrays.copyBytes(bytes, length);
+    return length == bytes.length ? bytes : copyBuffer(length);
   }
 
   @Override
@@ -144,7 +145,13 @@ final class SectionWriter implements AutoCloseable {
 
   private void ensureSpace(int count) {
     if (length + count > bytes.length) {
-      bytes = LargeArrays.copyBytes(bytes, Math.max(length + count, 2 * bytes.length));
+      bytes = copyBuffer(Math.max(length + count, 2 * bytes.length));
     }
+  }
+
+  private byte[] copyBuffer(int capacity) {
+    byte[] copy = LargeArrays.allocateBatchBuffer(capacity);
+    System.arraycopy(bytes, 0, copy, 0, length);
+    return copy;
   }
 }

@@ -51,7 +51,7 @@ final class SpillFile implements AutoCloseable {
   }
 
   Batch readBatch(Extent extent) {
-    var buffer = ByteBuffer.wrap(LargeArrays.allocateBytes(extent.length()));
+    var buffer = ByteBuffer.wrap(LargeArrays.allocateBatchBuffer(extent.length()));
     try {
       while (buffer.hasRemaining()) {
         if (getChannel().read(buffer, extent.offset() + buffer.position()) < 0) {

@@ -34,13 +34,17 @@ public final class Spool implements AutoCloseable {
   private long reservedByteCount;
   private long rowCount;
   private long byteCount;
+  private long expandedByteCount;
   private boolean isFinished;
   private @Nullable QueryError error;
 
   /**
    * A batch that {@code reader} returns, on any thread, after decoding it if {@code needsDecoding}.
+   *
+   * @param byteCount the batch's {@link Batch#getByteCount}
    */
-  public record Morsel(int rowCount, Supplier<Batch> reader, boolean needsDecoding) {}
+  public record Morsel(
+      int rowCount, long byteCount, Supplier<Batch> reader, boolean needsDecoding) {}
 
   /**
    * The batches from some index on.
@@ -58,17 +62,19 @@ public final class Spool implements AutoCloseable {
   public void append(Batch batch) {
     Morsel entry =
         tryReserveMemory(batch.getHeapByteCount())
-            ? new Morsel(batch.rowCount(), () -> batch, false)
-            : spillBytes(batch.rowCount(), spillFile.encodeBatch(batch));
-    appendEntry(entry, batch.getByteCount());
+            ? new Morsel(batch.rowCount(), batch.getByteCount(), () -> batch, false)
+            : spillBatch(
+                new EncodedBatch(
+                    batch.rowCount(), batch.getByteCount(), spillFile.encodeBatch(batch)));
+    appendEntry(entry, batch.getExpandedByteCount());
   }
 
   /** Like {@link #append}, but each reader decodes the batch. */
   public void appendEncoded(EncodedBatch batch) {
     Morsel entry =
         tryReserveMemory(ENCODED_OVERHEAD_BYTE_COUNT + batch.bytes().length)
-            ? new Morsel(batch.rowCount(), batch::decode, true)
-            : spillBytes(batch.rowCount(), batch.bytes());
+            ? new Morsel(batch.rowCount(), batch.textByteCount(), batch::decode, true)
+            : spillBatch(batch);
     appendEntry(entry, batch.textByteCount());
   }
 
@@ -115,6 +121,14 @@ public final class Spool implements AutoCloseable {
     };
   }
 
+  /** Like {@link #readTail}, with at most one batch. */
+  public synchronized Tail readNext(int index) {
+    throwIfFailed();
+    return new Tail(
+        index < entries.size() ? List.of(entries.get(index)) : List.of(),
+        isFinished ? null : nextChange);
+  }
+
   /**
    * Returns the batches from {@code startIndex} on without waiting, or throws the spool's error.
    */
@@ -151,6 +165,11 @@ public final class Spool implements AutoCloseable {
     return byteCount;
   }
 
+  /** Returns an estimate of the heap size of all batches after their concatenation. */
+  public synchronized long getExpandedByteCount() {
+    return expandedByteCount;
+  }
+
   /** Releases memory and disk. Readers and the writer get an error, never a truncated result. */
   @Override
   public synchronized void close() {
@@ -164,17 +183,19 @@ public final class Spool implements AutoCloseable {
     spillFile.close();
   }
 
-  private Morsel spillBytes(int batchRowCount, byte[] encoded) {
-    SpillFile.Extent extent = spillFile.writeBytes(encoded);
-    return new Morsel(batchRowCount, () -> spillFile.readBatch(extent), true);
+  private Morsel spillBatch(EncodedBatch batch) {
+    SpillFile.Extent extent = spillFile.writeBytes(batch.bytes());
+    return new Morsel(
+        batch.rowCount(), batch.textByteCount(), () -> spillFile.readBatch(extent), true);
   }
 
-  private synchronized void appendEntry(Morsel entry, long entryByteCount) {
+  private synchronized void appendEntry(Morsel entry, long entryExpandedByteCount) {
     throwIfFailed();
     Preconditions.checkState(!isFinished, "append after finish");
     entries.add(entry);
     rowCount += entry.rowCount();
-    byteCount += entryByteCount;
+    byteCount += entry.byteCount();
+    expandedByteCount += Math.max(entryExpandedByteCount, entry.byteCount());
     signalChange();
   }
 

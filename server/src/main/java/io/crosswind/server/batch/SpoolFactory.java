@@ -12,6 +12,9 @@ public final class SpoolFactory {
   /** Clients that stop reading keep their spools, so one user must leave the rest to others. */
   private static final double MAX_USER_FRACTION = 0.75;
 
+  /** It follows the heap, because operators need as much to spill under any {@code memory_mb}. */
+  private static final long MAX_OVERHEAD_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 6;
+
   private final Path spillDirectory;
   private final ByteBudget memoryBudget;
   private final ByteBudget diskBudget;
@@ -19,6 +22,8 @@ public final class SpoolFactory {
   private final LoadingCache<String, ByteBudget> userDiskBudgets;
 
   private final LoadingCache<String, ByteBudget> userOperatorBudgets;
+  private final LoadingCache<String, ByteBudget> userOverheadBudgets =
+      createUserBudgets(new ByteBudget(MAX_OVERHEAD_BYTE_COUNT));
 
   /** Creates {@code spillDirectory} if it is missing. Spill files vanish with the process. */
   public SpoolFactory(Path spillDirectory, long maxMemoryBytes, long maxDiskBytes) {
@@ -54,6 +59,11 @@ public final class SpoolFactory {
    */
   public ByteBudget getOperatorBudget(String user) {
     return userOperatorBudgets.get(user);
+  }
+
+  /** Returns the share of {@code user} in the memory that operators need even if they spill. */
+  public ByteBudget getOverheadBudget(String user) {
+    return userOverheadBudgets.get(user);
   }
 
   public ByteBudget getMemoryBudget() {

@@ -12,7 +12,7 @@ interface TextEncoding extends ColumnEncoding {
       SectionReader reader, int rowCount, BitSet nulls, int byteCount) {
     int[] offsets = new int[rowCount + 1];
     int[] ends = new int[rowCount - nulls.cardinality()];
-    byte[] bytes = LargeArrays.allocateBytes(byteCount);
+    byte[] bytes = LargeArrays.allocateBatchBuffer(byteCount);
     decodeValues(reader, bytes, ends);
     if (ends.length == rowCount) {
       System.arraycopy(ends, 0, offsets, 1, rowCount);

@@ -76,12 +76,14 @@ public final class Vectors {
     if (compact != null) {
       return compact;
     }
-    long[] values = new long[type == VectorType.TEXT ? 0 : rowCount];
+    int wordCount = type == VectorType.TEXT ? 0 : rowCount;
+    long[] values =
+        LargeArrays.allocateForValues(
+            (long) Long.BYTES * wordCount, wordCount, () -> new long[wordCount]);
     int end = 0;
     for (ColumnVector vector : vectors) {
       if (!(convert(vector, type) instanceof LongVector words)) {
-        return concatenateText(
-            vectors.stream().map(ColumnVector::toText).toList(), rowCount, nulls);
+        return concatenateText(vectors, rowCount, nulls);
       }
       System.arraycopy(words.getValues(), 0, values, end, words.getRowCount());
       end += words.getRowCount();
@@ -109,13 +111,20 @@ public final class Vectors {
     return BitSet.valueOf(words);
   }
 
-  private static TextColumn concatenateText(List<TextColumn> columns, int rowCount, BitSet nulls) {
+  /** A dictionary knows its text size, and is expanded only after the result has been allocated. */
+  private static TextColumn concatenateText(
+      List<ColumnVector> vectors, int rowCount, BitSet nulls) {
+    List<ColumnVector> parts =
+        vectors.stream()
+            .map(vector -> vector instanceof DictionaryVector ? vector : vector.toText())
+            .toList();
     byte[] bytes =
         TextColumn.allocateBytes(
-            columns.stream().mapToLong(TextColumn::getTextByteCount).sum(), rowCount);
+            parts.stream().mapToLong(ColumnVector::getTextByteCount).sum(), rowCount);
     int[] offsets = new int[rowCount + 1];
     int firstRow = 0;
-    for (TextColumn column : columns) {
+    for (ColumnVector part : parts) {
+      TextColumn column = part.toText();
       int shift = offsets[firstRow] - column.getOffset(0);
       System.arraycopy(
           column.getBytes(),

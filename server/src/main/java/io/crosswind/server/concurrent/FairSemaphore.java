@@ -38,6 +38,11 @@ public final class FairSemaphore {
       this.user = user;
     }
 
+    /** Completes when the user holds the permit. */
+    public CompletableFuture<Boolean> getGrant() {
+      return grant;
+    }
+
     @Override
     public void close() {
       releasePermit(this);
@@ -53,13 +58,17 @@ public final class FairSemaphore {
     maxPermitCount = sharedPermitCount + reservedPermitCount;
   }
 
+  /** Queues a request without waiting. Closing the permit also withdraws the request. */
+  public synchronized Permit requestPermit(String user) {
+    var permit = new Permit(user);
+    users.computeIfAbsent(user, _ -> new UserState()).waitingPermits.add(permit);
+    grantPermits();
+    return permit;
+  }
+
   /** Waits for a permit, or throws the reason of {@code cancellation}. */
   public Permit acquirePermit(String user, CancellationToken cancellation) {
-    var permit = new Permit(user);
-    synchronized (this) {
-      users.computeIfAbsent(user, _ -> new UserState()).waitingPermits.add(permit);
-      grantPermits();
-    }
+    Permit permit = requestPermit(user);
     try {
       cancellation.await(permit.grant);
       return permit;

@@ -247,7 +247,7 @@ final class RelationCompiler {
             partitionKeys,
             input.keys(),
             window.calls().stream()
-                .map(call -> WindowFunctions.compileCall(call, window.frame(), compiler))
+                .map(call -> WindowFunctions.compileCall(call, window.getFrame(call), compiler))
                 .toList(),
             gate.createHold()),
         listVariables(input.rows().layout(), results));

@@ -94,7 +94,8 @@ final class StageStatement {
           fromItem =
               "%s.input_%d_%d".formatted(LocalServer.WORK_SCHEMA, connection.getProcessId(), index);
           // A parallel scan would lose the order of a lone producer's rows.
-          boolean isOrdered = !isJoined && definition.producerIds().size() == 1;
+          boolean isOrdered =
+              (!isJoined || operation.hasOrderedInput()) && definition.producerIds().size() == 1;
           loadTable(fromItem, definition.types(), input, isOrdered, settings);
           createIndexes(fromItem, definition.lookupColumns());
         } else {
@@ -108,7 +109,7 @@ final class StageStatement {
               .withOutput(output);
       parameters.forEach(query::withParameter);
       connection.executePipeline(
-          List.of(LocalSettings.createReadOnlyCommand(settingValues), query), cancellation);
+          LocalSettings.createReadOnlyPipeline(settingValues, query), cancellation);
     } finally {
       tableBudget.release(reservedByteCount);
     }

@@ -20,6 +20,7 @@ import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.LimitsConfig;
+import io.crosswind.server.postgres.TestPostgres;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -168,6 +169,39 @@ class AdmissionControllerTest {
     telemetry.isCpuSaturated = false;
     nowNanos.addAndGet(Duration.ofSeconds(4).toNanos());
     assertThat(findRefusal("ann", plan)).isNull();
+  }
+
+  @Test
+  void refusalsEndWithTheCpuSaturationAlthoughQueriesKeepArriving() {
+    Plan plan = createPlan(ORDERS, 0, 100);
+    telemetry.isCpuSaturated = true;
+    var _ = admitUntilRefusal("ann", plan);
+
+    telemetry.isCpuSaturated = false;
+    reservations.getFirst().close();
+
+    // The test's clock stands still, so the last refusal never expires.
+    TestPostgres.waitUntil(() -> findRefusal("ann", plan) == null);
+  }
+
+  @Test
+  void queriesThatAwaitTheirClientsAreNoQueue() {
+    Plan plan = createPlan(ORDERS, 0, 100);
+    telemetry.isCpuSaturated = true;
+    var _ = admitUntilRefusal("ann", plan);
+
+    reservations.forEach(reservation -> reservation.releaseStage(plan.stages().getFirst().id()));
+    reservations.getFirst().close();
+
+    assertThat(findRefusal("ann", plan)).isNull();
+  }
+
+  @Test
+  void oneUsersOpenQueriesLeaveCapacityToOthers() {
+    Plan plan = createPlan(ORDERS, 0, 100);
+
+    assertThat(admitUntilRefusal("ann", plan).message()).contains("3000 of them of user \"ann\"");
+    assertThat(findRefusal("bob", plan)).isNull();
   }
 
   @Test

@@ -114,6 +114,7 @@ class OperatorEquivalenceTest {
     engine.close();
     inputs.forEach(spools -> spools.forEach(Spool::close));
     assertThat(spoolFactory.getOperatorBudget("user").getUsedByteCount()).isZero();
+    assertThat(spoolFactory.getOverheadBudget("user").getUsedByteCount()).isZero();
     assertThat(spoolFactory.getMemoryBudget().getUsedByteCount()).isZero();
     assertThat(spoolFactory.getDiskBudget().getUsedByteCount()).isZero();
   }

@@ -69,7 +69,7 @@ final class PercentileAccumulator implements Accumulator {
       }
     }
     byteCount +=
-        WORKING_SET_FACTOR * vector.getHeapByteCount() + (long) Integer.BYTES * rows.length;
+        WORKING_SET_FACTOR * vector.getExpandedByteCount() + (long) Integer.BYTES * rows.length;
   }
 
   @Override

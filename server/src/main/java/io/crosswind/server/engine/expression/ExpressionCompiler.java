@@ -50,10 +50,7 @@ public record ExpressionCompiler(List<Scalar.Variable> layout, SessionSettings s
 
   public VectorExpression compileScalar(Scalar scalar) {
     return switch (scalar) {
-      case Scalar.Variable variable -> {
-        int column = findColumn(variable);
-        yield batch -> batch.vectors().get(column);
-      }
+      case Scalar.Variable variable -> new ColumnReference(findColumn(variable));
       case Scalar.Constant constant -> compileConstant(constant);
       case Scalar.Call call -> compileCall(call);
       case Scalar.Comparison comparison ->

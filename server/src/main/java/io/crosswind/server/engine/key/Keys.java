@@ -44,9 +44,11 @@ public final class Keys {
 
   /** Returns the rows of {@code parts} in order. */
   public static Keys concatenate(List<Keys> parts) {
-    long[] words =
-        new long[parts.stream().mapToInt(part -> part.getStart(part.getRowCount())).sum()];
     int[] offsets = new int[parts.stream().mapToInt(Keys::getRowCount).sum() + 1];
+    long[] words =
+        allocateWords(
+            parts.stream().mapToInt(part -> part.getStart(part.getRowCount())).sum(),
+            offsets.length);
     int firstRow = 0;
     for (Keys part : parts) {
       int base = offsets[firstRow];
@@ -81,6 +83,10 @@ public final class Keys {
 
   public int getRowCount() {
     return offsets == null ? words.length : offsets.length - 1;
+  }
+
+  public long getHeapByteCount() {
+    return (long) Long.BYTES * words.length + (long) Integer.BYTES * getRowCount();
   }
 
   /** Keys of one word are equal exactly if their hashes are. */
@@ -187,11 +193,7 @@ public final class Keys {
       starts[row + 1] =
           starts[row] + offsets[indexes[row] + shift + 1] - offsets[indexes[row] + shift];
     }
-    long[] gathered =
-        LargeArrays.allocateForValues(
-            (long) Long.BYTES * starts[indexes.length],
-            indexes.length,
-            () -> new long[starts[indexes.length]]);
+    long[] gathered = allocateWords(starts[indexes.length], indexes.length);
     for (int row = 0; row < indexes.length; row++) {
       for (int from = offsets[indexes[row] + shift], to = starts[row]; to < starts[row + 1]; to++) {
         gathered[to] = words[from++];
@@ -220,7 +222,7 @@ public final class Keys {
     int[] offsets = new int[rowCount + 1];
     if (parts.stream().allMatch(Keys::hasSingleWords)) {
       int stride = parts.size();
-      long[] words = new long[stride * rowCount];
+      long[] words = allocateWords(stride * rowCount, rowCount);
       for (int index = 0; index < stride; index++) {
         long[] part = parts.get(index).words;
         for (int row = 0; row < rowCount; row++) {
@@ -235,7 +237,7 @@ public final class Keys {
         offsets[row] += part.getStart(row);
       }
     }
-    long[] words = new long[offsets[rowCount]];
+    long[] words = allocateWords(offsets[rowCount], rowCount);
     int[] ends = Arrays.copyOf(offsets, rowCount);
     for (Keys part : parts) {
       for (int row = 0; row < rowCount; row++) {
@@ -247,5 +249,10 @@ public final class Keys {
       }
     }
     return new Keys(words, offsets);
+  }
+
+  private static long[] allocateWords(int wordCount, int rowCount) {
+    return LargeArrays.allocateForValues(
+        (long) Long.BYTES * wordCount, rowCount, () -> new long[wordCount]);
   }
 }

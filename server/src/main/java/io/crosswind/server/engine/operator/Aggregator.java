@@ -71,9 +71,11 @@ final class Aggregator implements AutoCloseable {
     this.factories = factories;
     this.feeds = feeds;
     localTables =
-        new StatePool<>(() ->
-            new GroupTable(
-                context, keys, factories, (int) context.scaleThreshold(MAX_LOCAL_GROUP_COUNT)));
+        new StatePool<>(
+            context,
+            () ->
+                new GroupTable(
+                    context, keys, factories, (int) context.scaleThreshold(MAX_LOCAL_GROUP_COUNT)));
     overflow = new Overflow(0);
   }
 

@@ -155,7 +155,8 @@ final class GroupTable implements AutoCloseable {
           new Batch(batch.rowCount(), List.copyOf(batch.vectors().subList(0, keys.size())))
               .filterRows(newRows, newRows.length);
       keyBatches.add(newKeys);
-      keyByteCount += newKeys.getHeapByteCount();
+      // The second term is the copy that concatenateKeys creates.
+      keyByteCount += newKeys.getHeapByteCount() + newKeys.getExpandedByteCount();
       accumulators.forEach(accumulator -> accumulator.ensureCapacity(getGroupCount()));
     }
     return groups;
@@ -220,7 +221,8 @@ final class GroupTable implements AutoCloseable {
       memory.grow(Math.max(0, byteCount - accountedByteCount), "the state of an aggregate");
     } else if (!memory.tryGrow(Math.max(0, byteCount - accountedByteCount))) {
       isFull = true;
-      // The last batch and a doubling of the states stay outside the reservation.
+      memory.growOverhead(Math.max(0, byteCount - accountedByteCount));
+      // The states may double before they count as unable to spill.
       byteCount *= 2;
     }
     isFull |= getGroupCount() >= maxGroupCount;

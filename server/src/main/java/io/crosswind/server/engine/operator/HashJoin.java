@@ -309,9 +309,7 @@ public final class HashJoin implements RowSource {
               do {
                 block.add(morsels.remove().reader().get());
               } while (!morsels.isEmpty()
-                  && memory.tryGrow(
-                      RowCollector.estimateWorkingSet(
-                          block.getLast().rowCount(), block.getLast().getHeapByteCount())));
+                  && memory.tryGrow(RowCollector.estimateWorkingSet(block.getLast())));
             });
         joinInMemory(
             block, isTableLeft, isTableLeft ? right : left, Set.copyOf(selectedOutputs), sink);

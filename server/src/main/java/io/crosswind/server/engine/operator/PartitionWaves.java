@@ -63,6 +63,7 @@ final class PartitionWaves {
   }
 
   static long estimateWorkingSet(Spool partition) {
-    return RowCollector.estimateWorkingSet(partition.getRowCount(), partition.getByteCount());
+    return RowCollector.estimateWorkingSet(
+        partition.getRowCount(), partition.getExpandedByteCount());
   }
 }

@@ -8,12 +8,15 @@ import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.KeySorter;
 import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.runtime.BatchSizes;
+import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.engine.runtime.PartitionedRows;
 import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.SpoolScan;
 import io.crosswind.server.engine.runtime.StageContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -35,6 +38,11 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
   private static final int MAX_BOUNDARY_COUNT = 63;
   private static final int SAMPLED_BATCH_COUNT = 256;
   private static final int SAMPLES_PER_BATCH = 16;
+  private static final long UNRESERVED_SAMPLE_BYTE_COUNT = 256 << 10;
+  private static final long MAX_SAMPLE_BYTE_COUNT = 16 << 20;
+
+  /** The sampled keys, their concatenation, and the boundaries. */
+  private static final int SAMPLE_WORKING_SET_FACTOR = 3;
 
   @Override
   public void produceRows(Consumer<Batch> sink) {
@@ -61,7 +69,13 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
   }
 
   private void sortByRanges(Spool rows, Consumer<Batch> sink) {
-    Keys bounds = context.callTask(rows.getRowCount(), () -> chooseBoundaries(rows));
+    try (MemoryReservation memory = context.createReservation()) {
+      sortByBoundaries(
+          rows, context.callTask(rows.getRowCount(), () -> chooseBoundaries(rows, memory)), sink);
+    }
+  }
+
+  private void sortByBoundaries(Spool rows, Keys bounds, Consumer<Batch> sink) {
     try (var ranges =
         new PartitionedRows(
             context,
@@ -120,22 +134,10 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
         });
   }
 
-  /** Returns ascending distinct keys of some rows. */
-  private Keys chooseBoundaries(Spool rows) {
-    List<Spool.Morsel> morsels = rows.readTail(0).morsels();
+  /** Returns ascending distinct keys of some rows, and leaves them reserved in {@code memory}. */
+  private Keys chooseBoundaries(Spool rows, MemoryReservation memory) {
     int boundaryCount = Math.clamp(countRanges(rows) - 1, 1, MAX_BOUNDARY_COUNT);
-    int batchCount = Math.min(morsels.size(), Math.min(SAMPLED_BATCH_COUNT, 8 * boundaryCount));
-    List<Keys> sampleParts = new ArrayList<>();
-    for (int index = 0; index < batchCount; index++) {
-      Batch batch = morsels.get((int) ((long) index * morsels.size() / batchCount)).reader().get();
-      int sampleCount = Math.min(SAMPLES_PER_BATCH, batch.rowCount());
-      int[] sampleRows =
-          IntStream.range(0, sampleCount)
-              .map(sample -> (2 * sample + 1) * batch.rowCount() / (2 * sampleCount))
-              .toArray();
-      sampleParts.add(Keys.encodeRows(RowFilter.viewRows(batch, sampleRows, sampleCount), keys));
-    }
-    Keys sample = Keys.concatenate(sampleParts);
+    Keys sample = sampleKeys(rows, Math.min(SAMPLED_BATCH_COUNT, 8 * boundaryCount), memory);
     int[] order = KeySorter.sortRows(sample);
     List<Keys> boundaries = new ArrayList<>();
     for (int index = 1; index <= boundaryCount; index++) {
@@ -145,5 +147,35 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
       }
     }
     return Keys.concatenate(boundaries);
+  }
+
+  /** Reads batches in random order, so that a sample that {@code memory} cuts short is unbiased. */
+  private Keys sampleKeys(Spool rows, int maxBatchCount, MemoryReservation memory) {
+    List<Spool.Morsel> morsels = rows.readTail(0).morsels();
+    int batchCount = Math.min(morsels.size(), maxBatchCount);
+    List<Spool.Morsel> sampledMorsels = new ArrayList<>();
+    for (long index = 0; index < batchCount; index++) {
+      sampledMorsels.add(morsels.get((int) (index * morsels.size() / batchCount)));
+    }
+    Collections.shuffle(sampledMorsels, new Random(rows.getRowCount()));
+    List<Keys> parts = new ArrayList<>();
+    long byteCount = 0;
+    for (Spool.Morsel morsel : sampledMorsels) {
+      Batch batch = morsel.reader().get();
+      int sampleCount = Math.min(SAMPLES_PER_BATCH, batch.rowCount());
+      int[] sampleRows =
+          IntStream.range(0, sampleCount)
+              .map(sample -> (2 * sample + 1) * batch.rowCount() / (2 * sampleCount))
+              .toArray();
+      Keys part = Keys.encodeRows(RowFilter.viewRows(batch, sampleRows, sampleCount), keys);
+      parts.add(part);
+      byteCount += part.getHeapByteCount();
+      if (byteCount > MAX_SAMPLE_BYTE_COUNT
+          || (byteCount > UNRESERVED_SAMPLE_BYTE_COUNT
+              && !memory.tryGrow(SAMPLE_WORKING_SET_FACTOR * part.getHeapByteCount()))) {
+        break;
+      }
+    }
+    return Keys.concatenate(parts);
   }
 }

@@ -55,8 +55,7 @@ public final class TextRanks implements AutoCloseable {
   void rankValues() {
     Queue<Batch> batches = new ConcurrentLinkedQueue<>();
     distinctValues.emitGroups(batch -> {
-      memory.grow(
-          RowCollector.estimateWorkingSet(batch.rowCount(), batch.getHeapByteCount()), PURPOSE);
+      memory.grow(RowCollector.estimateWorkingSet(batch), PURPOSE);
       batches.add(batch);
     });
     distinctValues.close();

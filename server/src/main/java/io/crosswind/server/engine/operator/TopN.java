@@ -28,7 +28,7 @@ public record TopN(
 
   @Override
   public void produceRows(Consumer<Batch> sink) {
-    var pool = new StatePool<>(Candidates::new);
+    var pool = new StatePool<>(context, Candidates::new);
     try {
       input.produceRows(batch -> pool.useState(candidates -> candidates.addRows(batch)));
       List<Batch> batches =
@@ -80,7 +80,7 @@ public record TopN(
       batches.add(rows);
       rowCount += rows.rowCount();
       if (rowCount >= 2 * Math.max(count, keptCount)
-          || !memory.tryGrow(2 * rows.getHeapByteCount())) {
+          || !memory.tryGrow(2 * rows.getExpandedByteCount())) {
         discardLastRows();
       }
     }
@@ -107,7 +107,7 @@ public record TopN(
       batches.clear();
       batches.add(rows.gather(first, rowCount));
       memory.releaseAll();
-      memory.grow(2 * batches.getFirst().getHeapByteCount(), "ORDER BY with LIMIT");
+      memory.grow(2 * batches.getFirst().getExpandedByteCount(), "ORDER BY with LIMIT");
     }
   }
 }

@@ -14,6 +14,7 @@ import io.crosswind.server.engine.runtime.SpoolScan;
 import io.crosswind.server.engine.runtime.StageContext;
 import io.crosswind.server.engine.window.SortedWindow;
 import io.crosswind.server.engine.window.WindowFunction;
+import io.crosswind.server.engine.window.WindowMemory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
  * Appends the results of window functions. The input is partitioned by hash, and each part is
  * sorted and evaluated by one task.
  *
- * @param hold released once no window partition can exceed the memory
+ * @param hold released after the last partition, because any call's results can exceed the memory
  */
 public record WindowOperator(
     StageContext context,
@@ -82,9 +83,7 @@ public record WindowOperator(
                 index -> evaluateRows(PartitionWaves.readPartition(wave.get(index)), sink));
     try (MemoryReservation memory = context.createReservation()) {
       boolean fits = memory.tryGrow(PartitionWaves.estimateWorkingSet(largestFirst.getFirst()));
-      if (fits && depth == 0) {
-        hold.release();
-      }
+
       PartitionWaves.processPartitions(
           context,
           largestFirst,
@@ -103,9 +102,7 @@ public record WindowOperator(
     try (MemoryReservation memory = context.createReservation()) {
       Queue<Batch> batches = new ConcurrentLinkedQueue<>();
       rows.produceRows(batch -> {
-        memory.grow(
-            RowCollector.estimateWorkingSet(batch.rowCount(), batch.getHeapByteCount()),
-            "a window partition");
+        memory.grow(RowCollector.estimateWorkingSet(batch), "a window partition");
         batches.add(batch);
       });
       evaluateBatches(List.copyOf(batches), sink);
@@ -122,12 +119,20 @@ public record WindowOperator(
 
   private void evaluateRows(Batch rows, Consumer<Batch> sink) {
     SortedWindow window = SortedWindow.sortRows(rows, partitionKeys, orderKeys);
-    List<ColumnVector> results = new ArrayList<>();
-    for (WindowFunction function : functions) {
-      context.checkProgress();
-      results.add(function.evaluate(window));
+    try (MemoryReservation resultMemory = context.createReservation()) {
+      List<ColumnVector> results = new ArrayList<>();
+      for (WindowFunction function : functions) {
+        context.checkProgress();
+        try (var memory = new WindowMemory(context)) {
+          results.add(function.evaluate(window, memory));
+        }
+        resultMemory.grow(results.getLast().getHeapByteCount(), "a window function's result");
+      }
+      BatchSizes.emitRows(
+          context,
+          window.rows().appendColumns(results),
+          Vectors.listRows(0, rows.rowCount()),
+          sink);
     }
-    BatchSizes.emitRows(
-        context, window.rows().appendColumns(results), Vectors.listRows(0, rows.rowCount()), sink);
   }
 }

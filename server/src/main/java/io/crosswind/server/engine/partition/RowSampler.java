@@ -16,11 +16,16 @@ import java.util.stream.LongStream;
 /** Runs an {@link Operation.RowSample}. */
 public record RowSampler(StageContext context, List<Spool> input, int rowCount)
     implements RowSource {
+  /** Each consumer holds the samples of all producers in memory. */
+  private static final long MAX_SAMPLE_BYTE_COUNT = 1 << 20;
+
   @Override
   public void produceRows(Consumer<Batch> sink) {
     var scan = new SpoolScan(context, input, false);
     scan.awaitCompletion();
-    long stride = Math.max(1, scan.getMaxRowCount() / rowCount);
+    long byteCount = input.stream().mapToLong(Spool::getByteCount).sum();
+    long stride =
+        Math.max(1, Math.max(scan.getMaxRowCount() / rowCount, byteCount / MAX_SAMPLE_BYTE_COUNT));
     var seenCount = new AtomicLong();
     scan.produceRows(batch -> {
       long first = Math.floorMod(-seenCount.getAndAdd(batch.rowCount()), stride);

@@ -21,8 +21,12 @@ final class BatchBuffer {
   synchronized List<Batch> addBatch(Batch batch) {
     batches.add(batch);
     rowCount += batch.rowCount();
-    byteCount += batch.getHeapByteCount();
+    byteCount += batch.getExpandedByteCount();
     return rowCount >= maxRowCount || byteCount >= maxByteCount ? takeBatches() : List.of();
+  }
+
+  synchronized long getByteCount() {
+    return byteCount;
   }
 
   synchronized List<Batch> takeBatches() {

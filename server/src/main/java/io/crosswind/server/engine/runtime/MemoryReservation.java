@@ -6,7 +6,7 @@ import io.crosswind.server.batch.ByteBudget;
 
 /** One operator's part of its user's memory budget. Thread-safe. */
 public final class MemoryReservation implements AutoCloseable {
-  /** Always granted, so that an operator makes progress while others hold the whole budget. */
+  /** Counts as overhead, so that an operator makes progress while others hold the whole budget. */
   private static final long FREE_BYTE_COUNT = 1 << 20;
 
   /** Keeps an operator's arrays within Java's limit on their length. */
@@ -15,11 +15,18 @@ public final class MemoryReservation implements AutoCloseable {
   /** State that cannot spill may exceed the budget, which state that can spill may have filled. */
   private static final double UNSPILLABLE_LIMIT_FACTOR = 1.25;
 
+  /** Leaves the rest of the overhead budget to memory that operators cannot do without. */
+  static final double OPTIONAL_LIMIT_FACTOR = 0.5;
+
   private final ByteBudget budget;
+  private final ByteBudget overheadBudget;
   private final ForcedSpills forcedSpills;
   private long grantedByteCount;
+  private long chargedByteCount;
+  private long overheadByteCount;
 
-  MemoryReservation(ByteBudget budget, ForcedSpills forcedSpills) {
+  MemoryReservation(ByteBudget budget, ByteBudget overheadBudget, ForcedSpills forcedSpills) {
+    this.overheadBudget = overheadBudget;
     this.forcedSpills = forcedSpills;
     this.budget = budget;
   }
@@ -43,31 +50,45 @@ public final class MemoryReservation implements AutoCloseable {
         || (missingByteCount > 0 && !budget.tryReserve(missingByteCount, limitFactor))) {
       return false;
     }
+    chargedByteCount += missingByteCount;
+    growOverhead(byteCount - missingByteCount);
     grantedByteCount = total;
     return true;
+  }
+
+  /** Adds memory that the operator needs even to spill, or throws SQLSTATE 53200. */
+  public synchronized void growOverhead(long byteCount) {
+    if (overheadBudget.tryReserve(byteCount)) {
+      overheadByteCount += byteCount;
+    } else if (budget.tryReserve(byteCount, UNSPILLABLE_LIMIT_FACTOR)) {
+      chargedByteCount += byteCount;
+    } else {
+      throw createMemoryError(byteCount, "an operator that spills");
+    }
+  }
+
+  /** Adds memory for a buffer that the operator can flush instead. */
+  synchronized boolean tryGrowBuffer(long byteCount) {
+    boolean isGranted = overheadBudget.tryReserve(byteCount, OPTIONAL_LIMIT_FACTOR);
+    overheadByteCount += isGranted ? byteCount : 0;
+    return isGranted;
   }
 
   /** Like {@link #tryGrow}, for state that cannot spill. {@code purpose} names it in the error. */
   public synchronized void grow(long byteCount, String purpose) {
     if ((byteCount > 0 && forcedSpills.refusesUnspillableMemory())
         || !tryReserve(byteCount, UNSPILLABLE_LIMIT_FACTOR)) {
-      throw new QueryException(
-          SqlState.OUT_OF_MEMORY,
-          "%s needs %d MB of memory; the user's share of the node's memory_mb is %d MB, of which %d MB are in use"
-              .formatted(
-                  purpose,
-                  (grantedByteCount + byteCount) >> 20,
-                  budget.getMaxByteCount() >> 20,
-                  budget.getUsedByteCount() >> 20));
+      throw createMemoryError(byteCount, purpose);
     }
   }
 
   /** Releases everything. The reservation can grow again. */
   public synchronized void releaseAll() {
-    if (grantedByteCount > FREE_BYTE_COUNT) {
-      budget.release(computeChargedBytes(grantedByteCount));
-    }
+    budget.release(chargedByteCount);
+    overheadBudget.release(overheadByteCount);
     grantedByteCount = 0;
+    chargedByteCount = 0;
+    overheadByteCount = 0;
   }
 
   @Override
@@ -77,5 +98,16 @@ public final class MemoryReservation implements AutoCloseable {
 
   private static long computeChargedBytes(long byteCount) {
     return Math.max(0, byteCount - FREE_BYTE_COUNT);
+  }
+
+  private QueryException createMemoryError(long byteCount, String purpose) {
+    return new QueryException(
+        SqlState.OUT_OF_MEMORY,
+        "%s needs %d MB of memory; the user's share of the node's memory_mb is %d MB, of which %d MB are in use"
+            .formatted(
+                purpose,
+                (grantedByteCount + byteCount) >> 20,
+                budget.getMaxByteCount() >> 20,
+                budget.getUsedByteCount() >> 20));
   }
 }

@@ -17,11 +17,15 @@ public final class PartitionedRows implements AutoCloseable {
   private static final int MAX_BUFFERED_ROW_COUNT = 65_536;
   private static final int MIN_PARTITION_BATCH_ROW_COUNT = 4_096;
   private static final long MAX_BUFFERED_BYTE_COUNT = 2 << 20;
+  private static final long UNRESERVED_BUFFER_BYTE_COUNT = 64 << 10;
 
   private final List<Spool> spools;
   private final Partitioner partitioner;
   private final UnaryOperator<Batch> projection;
   private final BatchBuffer buffer;
+  private final MemoryReservation memory;
+  private long reservedByteCount;
+  private boolean isClosed;
 
   /** Returns the partition index of each row. */
   public interface Partitioner {
@@ -37,6 +41,7 @@ public final class PartitionedRows implements AutoCloseable {
     spools = Stream.generate(context::createSpool).limit(partitionCount).toList();
     this.partitioner = partitioner;
     this.projection = projection;
+    memory = context.createReservation();
     buffer =
         new BatchBuffer(
             Math.min(MAX_BUFFERED_ROW_COUNT, partitionCount * MIN_PARTITION_BATCH_ROW_COUNT),
@@ -81,12 +86,13 @@ public final class PartitionedRows implements AutoCloseable {
   }
 
   public void addBatch(Batch batch) {
-    scatterRows(buffer.addBatch(batch));
+    scatterRows(bufferBatch(batch));
   }
 
   /** Ends the spools. No {@link #addBatch} may be running. */
   public void finish() {
     scatterRows(buffer.takeBatches());
+    releaseBuffer();
     spools.forEach(Spool::finish);
   }
 
@@ -96,7 +102,28 @@ public final class PartitionedRows implements AutoCloseable {
 
   @Override
   public void close() {
+    releaseBuffer();
     spools.forEach(Spool::close);
+  }
+
+  /** Returns the batches to scatter now, because the buffer is full or gets no more memory. */
+  private synchronized List<Batch> bufferBatch(Batch batch) {
+    List<Batch> batches = buffer.addBatch(batch);
+    long missingByteCount =
+        buffer.getByteCount() - UNRESERVED_BUFFER_BYTE_COUNT - reservedByteCount;
+    if (missingByteCount <= 0) {
+      return batches;
+    }
+    if (isClosed || !memory.tryGrowBuffer(missingByteCount)) {
+      return buffer.takeBatches();
+    }
+    reservedByteCount += missingByteCount;
+    return batches;
+  }
+
+  private synchronized void releaseBuffer() {
+    isClosed = true;
+    memory.close();
   }
 
   private void scatterRows(List<Batch> batches) {

@@ -42,6 +42,10 @@ public final class RowCollector implements AutoCloseable {
     return WORKING_SET_FACTOR * byteCount + INDEX_BYTES_PER_ROW * rowCount;
   }
 
+  public static long estimateWorkingSet(Batch batch) {
+    return estimateWorkingSet(batch.rowCount(), batch.getExpandedByteCount());
+  }
+
   public void addBatch(Batch input) {
     Batch batch =
         input.rowCount() < context.scaleThreshold(MIN_COMPRESSED_ROW_COUNT)
@@ -55,8 +59,7 @@ public final class RowCollector implements AutoCloseable {
       rowCount += batch.rowCount();
       batches.add(batch);
       if (partitions == null) {
-        if (rowCount <= maxRowCount
-            && memory.tryGrow(estimateWorkingSet(batch.rowCount(), batch.getHeapByteCount()))) {
+        if (rowCount <= maxRowCount && memory.tryGrow(estimateWorkingSet(batch))) {
           return;
         }
         partitions = PartitionedRows.createForOperator(context, keys, depth);

@@ -69,7 +69,15 @@ public final class StageContext implements TaskRunner {
   }
 
   public MemoryReservation createReservation() {
-    return new MemoryReservation(spoolFactory.getOperatorBudget(user), forcedSpills);
+    return new MemoryReservation(
+        spoolFactory.getOperatorBudget(user), spoolFactory.getOverheadBudget(user), forcedSpills);
+  }
+
+  /** Returns whether an operator may add state that only makes it faster. */
+  boolean hasOptionalMemory() {
+    return spoolFactory
+        .getOverheadBudget(user)
+        .tryReserve(0, MemoryReservation.OPTIONAL_LIMIT_FACTOR);
   }
 
   @Override

@@ -38,7 +38,7 @@ public final class StageOutput {
 
   private void emitBatch(Batch batch) {
     int rowCount = batch.rowCount();
-    if (rowCount > 1 && batch.getHeapByteCount() > MAX_BYTE_COUNT) {
+    if (rowCount > 1 && batch.getExpandedByteCount() > MAX_BYTE_COUNT) {
       emitBatch(batch.sliceRows(0, rowCount / 2));
       emitBatch(batch.sliceRows(rowCount / 2, rowCount));
     } else {

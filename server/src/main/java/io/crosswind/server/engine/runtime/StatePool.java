@@ -1,34 +1,53 @@
 package io.crosswind.server.engine.runtime;
 
-import java.util.Deque;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Lends each running task a state of its own, and creates no more states than run at once. */
+/**
+ * Lends each running task a state of its own, and creates no more states than run at once. While
+ * the node is short of memory, tasks take turns with the existing states instead.
+ */
 public final class StatePool<T> {
+  private final StageContext context;
   private final Supplier<T> factory;
-  private final Deque<T> idleStates = new ConcurrentLinkedDeque<>();
-  private final Queue<T> allStates = new ConcurrentLinkedQueue<>();
+  private final BlockingDeque<T> idleStates = new LinkedBlockingDeque<>();
+  private final List<T> allStates = new ArrayList<>();
 
-  public StatePool(Supplier<T> factory) {
+  public StatePool(StageContext context, Supplier<T> factory) {
+    this.context = context;
     this.factory = factory;
   }
 
+  /** Another task may wait for {@code action}, which must neither block nor yield to a task. */
   public void useState(Consumer<T> action) {
-    T state = idleStates.poll();
-    if (state == null) {
-      state = factory.get();
-      allStates.add(state);
+    T state = acquireState();
+    try {
+      action.accept(state);
+    } finally {
+      idleStates.push(state);
     }
-    action.accept(state);
-    idleStates.push(state);
   }
 
-  public List<T> listStates() {
+  public synchronized List<T> listStates() {
     return List.copyOf(allStates);
+  }
+
+  private T acquireState() {
+    T idleState = idleStates.poll();
+    if (idleState != null) {
+      return idleState;
+    }
+    synchronized (this) {
+      if (allStates.isEmpty() || context.hasOptionalMemory()) {
+        allStates.add(factory.get());
+        return allStates.getLast();
+      }
+    }
+    return Uninterruptibles.takeUninterruptibly(idleStates);
   }
 }

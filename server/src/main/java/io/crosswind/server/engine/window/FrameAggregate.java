@@ -2,9 +2,12 @@ package io.crosswind.server.engine.window;
 
 import io.crosswind.planner.algebra.WindowFrame;
 import io.crosswind.server.batch.ColumnVector;
-import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.engine.aggregate.Accumulator;
 import io.crosswind.server.engine.aggregate.AggregateInput;
+import io.crosswind.server.engine.expression.RowFilter;
+import io.crosswind.server.engine.runtime.BatchSizes;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -16,17 +19,27 @@ record FrameAggregate(WindowFrame frame, AggregateInput input, Supplier<Accumula
     implements WindowFunction {
 
   @Override
-  public ColumnVector evaluate(SortedWindow window) {
+  public ColumnVector evaluate(SortedWindow window, WindowMemory memory) {
     int rowCount = window.getRowCount();
     int[] starts = window.findFrameBounds(frame, false);
     int[] ends = window.findFrameBounds(frame, true);
     Accumulator values = factory.get();
-    values.ensureCapacity(rowCount);
-    input.addRows(window.rows(), Vectors.listRows(0, rowCount), values);
 
     Accumulator suffixes = factory.get();
     Accumulator prefixes = factory.get();
     Accumulator results = factory.get();
+    List<Accumulator> states = List.of(values, suffixes, prefixes, results);
+    long maxRowByteCount = window.rows().getMaxRowByteCount();
+    int stride = BatchSizes.computeMaxRowCount(maxRowByteCount);
+    int[] framedRows = listFramedRows(starts, ends);
+    memory.reserveGroups(values, rowCount);
+    for (int start = 0; start < framedRows.length; start += stride) {
+      int[] rows =
+          Arrays.copyOfRange(framedRows, start, Math.min(framedRows.length, start + stride));
+      input.addRows(RowFilter.viewRows(window.rows(), rows, rows.length), rows, values);
+      memory.reserveStates(states);
+    }
+
     int[] resultIndexes = new int[rowCount];
     int resultCount = 0;
     int prefixIndex = -1;
@@ -41,6 +54,9 @@ record FrameAggregate(WindowFrame frame, AggregateInput input, Supplier<Accumula
       }
       resultIndexes[row] = resultCount;
       results.ensureCapacity(++resultCount);
+      if (resultCount % stride == 0) {
+        memory.reserveStates(states);
+      }
       if (start >= end) {
         continue;
       }
@@ -58,7 +74,22 @@ record FrameAggregate(WindowFrame frame, AggregateInput input, Supplier<Accumula
       }
       results.mergeGroup(resultCount - 1, prefixes, prefixIndex);
     }
-    return results.computeResults(0, resultCount).gather(resultIndexes, rowCount);
+    return memory.gatherValues(
+        memory.computeColumn(resultCount, maxRowByteCount, results::computeResults), resultIndexes);
+  }
+
+  /** PostgreSQL evaluates the argument and the filter only for rows that are in some frame. */
+  private static int[] listFramedRows(int[] starts, int[] ends) {
+    int[] rows = new int[starts.length];
+    int count = 0;
+    int nextRow = 0;
+    for (int index = 0; index < starts.length; index++) {
+      for (int row = Math.max(nextRow, starts[index]); row < ends[index]; row++) {
+        rows[count++] = row;
+        nextRow = row + 1;
+      }
+    }
+    return Arrays.copyOf(rows, count);
   }
 
   private static void computeSuffixes(

@@ -10,7 +10,6 @@ import io.crosswind.planner.plan.JavaWindowFunction;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.LongVector;
-import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.engine.aggregate.Accumulators;
 import io.crosswind.server.engine.aggregate.AggregateInput;
 import io.crosswind.server.engine.expression.ExpressionCompiler;
@@ -47,30 +46,34 @@ public final class WindowFunctions {
     JavaWindowFunction function = JavaWindowFunction.resolveRoutine(call.routine()).orElseThrow();
     return switch (function) {
       case ROW_NUMBER ->
-          window -> createIntegers(window, row -> row - window.partitionStarts()[row] + 1L);
+          (window, _) -> createIntegers(window, row -> row - window.partitionStarts()[row] + 1L);
       case RANK ->
-          window ->
+          (window, _) ->
               createIntegers(
                   window, row -> window.peerStarts()[row] - window.partitionStarts()[row] + 1L);
-      case DENSE_RANK -> WindowFunctions::computeDenseRanks;
-      case PERCENT_RANK -> window -> createFractions(window, window.peerStarts(), 1);
-      case CUME_DIST -> window -> createFractions(window, window.peerEnds(), 0);
+      case DENSE_RANK -> (window, _) -> computeDenseRanks(window);
+      case PERCENT_RANK -> (window, _) -> createFractions(window, window.peerStarts(), 1);
+      case CUME_DIST -> (window, _) -> createFractions(window, window.peerEnds(), 0);
       case NTILE -> {
         int bucketCount = parseCount(arguments.getFirst());
-        yield window -> createIntegers(window, row -> findBucket(window, row, bucketCount));
+        yield (window, _) -> createIntegers(window, row -> findBucket(window, row, bucketCount));
       }
       case LAG, LEAD -> {
         long distance = arguments.size() == 1 ? 1 : parseCount(arguments.get(1));
         VectorExpression value = compiler.compileScalar(arguments.getFirst());
         VectorExpression fallback =
             arguments.size() == 3 ? compiler.compileScalar(arguments.getLast()) : null;
-        yield window ->
+        yield (window, memory) ->
             shiftValues(
-                window, value, function == JavaWindowFunction.LAG ? -distance : distance, fallback);
+                window,
+                memory,
+                value,
+                function == JavaWindowFunction.LAG ? -distance : distance,
+                fallback);
       }
       case FIRST_VALUE, LAST_VALUE -> {
         VectorExpression value = compiler.compileScalar(arguments.getFirst());
-        yield window -> {
+        yield (window, memory) -> {
           int[] starts = window.findFrameBounds(frame, false);
           int[] ends = window.findFrameBounds(frame, true);
           int[] rows = new int[starts.length];
@@ -80,7 +83,7 @@ public final class WindowFunctions {
                   starts[row] >= ends[row]
                       ? -1
                       : function == JavaWindowFunction.FIRST_VALUE ? starts[row] : ends[row] - 1);
-          return value.evaluate(window.rows()).gather(rows, rows.length);
+          return memory.gatherValues(memory.evaluateExpression(value, window.rows()), rows);
         };
       }
     };
@@ -88,6 +91,7 @@ public final class WindowFunctions {
 
   private static ColumnVector shiftValues(
       SortedWindow window,
+      WindowMemory memory,
       VectorExpression value,
       long shift,
       @Nullable VectorExpression fallback) {
@@ -97,11 +101,13 @@ public final class WindowFunctions {
           row + shift >= window.partitionStarts()[row] && row + shift < window.partitionEnds()[row];
       rows[row] = isInside ? (int) (row + shift) : fallback == null ? -1 : rows.length + row;
     }
-    ColumnVector values = value.evaluate(window.rows());
-    return (fallback == null
-            ? values
-            : Vectors.concatenate(List.of(values, fallback.evaluate(window.rows()))))
-        .gather(rows, rows.length);
+    ColumnVector values = memory.evaluateExpression(value, window.rows());
+    if (fallback != null) {
+      values =
+          memory.concatenateVectors(
+              List.of(values, memory.evaluateExpression(fallback, window.rows())));
+    }
+    return memory.gatherValues(values, rows);
   }
 
   private static ColumnVector computeDenseRanks(SortedWindow window) {

@@ -1,17 +1,18 @@
 package io.crosswind.server.execution.coordinator;
 
-import com.google.common.base.Suppliers;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.execution.worker.ResultDecoder;
 import io.crosswind.server.execution.worker.SpoolUnion;
 import io.crosswind.server.execution.worker.Worker;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +32,9 @@ final class ResultReader implements BatchSource {
   private @Nullable BatchSource source;
 
   /** The first batches of some streams, and whether they are all. */
-  private record Prefix(Deque<Batch> batches, boolean isWhole) {}
+  private record Prefix(Deque<Spool.Morsel> morsels, boolean isWhole) {}
 
-  /** If {@code isPrinted}, a large result is converted to text by one thread for each stream. */
+  /** If {@code isPrinted}, the rows are converted to text; see {@link ResultDecoder}. */
   ResultReader(Execution execution, Worker worker, boolean isPrinted) {
     this.isPrinted = isPrinted;
     this.execution = execution;
@@ -52,57 +53,63 @@ final class ResultReader implements BatchSource {
     Prefix prefix = readPrefix(view.streamIds(), view.cancellation());
     List<Integer> indexes = IntStream.range(0, view.streamIds().size()).boxed().toList();
     if (prefix.isWhole()) {
-      return execution.pinStreams(view, indexes) ? prefix.batches()::poll : null;
+      return execution.pinStreams(view, indexes)
+          ? new ResultDecoder(prefix.morsels()::poll, isPrinted, new CancellationToken())
+          : null;
     }
     execution.awaitRecovery();
     if (!execution.pinStreams(view, List.of())) {
       return null;
     }
-    return SpoolUnion.combineReaders(
-        indexes.stream().map(this::createStreamReader).toList(), execution.getCancellation());
+    CancellationToken cancellation = execution.getCancellation();
+    return new ResultDecoder(
+        new SpoolUnion(indexes.stream().map(this::pinStream).toList(), cancellation),
+        isPrinted,
+        cancellation);
   }
 
   /** With the shape fixed, {@code index} is the same part of the result under every plan. */
-  private BatchSource createStreamReader(int index) {
-    Supplier<BatchSource> stream =
-        Suppliers.memoize(() -> openCurrent(view -> tryPinStream(view, index)));
-    return () -> {
-      Batch batch = stream.get().readBatch();
-      return batch != null && isPrinted ? batch.toText() : batch;
-    };
+  private CompletableFuture<Spool> pinStream(int index) {
+    return CompletableFuture.supplyAsync(
+        () -> openCurrent(view -> tryPinStream(view, index)), Thread::startVirtualThread);
   }
 
-  private @Nullable BatchSource tryPinStream(ResultView view, int index) {
+  private @Nullable Spool tryPinStream(ResultView view, int index) {
     List<Integer> streamIds = List.of(view.streamIds().get(index));
     var _ = readPrefix(streamIds, view.cancellation());
     return execution.pinStreams(view, List.of(index))
-        ? worker.openStreams(execution.getId(), streamIds, execution.getCancellation())
+        ? worker.getSpools(execution.getId(), streamIds, execution.getCancellation()).getFirst()
         : null;
   }
 
   private Prefix readPrefix(List<Integer> streamIds, CancellationToken cancellation) {
     cancellation.throwIfCancelled();
-    BatchSource rows = worker.openStreams(execution.getId(), streamIds, cancellation);
-    Deque<Batch> batches = new ArrayDeque<>();
+    var rows =
+        new SpoolUnion(
+            worker.getSpools(execution.getId(), streamIds, cancellation).stream()
+                .map(CompletableFuture::completedFuture)
+                .toList(),
+            cancellation);
+    Deque<Spool.Morsel> morsels = new ArrayDeque<>();
     for (long byteCount = 0; byteCount < MAX_WITHHELD_BYTES; ) {
-      Batch batch = rows.readBatch();
-      if (batch == null) {
-        return new Prefix(batches, true);
+      Spool.Morsel morsel = rows.takeMorsel();
+      if (morsel == null) {
+        return new Prefix(morsels, true);
       }
-      batches.add(batch);
-      byteCount += batch.getByteCount() + batch.rowCount();
+      morsels.add(morsel);
+      byteCount += morsel.byteCount() + morsel.rowCount();
     }
-    return new Prefix(batches, false);
+    return new Prefix(morsels, false);
   }
 
   /**
    * Applies {@code opener}, which returns null or throws if its view is outdated, until it is not.
    */
-  private BatchSource openCurrent(Function<ResultView, @Nullable BatchSource> opener) {
+  private <T> T openCurrent(Function<ResultView, @Nullable T> opener) {
     while (true) {
       ResultView view = execution.getResultView();
       try {
-        BatchSource opened = opener.apply(view);
+        T opened = opener.apply(view);
         if (opened != null) {
           return opened;
         }

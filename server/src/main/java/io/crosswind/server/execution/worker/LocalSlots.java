@@ -2,7 +2,7 @@ package io.crosswind.server.execution.worker;
 
 import io.crosswind.server.scheduling.SlotScheduler;
 
-/** Queues the stages of the node's private PostgreSQL by the same rules as those of a source. */
+/** Queues the stages of one of the node's engines by the same rules as those of a source. */
 public final class LocalSlots {
   private static final int MIN_LONG_STAGE_COUNT = 4;
 
@@ -23,7 +23,11 @@ public final class LocalSlots {
   }
 
   SlotScheduler.Slot requestSlot(String user, double idleSeconds) {
-    return scheduler.requestSlot(user, idleSeconds, 1, System.nanoTime());
+    return requestSlot(user, idleSeconds, System.nanoTime());
+  }
+
+  SlotScheduler.Slot requestSlot(String user, double idleSeconds, long arrivalNanos) {
+    return scheduler.requestSlot(user, idleSeconds, 1, arrivalNanos);
   }
 
   /** Call this periodically, so that stages which have turned out long free their slots. */

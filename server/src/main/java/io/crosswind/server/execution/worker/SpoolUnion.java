@@ -1,77 +1,68 @@
 package io.crosswind.server.execution.worker;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.crosswind.server.batch.Batch;
-import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Reads several growing spools as one source, taking batches from whichever has one. */
-public final class SpoolUnion implements BatchSource {
+/** Takes the batches of several growing spools in turn, without decoding them. Not thread-safe. */
+public final class SpoolUnion implements MorselSource {
   private final CancellationToken cancellation;
-  private final Deque<BatchSource> idleReaders = new ArrayDeque<>();
-  private final BlockingQueue<Read> completedReads = new LinkedBlockingQueue<>();
-  private int openReaderCount;
 
-  /** The outcome of one read; each reader has at most one, which bounds the queue. */
-  private record Read(
-      BatchSource reader, @Nullable Batch batch, @Nullable RuntimeException failure) {}
+  /** The cursors whose spools have changed; each occurs at most once. */
+  private final Queue<Cursor> changedCursors = new ConcurrentLinkedQueue<>();
 
-  private SpoolUnion(List<BatchSource> readers, CancellationToken cancellation) {
+  private volatile CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+  private int openCursorCount;
+
+  private record Cursor(CompletableFuture<Spool> spool, int nextIndex) {}
+
+  /** Each of {@code spools} is read from the moment at which it is available. */
+  public SpoolUnion(List<CompletableFuture<Spool>> spools, CancellationToken cancellation) {
     this.cancellation = cancellation;
-    idleReaders.addAll(readers);
-    openReaderCount = readers.size();
-  }
-
-  static BatchSource openUnion(List<Spool> spools, CancellationToken cancellation) {
-    return spools.size() == 1
-        ? spools.getFirst().openReader(cancellation)
-        : combineReaders(
-            spools.stream().map(spool -> spool.openReader(cancellation)).toList(), cancellation);
-  }
-
-  /**
-   * Reads one batch ahead in each of {@code readers}, which must return once {@code cancellation}
-   * fires.
-   */
-  public static BatchSource combineReaders(
-      List<BatchSource> readers, CancellationToken cancellation) {
-    return new SpoolUnion(readers, cancellation);
+    openCursorCount = spools.size();
+    spools.forEach(spool -> watchCursor(new Cursor(spool, 0), spool));
   }
 
   @Override
-  public @Nullable Batch readBatch() {
-    while (openReaderCount > 0) {
-      cancellation.throwIfCancelled();
-      while (!idleReaders.isEmpty()) {
-        startRead(idleReaders.remove());
+  public Spool.@Nullable Morsel takeMorsel() {
+    while (true) {
+      var change = new CompletableFuture<Boolean>();
+      nextChange = change;
+      Spool.Morsel morsel = pollMorsel();
+      if (morsel != null || openCursorCount == 0) {
+        return morsel;
       }
-      Read read = Uninterruptibles.takeUninterruptibly(completedReads);
-      if (read.failure() != null) {
-        throw read.failure();
+      cancellation.await(change);
+    }
+  }
+
+  @Override
+  public Spool.@Nullable Morsel pollMorsel() {
+    cancellation.throwIfCancelled();
+    for (Cursor cursor = changedCursors.poll(); cursor != null; cursor = changedCursors.poll()) {
+      Spool.Tail tail = cancellation.await(cursor.spool()).readNext(cursor.nextIndex());
+      if (!tail.morsels().isEmpty()) {
+        changedCursors.add(new Cursor(cursor.spool(), cursor.nextIndex() + 1));
+        return tail.morsels().getFirst();
       }
-      if (read.batch() != null) {
-        startRead(read.reader());
-        return read.batch();
+      if (tail.nextChange() == null) {
+        openCursorCount--;
+      } else {
+        watchCursor(cursor, tail.nextChange());
       }
-      openReaderCount--;
     }
     return null;
   }
 
-  private void startRead(BatchSource reader) {
-    Thread.startVirtualThread(() -> {
-      try {
-        completedReads.add(new Read(reader, reader.readBatch(), null));
-      } catch (RuntimeException failure) {
-        completedReads.add(new Read(reader, null, failure));
-      }
-    });
+  private void watchCursor(Cursor cursor, CompletableFuture<?> change) {
+    var _ =
+        change.whenComplete((_, _) -> {
+          changedCursors.add(cursor);
+          nextChange.complete(true);
+        });
   }
 }

@@ -39,6 +39,10 @@ final class StageInputs {
     return batches;
   }
 
+  static long countBytes(List<List<Spool>> inputs) {
+    return inputs.stream().flatMap(List::stream).mapToLong(Spool::getByteCount).sum();
+  }
+
   /** Returns true once all inputs are complete, or false as soon as a required one ends empty. */
   static boolean awaitInputs(
       Stage stage, List<List<Spool>> inputs, CancellationToken cancellation) {

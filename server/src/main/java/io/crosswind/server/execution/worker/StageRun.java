@@ -15,10 +15,12 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
+import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,10 +32,19 @@ final class StageRun {
   private static final QueryError NOT_NEEDED =
       QueryError.of(SqlState.QUERY_CANCELED, "the stage is no longer needed");
 
+  /** A stage within these limits is not suspected of having exhausted a node's heap. */
+  private static final long MAX_UNISOLATED_INPUT_BYTE_COUNT = 4 << 20;
+
+  private static final double MAX_UNISOLATED_IDLE_SECONDS = 0.1;
+
+  /** PostgreSQL reports {@code temp_file_limit} as 53400. */
+  private static final Set<String> DISK_LIMIT_SQL_STATES = Set.of(SqlState.DISK_FULL, "53400");
+
   private final Stage stage;
   private final List<TableVersion> tableVersions;
   private final Assignment.QueryContext context;
   private final WorkerServices services;
+  private final OperatorSlots operatorSlots;
 
   private final Spool output;
   private final StageClock clock;
@@ -55,7 +66,9 @@ final class StageRun {
       Assignment.QueryContext context,
       @Nullable SiteSnapshot siteSnapshot,
       WorkerServices services,
+      OperatorSlots operatorSlots,
       ChangeListener onChange) {
+    this.operatorSlots = operatorSlots;
     number = task.number();
     stage = task.stage();
     tableVersions = task.tableVersions();
@@ -182,7 +195,7 @@ final class StageRun {
           Operation.RowSample _,
           Operation.RangeAssignment _,
           Operation.Concatenation _ ->
-          executeInEngine(inputs);
+          executeInEngine(inputs, /* isBlocking= */ false);
     }
   }
 
@@ -240,8 +253,12 @@ final class StageRun {
 
   /** PostgreSQL can spill the few states that the engine cannot, such as one window partition. */
   private void evaluateRelation(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
+    boolean isBlocking = OperatorSlots.hasBlockingOperator(evaluation.relation());
+    if (isBlocking && context.storedAttempt() > 1 && tryEvaluateIsolated(evaluation, inputs)) {
+      return;
+    }
     try {
-      executeInEngine(inputs);
+      executeInEngine(inputs, isBlocking);
     } catch (QueryException failure) {
       String sqlState = failure.getError().sqlState();
       boolean isTooLarge =
@@ -256,12 +273,46 @@ final class StageRun {
           context.queryId(),
           failure.getMessage());
       if (awaitInputs(inputs)) {
-        executeLocally(
-            new Operation.LocalSql(PostgresDialect.printLocalSql(evaluation.relation())),
-            inputs,
-            context.settings().toPortable());
+        evaluateInPostgres(evaluation, inputs);
       }
     }
+  }
+
+  /**
+   * This stage may have exhausted the heap of the node that the query has lost. A large one
+   * therefore runs in a process of the private PostgreSQL, whose end fails only the query. Returns
+   * false if the stage is small, or if PostgreSQL lacks the disk space for it.
+   */
+  private boolean tryEvaluateIsolated(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
+    if (!awaitInputs(inputs)) {
+      return true;
+    }
+    if (StageInputs.countBytes(inputs) <= MAX_UNISOLATED_INPUT_BYTE_COUNT
+        && stage.work().expected().idleSeconds() <= MAX_UNISOLATED_IDLE_SECONDS) {
+      return false;
+    }
+    LOGGER.info(
+        "stage {} of query {} runs in the private PostgreSQL after the loss of a node",
+        number,
+        context.queryId());
+    Metrics.counter("crosswind.stage.isolations").increment();
+    try {
+      evaluateInPostgres(evaluation, inputs);
+      return true;
+    } catch (QueryException failure) {
+      if (!DISK_LIMIT_SQL_STATES.contains(failure.getError().sqlState())
+          || output.getRowCount() > 0) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  private void evaluateInPostgres(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
+    executeLocally(
+        new Operation.LocalSql(PostgresDialect.printLocalSql(evaluation.relation())),
+        inputs,
+        context.settings().toPortable());
   }
 
   private void executeLocally(
@@ -287,7 +338,7 @@ final class StageRun {
    * A Java stage starts before its inputs are complete; time spent waiting for them is not work. It
    * ends without rows as soon as a required input does.
    */
-  private void executeInEngine(List<List<Spool>> inputs) {
+  private void executeInEngine(List<List<Spool>> inputs, boolean isBlocking) {
     var operatorCancellation = new CancellationToken();
     try (var _ = cancellation.onCancel(() -> operatorCancellation.cancel(NOT_NEEDED))) {
       if (IntStream.range(0, inputs.size()).anyMatch(stage::isInputRequired)) {
@@ -308,10 +359,19 @@ final class StageRun {
               context.settings(),
               collations,
               context.user());
-      clock.markRunning();
-      services
-          .engine()
-          .runStage(request, this::appendBatch, clock::setWaiting, operatorCancellation);
+      Runnable action =
+          () -> {
+            clock.markRunning();
+            services
+                .engine()
+                .runStage(request, this::appendBatch, clock::setWaiting, operatorCancellation);
+          };
+      if (isBlocking) {
+        operatorSlots.runStage(
+            stage, inputs, context.user(), clock::markReady, action, operatorCancellation);
+      } else {
+        action.run();
+      }
     } catch (QueryException failure) {
       if (cancellation.isCancelled() || !operatorCancellation.isCancelled()) {
         throw failure;

@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Site;
-import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.batch.Spool;
 import io.crosswind.server.cluster.GatewayActivity;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -38,6 +38,9 @@ public final class Worker implements AutoCloseable {
   private final PeriodicTask maintenance;
   private final Map<Long, WorkerExecution> executions = new ConcurrentHashMap<>();
   private final OfferedExecutions offers = new OfferedExecutions();
+  private final OperatorSlots operatorSlots =
+      new OperatorSlots(
+          Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
   private final Cache<Long, Boolean> releasedIds =
       Caffeine.newBuilder()
           .maximumSize(MAX_RELEASED_ID_COUNT)
@@ -72,6 +75,7 @@ public final class Worker implements AutoCloseable {
             () -> {
               streamSender.resendOverdueChunks();
               services.localSlots().checkRunningStages();
+              operatorSlots.checkRunningStages();
               releaseOrphans();
               offers.releaseOlderThan(OfferedExecutions.TIMEOUT_NANOS);
             });
@@ -98,15 +102,15 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  /** Returns the union of streams that end at this node, in order of arrival. */
-  public BatchSource openStreams(
+  /** Returns the spool of each of {@code streamIds}, which end at this node. */
+  public List<Spool> getSpools(
       long executionId, List<Integer> streamIds, CancellationToken cancellation) {
     WorkerExecution execution = executions.get(executionId);
     if (execution == null) {
       cancellation.throwIfCancelled();
       throw new QueryException(WorkerExecution.RELEASED);
     }
-    return SpoolUnion.openUnion(execution.getSpools(streamIds), cancellation);
+    return execution.getSpools(streamIds);
   }
 
   /** Returns the snapshots behind the streams that have ended at this node. */
@@ -188,7 +192,7 @@ public final class Worker implements AutoCloseable {
         executionId,
         _ ->
             releasedIds.getIfPresent(executionId) == null
-                ? new WorkerExecution(executionId, services, streamSender)
+                ? new WorkerExecution(executionId, services, streamSender, operatorSlots)
                 : null);
   }
 

@@ -37,6 +37,7 @@ final class WorkerExecution {
   private final long executionId;
   private final WorkerServices services;
   private final StreamSender streamSender;
+  private final OperatorSlots operatorSlots;
   private final long createdNanos = System.nanoTime();
   private final CancellationToken cancellation = new CancellationToken();
   private final Map<Integer, StageRun> runs = new HashMap<>();
@@ -60,7 +61,12 @@ final class WorkerExecution {
 
   private record PartitionedOutput(int producerNumber, Projection projection) {}
 
-  WorkerExecution(long executionId, WorkerServices services, StreamSender streamSender) {
+  WorkerExecution(
+      long executionId,
+      WorkerServices services,
+      StreamSender streamSender,
+      OperatorSlots operatorSlots) {
+    this.operatorSlots = operatorSlots;
     this.executionId = executionId;
     this.services = services;
     this.streamSender = streamSender;
@@ -128,6 +134,7 @@ final class WorkerExecution {
               assignment.context(),
               snapshots.get(task.stage().site()),
               services,
+              operatorSlots,
               trigger.addStage()));
     }
     applyTransfers(assignment.transfers());

@@ -1,0 +1,16 @@
+# engine-2, overload-1: one window query exhausted the heap, and its takeover ended the next node
+
+**Found by** independent tests of execution and of overload.
+
+**How it showed.** With a heap of 1 GB, a sliding `max` of computed text over 3.5 million rows, or 36 calls of `lag` over 4 million, ended the node. Over HTTP the takeover ended a second node, and with it the quorum.
+
+**Cause.** A window reserved three times its input, but neither its calls' arguments, states nor results. Takeovers and retries ran the same stage in the next node's heap.
+
+**Fix.** `WindowMemory` evaluates arguments and results in slices, and reserves each slice, the accumulators, and each copy before it is made. A window that does not fit restarts in the private PostgreSQL.
+
+After a takeover or the loss of a worker, a query's joins, groups, sorts and windows run in the private PostgreSQL if their inputs exceed 4 MiB or their estimate 0.1 s. No survivor knows why a node ended, so this applies to every loss.
+Two cases still run in Java: a stage below both limits, and one for which PostgreSQL lacks the disk space, because the query must survive an ordinary failure.
+
+**Test.** `SmallHeapTest.windowReservesComputedArgumentsAndStates` and `windowReservesTheResultOfEachCall`; `StageIsolationTest`.
+
+**Cost.** Windows move to PostgreSQL at smaller sizes. After a node failure, large stages wait for their complete inputs and run at PostgreSQL's speed. Not measured.
