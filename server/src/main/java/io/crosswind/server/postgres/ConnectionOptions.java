@@ -16,6 +16,21 @@ public record ConnectionOptions(
     @Nullable String password,
     Map<String, String> parameters) {
 
+  boolean prefersTls() {
+    return endpoint instanceof Endpoint.Tcp tcp && tcp.tlsMode() == Endpoint.TlsMode.PREFER;
+  }
+
+  /** Requires a TCP endpoint. */
+  ConnectionOptions withoutTls() {
+    var tcp = (Endpoint.Tcp) endpoint;
+    return new ConnectionOptions(
+        new Endpoint.Tcp(tcp.host(), tcp.port(), Endpoint.TlsMode.DISABLE, null),
+        database,
+        user,
+        password,
+        parameters);
+  }
+
   /** Omits the password. */
   @Override
   public String toString() {

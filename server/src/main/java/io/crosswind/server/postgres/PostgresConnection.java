@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,11 +54,13 @@ public final class PostgresConnection implements AutoCloseable {
     writer = new MessageWriter(transport.output());
   }
 
-  /** Connects and authenticates. */
+  /** Connects and authenticates. Like libpq, {@code prefer} tries again without TLS. */
   public static PostgresConnection open(ConnectionOptions options) {
+    boolean hasUsedTls = false;
     try {
       PostgresConnection connection =
           new PostgresConnection(options, Transport.open(options.endpoint()));
+      hasUsedTls = connection.transport.isEncrypted();
       try {
         connection.startSession();
         return connection;
@@ -66,7 +69,17 @@ public final class PostgresConnection implements AutoCloseable {
         throw failure;
       }
     } catch (IOException failure) {
+      if (failure instanceof SSLException && options.prefersTls()) {
+        return open(options.withoutTls());
+      }
       throw createConnectionFailure("cannot connect to " + options.endpoint(), failure);
+    } catch (QueryException failure) {
+      if (hasUsedTls
+          && options.prefersTls()
+          && failure.getError().sqlState().equals(SqlState.INVALID_AUTHORIZATION_SPECIFICATION)) {
+        return open(options.withoutTls());
+      }
+      throw failure;
     }
   }
 

@@ -30,7 +30,7 @@ final class TlsClient {
     try {
       tlsSocket.startHandshake();
     } catch (SSLException failure) {
-      throw new IOException(
+      throw new SSLException(
           "TLS handshake failed (check sslrootcert and the host name): " + failure.getMessage(),
           failure);
     }
@@ -44,7 +44,7 @@ final class TlsClient {
       try {
         builder.trustManager(rootCertificateFile.toFile());
       } catch (IllegalArgumentException failure) {
-        throw new IOException(
+        throw new SSLException(
             "sslrootcert " + rootCertificateFile + " is not a readable PEM certificate", failure);
       }
     } else if (endpoint.tlsMode() == TlsMode.PREFER || endpoint.tlsMode() == TlsMode.REQUIRE) {

@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import javax.net.ssl.SSLSocket;
 import jdk.net.ExtendedSocketOptions;
 
 /**
@@ -17,7 +18,7 @@ import jdk.net.ExtendedSocketOptions;
  *
  * @param socket the socket below TLS, whose {@code close} never waits for a writer or the peer
  */
-record Transport(InputStream input, OutputStream output, Closeable socket) {
+record Transport(InputStream input, OutputStream output, Closeable socket, boolean isEncrypted) {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 30;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 3;
@@ -30,7 +31,7 @@ record Transport(InputStream input, OutputStream output, Closeable socket) {
       case Endpoint.UnixSocket unix -> {
         SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(unix.socketFile()));
         yield new Transport(
-            Channels.newInputStream(channel), Channels.newOutputStream(channel), channel);
+            Channels.newInputStream(channel), Channels.newOutputStream(channel), channel, false);
       }
     };
   }
@@ -53,7 +54,8 @@ record Transport(InputStream input, OutputStream output, Closeable socket) {
       socket.connect(
           new InetSocketAddress(endpoint.host(), endpoint.port()), CONNECT_TIMEOUT_MILLIS);
       Socket stream = negotiateTls(socket, endpoint);
-      return new Transport(stream.getInputStream(), stream.getOutputStream(), socket);
+      return new Transport(
+          stream.getInputStream(), stream.getOutputStream(), socket, stream instanceof SSLSocket);
     } catch (IOException | RuntimeException failure) {
       socket.close();
       throw failure;

@@ -44,9 +44,9 @@ final class OwnedServer implements AutoCloseable {
   private final ServerConfig config;
   private final long epoch;
   private final Supplier<ServerSession> connector;
-  private final Supplier<Optional<LogPosition>> primaryPositionReader;
+  private final LagTracker lagTracker;
   private final DoubleSupplier maxLagSeconds;
-  private final ReplicaLag lag = new ReplicaLag(System::nanoTime);
+
   private final SlotScheduler scheduler = new SlotScheduler(System::nanoTime);
 
   private final CancellationToken shutdown = new CancellationToken();
@@ -70,14 +70,14 @@ final class OwnedServer implements AutoCloseable {
       ServerConfig config,
       long epoch,
       Supplier<ServerSession> connector,
-      Supplier<Optional<LogPosition>> primaryPositionReader,
+      LagTracker lagTracker,
       DoubleSupplier maxLagSeconds) {
     this.config = config;
     this.epoch = epoch;
 
     this.connector = connector;
     disk = new ServerDisk(config.name(), this::readStorage, shutdown);
-    this.primaryPositionReader = primaryPositionReader;
+    this.lagTracker = lagTracker;
     this.maxLagSeconds = maxLagSeconds;
   }
 
@@ -132,7 +132,7 @@ final class OwnedServer implements AutoCloseable {
   }
 
   double getLagSeconds() {
-    return config.isReplica() ? lag.getLagSeconds() : 0;
+    return config.isReplica() ? lagTracker.lag.getLagSeconds() : 0;
   }
 
   boolean isLagging() {
@@ -288,7 +288,7 @@ final class OwnedServer implements AutoCloseable {
               : IDLE_POLL_INTERVAL);
       updateLimits(opened);
     }
-    lag.reset();
+    lagTracker.lag.reset();
     lastRoundTripSeconds = opened.getRoundTripSeconds();
     outageCause = opened.findFailure().orElseThrow().message();
     isOutageLasting = opened.getSilenceNanos() > LASTING_OUTAGE.toNanos();
@@ -311,10 +311,8 @@ final class OwnedServer implements AutoCloseable {
    */
   private void trackLag() {
     while (!shutdown.isCancelled()) {
-      long requestNanos = System.nanoTime();
-      primaryPositionReader.get().ifPresent(position -> lag.recordPrimary(requestNanos, position));
       try {
-        lag.recordReplica(awaitSession(shutdown).readLogPosition());
+        lagTracker.measureLag(() -> awaitSession(shutdown));
       } catch (QueryException failure) {
         LOGGER.debug("cannot measure the lag of replica {}", config.name(), failure);
       }

@@ -2,6 +2,7 @@ package io.crosswind.server.source;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ final class ReplicaLag {
   private static final int MAX_PENDING_COUNT = 1_000;
 
   /** The primary had reached at most {@code position} at {@code requestNanos}. */
-  private record Checkpoint(long requestNanos, LogPosition position) {}
+  record Checkpoint(long requestNanos, LogPosition position) {}
 
   private final LongSupplier nanoClock;
   private final Deque<Checkpoint> pendingCheckpoints = new ArrayDeque<>();
@@ -66,6 +67,18 @@ final class ReplicaLag {
         && (!position.follows(replayedCheckpoint.position())
             || position.offset() < replayedCheckpoint.position().offset())) {
       replayedCheckpoint = null;
+    }
+  }
+
+  synchronized Optional<Checkpoint> findReplayedCheckpoint() {
+    return Optional.ofNullable(replayedCheckpoint);
+  }
+
+  /** Adopts an earlier proof, unless the replica's last position contradicts it. */
+  synchronized void restoreCheckpoint(Checkpoint checkpoint) {
+    if (replicaPosition != null) {
+      replayedCheckpoint = checkpoint;
+      advanceProof(replicaPosition);
     }
   }
 

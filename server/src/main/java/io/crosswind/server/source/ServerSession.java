@@ -83,6 +83,9 @@ public interface ServerSession extends AutoCloseable {
 
   LogPosition readLogPosition();
 
+  /** Returns the server's wall clock. */
+  long readClockMillis();
+
   /** Returns each table's current definition hash, or 0 if it is missing. Needs no slot. */
   List<Long> readDefinitionHashes(List<TableVersion> tables);
 

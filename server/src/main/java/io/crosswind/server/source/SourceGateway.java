@@ -8,7 +8,6 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
-import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.scheduling.QueuedWork;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Keeps a session with each server whose gateway is this node, and runs all work for them. */
@@ -32,8 +32,10 @@ public final class SourceGateway implements AutoCloseable {
   private final Exchange exchange;
   private final SourceDriver driver;
   private final SpoolFactory spoolFactory;
+  private final LagProofStore lagProofs;
   private final Map<String, OwnedServer> servers = new ConcurrentHashMap<>();
   private volatile ClusterConfig config;
+  private long logId;
   private boolean isClosed;
 
   /** Asks the gateway of a primary for its {@link LogPosition}. */
@@ -55,7 +57,24 @@ public final class SourceGateway implements AutoCloseable {
       Exchange exchange,
       SourceDriver driver,
       SpoolFactory spoolFactory) {
+    this(
+        config,
+        membership,
+        exchange,
+        driver,
+        spoolFactory,
+        Path.of(System.getProperty("java.io.tmpdir"), "lag-proofs.json"));
+  }
+
+  public SourceGateway(
+      ClusterConfig config,
+      Membership membership,
+      Exchange exchange,
+      SourceDriver driver,
+      SpoolFactory spoolFactory,
+      Path lagProofFile) {
     this.spoolFactory = spoolFactory;
+    lagProofs = new LagProofStore(lagProofFile, membership, exchange);
     this.config = config;
     this.membership = membership;
     this.exchange = exchange;
@@ -184,6 +203,8 @@ public final class SourceGateway implements AutoCloseable {
     if (isClosed) {
       return;
     }
+    long previousLogId = logId;
+    logId = membership.getLogId();
     Set<String> ownedNames = new HashSet<>();
     for (ServerConfig server : config.listServers()) {
       OwnedServer current = servers.get(server.name());
@@ -194,7 +215,10 @@ public final class SourceGateway implements AutoCloseable {
             current != null && gateway.isEmpty()
                 ? current.getEpoch()
                 : membership.getGatewayEpoch(server.name());
-        if (current == null || current.getEpoch() != epoch || !current.getConfig().equals(server)) {
+        if (current == null
+            || logId != previousLogId
+            || current.getEpoch() != epoch
+            || !current.getConfig().equals(server)) {
           replaceServer(server, epoch);
         }
       }
@@ -208,21 +232,28 @@ public final class SourceGateway implements AutoCloseable {
 
   private void replaceServer(ServerConfig server, long epoch) {
     // Two clusters that read the same server must not fence each other.
-    NodeConfig firstNode = config.nodes().getFirst();
-    var ownership =
-        new SourceDriver.Ownership(firstNode.host() + ":" + firstNode.clusterPort(), epoch);
+    var ownership = new SourceDriver.Ownership(Long.toString(logId), epoch);
     var owned =
         new OwnedServer(
             server,
             epoch,
             () -> driver.openSession(server, config.security(), ownership, spoolFactory),
-            () -> fetchLogPosition(server.source()),
+            new LagTracker(
+                () -> fetchLogPosition(server.source()), lagProofs, () -> formatProofKey(server)),
             () -> config.limits().maxReplicaLagMs() / 1e3);
     OwnedServer previous = servers.put(server.name(), owned);
     if (previous != null) {
       previous.close();
     }
     owned.start();
+  }
+
+  private String formatProofKey(ServerConfig replica) {
+    return config.listServers().stream()
+        .filter(server ->
+            server.name().equals(replica.name()) || server.name().equals(replica.source()))
+        .map(server -> server.name() + "=" + server.url().host() + ":" + server.url().port())
+        .collect(Collectors.joining(" "));
   }
 
   private Optional<LogPosition> fetchLogPosition(String primary) {

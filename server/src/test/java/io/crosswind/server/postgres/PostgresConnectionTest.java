@@ -46,6 +46,7 @@ class PostgresConnectionTest {
         host all scram 127.0.0.1/32 scram-sha-256
         host all digest 127.0.0.1/32 md5
         host all clear 127.0.0.1/32 password
+        hostnossl all postgres 127.0.0.1/32 trust
         host all reader 127.0.0.1/32 trust
         """);
     String command =
@@ -82,6 +83,21 @@ class PostgresConnectionTest {
           .hasMessageNotContaining("hunter2");
       assertThatThrownBy(() -> openConnection(endpoint, user, null))
           .hasMessageContaining("none is configured");
+    }
+  }
+
+  @Test
+  void onlyPreferConnectsWithoutTlsAfterARejectionOrAFailedHandshake() {
+    Path missingRoot = server.getDataDirectory().resolve("missing.crt");
+    for (Path root : Arrays.asList(null, missingRoot)) {
+      var prefer = new Endpoint.Tcp("127.0.0.1", server.getPort(), Endpoint.TlsMode.PREFER, root);
+      try (var connection = openConnection(prefer, "postgres", null)) {
+        assertThat(connection.execute("SELECT user").getFirstRow().getString(0))
+            .isEqualTo("postgres");
+      }
+      var require = new Endpoint.Tcp("127.0.0.1", server.getPort(), Endpoint.TlsMode.REQUIRE, root);
+      assertThatThrownBy(() -> openConnection(require, "postgres", null))
+          .isInstanceOf(QueryException.class);
     }
   }
 

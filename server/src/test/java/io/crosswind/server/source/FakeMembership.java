@@ -60,6 +60,12 @@ public final class FakeMembership implements Membership {
     return Optional.of(gateway);
   }
 
+  /** Each test configuration has its own ports, and stands for one cluster. */
+  @Override
+  public long getLogId() {
+    return config.getNode("n0").httpPort();
+  }
+
   @Override
   public long getGatewayEpoch(String server) {
     return epoch;

@@ -14,11 +14,13 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.local.PostgresInstallation;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A gateway's connections under unusual settings of the server, the database and the role. */
 class SourceConnectionTest {
@@ -74,6 +78,43 @@ class SourceConnectionTest {
       try (var newer = new TestGateway(config, 2)) {
         assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 4, true", "4, 3, false"})
+  void fencesByTheIdentityOfTheClusterAndNotItsAddress(
+      int logId, int clusterPort, boolean isSameCluster) throws IOException {
+    String text =
+        """
+        nodes: [{id: n0, region: r0, host: 127.0.0.1, sql_port: 1, http_port: %d, cluster_port: %d}]
+        sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]
+        """;
+    Path file = directory.resolve("crosswind.yaml");
+    Files.writeString(file, text.formatted(2, 3, server.getPort()));
+    try (var older = new TestGateway(ConfigLoader.loadConfig(file), 1);
+        SnapshotLease lease = older.openSnapshot()) {
+      assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
+      Files.writeString(file, text.formatted(logId, clusterPort, server.getPort()));
+      try (var newer = new TestGateway(ConfigLoader.loadConfig(file), 2)) {
+        assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
+        if (isSameCluster) {
+          waitUntil(() -> !older.isReachable());
+        } else {
+          assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesTheSystemTrustStoreWithoutHostNameVerification() throws IOException {
+    String sources =
+        "sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres?sslmode=require&sslrootcert=system'}]\n"
+            .formatted(server.getPort());
+    try (var gateway = new TestGateway(TestConfigs.createConfig(directory, 1, sources), 1)) {
+      assertThat(getError(gateway.openSnapshot(), "SELECT 1").message())
+          .contains("sslrootcert=system requires sslmode=verify-full");
     }
   }
 

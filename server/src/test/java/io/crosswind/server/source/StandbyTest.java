@@ -15,12 +15,14 @@ import io.crosswind.planner.error.QueryError.Kind;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.postgres.TestStandby;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -205,20 +207,51 @@ class StandbyTest {
   void unloggedTableFailsRetriablyAtAReplica() throws IOException {
     standby.replicateScript("CREATE UNLOGGED TABLE unlogged (a int)");
     gateway.close();
-    String sources =
-        """
-        sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres',
-          replicas: [{name: r, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}]
-        """
-            .formatted(primary.getPort(), standby.getPort());
-    gateway = new TestGateway(TestConfigs.createConfig(directory, 1, sources), 2);
-    waitUntil(() ->
-        gateway.gateway.listOwnedServers().stream()
-            .allMatch(server -> server.replicaLagSeconds() < 5));
+    gateway = new TestGateway(createReplicaConfig(primary.getPort()), 2);
+    waitUntil(() -> getLagSeconds() < 5);
     try (SnapshotLease lease = gateway.gateway.openSnapshot("r", true)) {
       QueryError error = getError(lease, "TABLE public.unlogged");
       assertThat(error.sqlState()).isEqualTo("0A000");
       assertThat(error.kind()).isEqualTo(Kind.TRANSIENT);
     }
+  }
+
+  @Test
+  void lagProofSurvivesAGatewayRestartWhileThePrimaryIsAway() throws IOException {
+    Path proofFile = directory.resolve("lag-proofs.json");
+    ClusterConfig config;
+    gateway.close();
+    try (var proxy = new TestProxy(primary.getPort(), Duration.ZERO)) {
+      config = createReplicaConfig(proxy.getPort());
+      gateway = new TestGateway(config, 2, proofFile);
+      waitUntil(() -> getLagSeconds() < 5);
+    }
+    primary.executeScript(
+        "postgres",
+        "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'reader'");
+    long outageStartNanos = System.nanoTime();
+    waitUntil(() -> getLagSeconds() > 3 && proofFile.toFile().length() > 0);
+    gateway.close();
+    gateway = new TestGateway(config, 3, proofFile);
+    waitUntil(() -> Double.isFinite(getLagSeconds()));
+    assertThat((System.nanoTime() - outageStartNanos) / 1e9).isLessThan(getLagSeconds());
+    assertThat(queryValue(gateway.gateway.openSnapshot("r", true), COUNT_SQL)).isEqualTo("10000");
+  }
+
+  private ClusterConfig createReplicaConfig(int primaryPort) throws IOException {
+    String sections =
+        """
+        sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres',
+          replicas: [{name: r, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}]
+        limits: {max_replica_lag_ms: 3600000}
+        """;
+    return TestConfigs.createConfig(
+        directory, 1, sections.formatted(primaryPort, standby.getPort()));
+  }
+
+  private double getLagSeconds() {
+    return gateway.gateway.listOwnedServers().stream()
+        .mapToDouble(ServerActivity::replicaLagSeconds)
+        .sum();
   }
 }

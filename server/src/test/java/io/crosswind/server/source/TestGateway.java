@@ -27,6 +27,10 @@ final class TestGateway implements AutoCloseable {
   private final TcpExchange exchange;
 
   TestGateway(ClusterConfig config, long epoch) {
+    this(config, epoch, Path.of("target", "lag-proofs.json"));
+  }
+
+  TestGateway(ClusterConfig config, long epoch, Path lagProofFile) {
     exchange = new TcpExchange(config, "n0");
     gateway =
         new SourceGateway(
@@ -34,7 +38,8 @@ final class TestGateway implements AutoCloseable {
             new FakeMembership(config, "n0", "n0", epoch),
             exchange,
             new PostgresDriver(_ -> null),
-            createSpoolFactory());
+            createSpoolFactory(),
+            lagProofFile);
   }
 
   static SpoolFactory createSpoolFactory() {

@@ -102,6 +102,11 @@ record Connector(
     parameters.put("idle_session_timeout", idleTimeoutMillis);
     SourceUrl url = server.url();
     String rootCertificate = url.sslRootCert();
+    if ("system".equals(rootCertificate) && chooseTlsMode() != Endpoint.TlsMode.VERIFY_FULL) {
+      throw new QueryException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "sslrootcert=system requires sslmode=verify-full, got " + url.sslMode());
+    }
     var endpoint =
         new Endpoint.Tcp(
             url.host(),

@@ -211,6 +211,12 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
+  public long readClockMillis() {
+    Command command = Command.of("SELECT floor(1000 * extract(epoch FROM clock_timestamp()))");
+    return sessionToken.await(monitorControl.submitCommand(command)).getFirstRow().getLong(0);
+  }
+
+  @Override
   public List<Long> readDefinitionHashes(List<TableVersion> tables) {
     List<Long> hashes = new ArrayList<>();
     executeOnControl(

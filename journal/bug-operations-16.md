@@ -1,0 +1,13 @@
+# operations-16, operations-22: a cluster was identified by its first node's address
+
+**Found by** an independent test of the operator's procedures.
+
+**How it showed.** After `nodes` was reordered, a new gateway did not fence the old one (14 connections for a limit of 8). Two one-node clusters with the default address ended each other's connections.
+
+**Cause.** The fence's tag was a hash of that address.
+
+**Fix.** The tag is a hash of the query log's random ID. A gateway still cannot end the connections of another role, which PostgreSQL forbids.
+
+**Test.** `SourceConnectionTest.fencesByTheIdentityOfTheClusterAndNotItsAddress`.
+
+**Cost.** None.

@@ -1,0 +1,65 @@
+package io.crosswind.server.source;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Measures one replica's {@link ReplicaLag}, and shares the proof while the primary is away. */
+final class LagTracker {
+  final ReplicaLag lag = new ReplicaLag(System::nanoTime);
+
+  private final Supplier<Optional<LogPosition>> primaryPositionReader;
+  private final LagProofStore proofStore;
+  private final Supplier<String> proofKey;
+  private LagProofStore.@Nullable Proof publishedProof;
+
+  /** {@code proofKey} changes with the URL of the replica or its primary. */
+  LagTracker(
+      Supplier<Optional<LogPosition>> primaryPositionReader,
+      LagProofStore proofStore,
+      Supplier<String> proofKey) {
+    this.primaryPositionReader = primaryPositionReader;
+    this.proofStore = proofStore;
+    this.proofKey = proofKey;
+  }
+
+  /** Reads the primary's position, and then the replica's. For one thread. */
+  void measureLag(Supplier<ServerSession> replicaSupplier) {
+    String key = proofKey.get();
+    long requestNanos = System.nanoTime();
+    Optional<LogPosition> primaryPosition = primaryPositionReader.get();
+    Optional<LagProofStore.Proof> storedProof = proofStore.findProof(key);
+    if (primaryPosition.isPresent()) {
+      lag.recordPrimary(requestNanos, primaryPosition.get());
+      publishedProof = null;
+      storedProof.ifPresent(_ -> proofStore.publishProof(key, null));
+    }
+    ServerSession replica = replicaSupplier.get();
+    lag.recordReplica(replica.readLogPosition());
+    if (primaryPosition.isPresent()) {
+      return;
+    }
+    Optional<ReplicaLag.Checkpoint> checkpoint = lag.findReplayedCheckpoint();
+    if (checkpoint.isPresent()) {
+      publishProof(key, checkpoint.get(), replica);
+    } else if (storedProof.isPresent()) {
+      long startNanos = System.nanoTime();
+      long ageMillis = replica.readClockMillis() - storedProof.get().clockMillis();
+      if (ageMillis >= 0) {
+        lag.restoreCheckpoint(
+            new ReplicaLag.Checkpoint(
+                startNanos - ageMillis * 1_000_000, storedProof.get().position()));
+      }
+    }
+  }
+
+  /** Repeats the same proof, for nodes that were down. */
+  private void publishProof(String key, ReplicaLag.Checkpoint checkpoint, ServerSession replica) {
+    if (publishedProof == null || !publishedProof.position().equals(checkpoint.position())) {
+      long clockMillis = replica.readClockMillis();
+      long ageMillis = Math.ceilDiv(System.nanoTime() - checkpoint.requestNanos(), 1_000_000);
+      publishedProof = new LagProofStore.Proof(checkpoint.position(), clockMillis - ageMillis);
+    }
+    proofStore.publishProof(key, publishedProof);
+  }
+}
