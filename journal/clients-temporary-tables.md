@@ -9,9 +9,9 @@ pooled and a source has no temporary tables, so neither can simply hold the rows
 | Parse `CREATE TABLE` and `INSERT` in Java | No round trip | A second definition of assignment casts, defaults and constraints. An explicit cast to `varchar(3)` truncates where an assignment fails. Not built. |
 | **Rows in the session; each write runs on a copy that is rolled back** | PostgreSQL's semantics and errors, no state outside the session, and savepoints are references to immutable versions | Each write creates the table again. A table with a unique key is reloaded for each write, so single-row inserts into it are quadratic. |
 
-A query reads a table as a CTE over one `text[]` parameter per column, placed before the client's
-text. A CTE hides a table of the same name exactly as a temporary table does, and the planner needs
-no new operator. The price: a query's own outermost CTE of that name is an error.
+A query reads a table as a view over one `text[]` parameter per column, so the planner needs no new
+operator. bug-clients-11.md describes how its name is resolved, and bug-clients-7.md how a write
+restores its definition.
 
 Values are stored in ISO and full-precision text. The settings of the session that wrote them would
 not do: `IntervalStyle = sql_standard` and `extra_float_digits = 0` read back differently.

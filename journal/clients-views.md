@@ -28,9 +28,5 @@ The saved text is `pg_get_viewdef` of a temporary view. The client's text would 
 with `search_path` and the time zone. The canonical text has other views expanded and the user
 substituted, which would lose grants on views and later replacements.
 
-A change is saved at once and undone by a rollback. Refusing it inside a transaction block would
-fail under the defaults of psycopg and SQLAlchemy; deferring it to the commit would hide the view
-from its own transaction. If the node dies first, the change stays.
-
-Only the views after the first changed one are created again, so a new view costs one analysis.
-Keeping later views too would let a configured view resolve a name to a saved one.
+bug-clients-2.md describes how changes commit, bug-clients-5.md how other nodes see them, and
+bug-clients-1.md and bug-clients-24.md where the deparsed text is not enough.

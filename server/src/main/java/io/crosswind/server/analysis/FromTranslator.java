@@ -225,6 +225,12 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
   /** It selects only the referenced columns, because others may need a privilege. */
   private Relation translateSystemTable(TreeNode entry, int index) {
     long oid = entry.getOid("relid");
+    String relationName = translator.catalog.getRelationName(oid);
+    if (relationName.startsWith("public.")) {
+      // A view may read only the views that are installed before it.
+      throw new QueryException(
+          SqlState.UNDEFINED_TABLE, "relation %s does not exist".formatted(relationName));
+    }
     Set<Integer> numbers = scope.listReferencedAttributes(index);
     Map<Integer, Variable> columns = new LinkedHashMap<>();
     var names = new StringJoiner(", ", "(SELECT ", " FROM ");
@@ -237,9 +243,7 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
     scope.columns.put(index, columns);
     var item =
         new TemplateBuilder(names.toString())
-            .addOperand(
-                SystemRelations.createReference(
-                    translator.catalog.getRelationName(oid), translateSample(entry)));
+            .addOperand(SystemRelations.createReference(relationName, translateSample(entry)));
     return new TableFunction(
         List.copyOf(columns.values()),
         item.addText(")").addRoutine(TreeTranslator.PRIVATE_SYNTAX).build(Types.RECORD));

@@ -1,20 +1,51 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A view that a user has created.
+ * A view that a user has created. {@link ViewDefinition} describes {@code inputs} and {@code
+ * settings}.
  *
  * @param version the ID of the transaction that last wrote the view, or 0 if 0.2.0 saved it
  * @param inputNames the saved views that {@code sql} names; empty if {@code version} is 0
  */
 public record SavedView(
-    String name, String owner, String sql, long version, List<String> inputNames) {
+    String name,
+    String owner,
+    String sql,
+    long version,
+    List<String> inputNames,
+    List<ViewDefinition.Input> inputs,
+    @Nullable SessionSettings settings) {
   /** The expected version of a view that must not exist. */
   public static final long ABSENT_VERSION = -1;
 
   /** Creates a view as 0.2.0 saved it. */
   public SavedView(String name, String owner, String sql) {
     this(name, owner, sql, 0, List.of());
+  }
+
+  public SavedView(String name, String owner, String sql, long version, List<String> inputNames) {
+    this(name, owner, sql, version, inputNames, List.of(), null);
+  }
+
+  public SavedView withVersion(long newVersion) {
+    return new SavedView(name, owner, sql, newVersion, inputNames, inputs, settings);
+  }
+
+  public ViewDefinition toDefinition() {
+    return new ViewDefinition(name, sql, inputs, settings);
+  }
+
+  /** Counts the text of {@code sql} and {@code inputs}. */
+  public long countCharacters() {
+    return sql.length()
+        + inputs.stream()
+            .flatMap(input -> input.columns().stream())
+            .mapToLong(String::length)
+            .sum();
   }
 }

@@ -2,6 +2,8 @@ package io.crosswind.server.lexer;
 
 import com.google.common.base.Ascii;
 import io.crosswind.server.lexer.SqlToken.Kind;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -20,7 +22,12 @@ public final class SqlLexer {
       Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?");
   private static final Pattern ESCAPE =
       Pattern.compile(
-          "''|\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|u(\\p{XDigit}{4})|(.))", Pattern.DOTALL);
+          "''|\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|(u\\p{XDigit}{4}|U000\\p{XDigit}{5}|U0010\\p{XDigit}{4})|(.))",
+          Pattern.DOTALL);
+
+  /** A string continues after white space that has a line break. */
+  private static final Pattern CONTINUATION =
+      Pattern.compile("(?:[ \\t\\f\\x0B]++|--[^\\n\\r]*+)*+[\\n\\r](?:\\s++|--[^\\n\\r]*+)*+'");
 
   private final SqlFragment text;
   private final String sql;
@@ -51,11 +58,12 @@ public final class SqlLexer {
     int start = index;
     char first = sql.charAt(index);
     if (first == '"') {
-      String name = readQuoted('"', false).replace("\"\"", "\"");
+      String name = readQuoted('"', false).getFirst().replace("\"\"", "\"");
       return new SqlToken(Kind.QUOTED_IDENTIFIER, name, start, index);
     }
     if (first == '\'') {
-      return new SqlToken(Kind.STRING, readQuoted('\'', false).replace("''", "'"), start, index);
+      return new SqlToken(
+          Kind.STRING, String.join("", readQuoted('\'', false)).replace("''", "'"), start, index);
     }
     if ((first == 'e' || first == 'E') && sql.startsWith("'", index + 1)) {
       index++;
@@ -86,8 +94,13 @@ public final class SqlLexer {
 
   private void skipBlanks() {
     while (true) {
-      skipWhile(
-          next -> next == ' ' || next == '\t' || next == '\n' || next == '\r' || next == '\f');
+      skipWhile(next ->
+          next == ' '
+              || next == '\t'
+              || next == '\n'
+              || next == '\r'
+              || next == '\f'
+              || next == Ascii.VT);
       if (sql.startsWith("/*", index)) {
         skipBlockComment();
       } else if (sql.startsWith("--", index)) {
@@ -141,41 +154,57 @@ public final class SqlLexer {
     return true;
   }
 
-  /** Returns the undecoded text between the quotes. */
-  private String readQuoted(char quote, boolean hasBackslashEscapes) {
+  /** Returns the undecoded text between the quotes, for each part of a continued string. */
+  private List<String> readQuoted(char quote, boolean hasBackslashEscapes) {
     int start = index++;
+    List<String> parts = new ArrayList<>(1);
+    int partStart = index;
     while (index < sql.length()) {
       char character = sql.charAt(index++);
       if (character == '\\' && hasBackslashEscapes) {
         index++;
       } else if (character == quote) {
-        if (index == sql.length() || sql.charAt(index) != quote) {
-          return sql.substring(start + 1, index - 1);
+        if (index < sql.length() && sql.charAt(index) == quote) {
+          index++;
+          continue;
         }
-        index++;
+        parts.add(sql.substring(partStart, index - 1));
+        if (quote == '"' || !consumePattern(CONTINUATION)) {
+          return parts;
+        }
+        partStart = index;
       }
     }
     throw text.createSyntaxError(
         quote == '"' ? "unterminated quoted identifier" : "unterminated quoted string", start);
   }
 
-  private static String decodeEscapes(String body) {
-    return ESCAPE
-        .matcher(body)
-        .replaceAll(escape -> {
-          String decoded;
-          if (escape.group(1) != null) {
-            decoded = Character.toString(Integer.parseInt(escape.group(1), 8));
-          } else if (escape.group(2) != null || escape.group(3) != null) {
-            decoded = Character.toString(Integer.parseInt(escape.group().substring(2), 16));
-          } else {
-            decoded = escape.group().substring(1);
-            int controlIndex = "bfnrt".indexOf(decoded);
-            if (controlIndex >= 0) {
-              decoded = "\b\f\n\r\t".substring(controlIndex, controlIndex + 1);
-            }
-          }
-          return Matcher.quoteReplacement(decoded);
-        });
+  /** An octal or hexadecimal escape is one byte of UTF-8. */
+  private static String decodeEscapes(List<String> parts) {
+    var bytes = new ByteArrayOutputStream();
+    var characters = new StringBuilder();
+    for (String part : parts) {
+      Matcher escape = ESCAPE.matcher(part);
+      while (escape.find()) {
+        escape.appendReplacement(characters, "");
+        if (escape.group(1) != null || escape.group(2) != null) {
+          bytes.writeBytes(characters.toString().getBytes(StandardCharsets.UTF_8));
+          characters.setLength(0);
+          bytes.write(
+              escape.group(1) != null
+                  ? Integer.parseInt(escape.group(1), 8)
+                  : Integer.parseInt(escape.group(2), 16));
+        } else if (escape.group(3) != null) {
+          characters.appendCodePoint(Integer.parseInt(escape.group(3).substring(1), 16));
+        } else {
+          String escaped = escape.group().substring(1);
+          int controlIndex = "bfnrt".indexOf(escaped);
+          characters.append(
+              controlIndex < 0 ? escaped : "\b\f\n\r\t".substring(controlIndex, controlIndex + 1));
+        }
+      }
+      escape.appendTail(characters);
+    }
+    return bytes.toString(StandardCharsets.UTF_8) + characters;
   }
 }

@@ -174,11 +174,12 @@ final class AnalysisCache {
             query.parameterTypes().subList(0, clientCount),
             query.tables(),
             query.relations(),
-            schema.catalog()));
+            schema.catalog(),
+            List.of()));
   }
 
   /** Returns whether a string in {@code sql} may spell a value such as {@code 'today'}. */
-  private static boolean mayHaveRelativeTime(String sql) {
+  static boolean mayHaveRelativeTime(String sql) {
     List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
     for (int index = 1; index < tokens.size(); index++) {
       SqlToken previous = tokens.get(index - 1);

@@ -22,12 +22,22 @@ final class BuiltInFunctions {
 
   /** Stable functions that read a table by name, or the state of a shared connection. */
   private static final Pattern REFUSED_STABLE_NAMES =
-      Pattern.compile("(table|schema|database)_to_xml\\w*|pg_prepared_statement|pg_cursor");
+      Pattern.compile(
+          "(table|schema|database)_to_xml\\w*|pg_prepared_statement|pg_cursor|isn_weak");
 
+  private final LocalServer server;
   private final Map<Long, String> refusedNamesByOid = new HashMap<>();
 
-  /** Reads the functions, and revokes the refused ones in case a call escapes analysis. */
   BuiltInFunctions(LocalServer server) {
+    this.server = server;
+    refuseFunctions();
+  }
+
+  /**
+   * Reads the functions, and revokes the refused ones in case a call escapes analysis. Must be
+   * called again after an extension is created, while no analysis runs.
+   */
+  void refuseFunctions() {
     String sql = "SELECT oid, proname, provolatile FROM pg_proc";
     for (CommandResult.Row row : server.executeAsOwner(sql).getRows()) {
       String name = row.getString(1);
@@ -43,6 +53,10 @@ final class BuiltInFunctions {
             + " WHERE oid = ANY ($1::oid[]) AND proname <> 'set_config'",
         ArrayLiterals.encodeStrings(
             refusedNamesByOid.keySet().stream().map(Object::toString).toList()));
+    // A write restores the sequences of its temporary table, and no others exist.
+    server.executeAsOwner(
+        "GRANT EXECUTE ON FUNCTION setval(regclass, bigint, boolean) TO "
+            + LocalServer.READER_LOGIN);
   }
 
   void checkAllowed(long functionOid) {

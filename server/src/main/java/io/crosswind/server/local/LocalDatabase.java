@@ -14,6 +14,7 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.analysis.TreeTranslator;
 import io.crosswind.server.batch.Batch;
@@ -25,14 +26,16 @@ import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
+import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.ViewDefinition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -53,6 +56,13 @@ public final class LocalDatabase implements AutoCloseable {
   private static final Duration MAX_LOCK_POLL_TIME = Duration.ofSeconds(10);
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(1);
 
+  private static final int MAX_DEADLOCK_RETRY_COUNT = 10;
+
+  /**
+   * Below the timeout of the analyses that wait for the views that a catalog query has replaced.
+   */
+  private static final Duration MAX_VIEW_LOCK_TIME = Duration.ofSeconds(5);
+
   private final Options options;
   private final ByteBudget tableBudget;
 
@@ -60,7 +70,7 @@ public final class LocalDatabase implements AutoCloseable {
   private final ReentrantReadWriteLock schemaLock = new ReentrantReadWriteLock();
 
   private final List<String> setupStatements = new ArrayList<>();
-  private Map<String, String> viewDefinitions = Map.of();
+  private List<ViewDefinition> viewDefinitions = List.of();
   private volatile Function<String, Predicate<NamedRelation>> grants = _ -> _ -> true;
   private volatile @Nullable Instance instance;
   private volatile boolean isUnresponsive;
@@ -91,7 +101,7 @@ public final class LocalDatabase implements AutoCloseable {
     volatile LogicalSchema schema;
     volatile AnalysisCache analyses;
 
-    Instance(LocalServer server, Catalog catalog, Map<String, String> views, String timeZone) {
+    Instance(LocalServer server, Catalog catalog, List<ViewDefinition> views, String timeZone) {
       this.server = server;
       profile = LocalProfiles.readProfile(server);
       analyzer = new QueryAnalyzer(server, new BuiltInFunctions(server));
@@ -102,7 +112,7 @@ public final class LocalDatabase implements AutoCloseable {
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
 
-    void changeSchema(Catalog catalog, Map<String, String> views) {
+    void changeSchema(Catalog catalog, List<ViewDefinition> views) {
       analyzer.clearLookups();
       readerRoles.clearRoles();
       schema = installer.installSchema(LocalProfiles.applyProfile(catalog, profile), views);
@@ -127,11 +137,19 @@ public final class LocalDatabase implements AutoCloseable {
    * @param views the SELECT of each view in schema public by name, in dependency order
    */
   public void installCatalog(Catalog catalog, Map<String, String> views) {
+    installCatalog(
+        catalog,
+        views.entrySet().stream()
+            .map(view -> new ViewDefinition(view.getKey(), view.getValue()))
+            .toList());
+  }
+
+  /** Makes {@code catalog} the logical schema. {@code views} are in dependency order. */
+  public void installCatalog(Catalog catalog, List<ViewDefinition> views) {
     runWhenUnused(() -> {
       Instance current = instance;
-      boolean hasSameViews =
-          List.copyOf(views.entrySet()).equals(List.copyOf(viewDefinitions.entrySet()));
-      viewDefinitions = new LinkedHashMap<>(views);
+      boolean hasSameViews = views.equals(viewDefinitions);
+      viewDefinitions = List.copyOf(views);
       if (current == null
           || !current.server.isAlive()
           || !current.server.locale.equals(catalog.locale())) {
@@ -177,10 +195,27 @@ public final class LocalDatabase implements AutoCloseable {
    */
   public AnalyzedQuery analyzeQuery(
       String sql, List<Integer> parameterTypeOids, SessionSettings settings, String user) {
+    return analyzeQuery(sql, parameterTypeOids, settings, user, QueryContext.EMPTY);
+  }
+
+  /** Resolves a query against the installed schema as {@code context} changes it. */
+  public AnalyzedQuery analyzeQuery(
+      String sql,
+      List<Integer> parameterTypeOids,
+      SessionSettings settings,
+      String user,
+      QueryContext context) {
     AnalyzedQuery query =
         readSchema(current -> {
           try {
-            return current.analyses.analyzeQuery(sql, parameterTypeOids, settings, current.schema);
+            return context.temporaryTables().isEmpty()
+                    && SchemaOverlay.listChangedViews(current.schema, context).isEmpty()
+                ? current.analyses.analyzeQuery(sql, parameterTypeOids, settings, current.schema)
+                : current.server.analysisPool.useConnection(
+                    new CancellationToken(),
+                    connection ->
+                        beginOverlay(current, connection, context)
+                            .analyzeQuery(sql, parameterTypeOids, settings, context));
           } catch (UnavailableRelationException failure) {
             throw failure.toQueryException(grants.apply(user));
           }
@@ -190,6 +225,38 @@ public final class LocalDatabase implements AutoCloseable {
             query.relation(),
             node ->
                 TreeTranslator.CURRENT_USER.equals(node) ? new Constant(user, node.type()) : node));
+  }
+
+  /**
+   * Returns the definition that CREATE OR REPLACE VIEW would save, or throws PostgreSQL's error.
+   * {@code sql} must have passed {@link #analyzeQuery}.
+   */
+  public ViewDefinition defineView(
+      String name,
+      List<String> columns,
+      String sql,
+      SessionSettings settings,
+      QueryContext context) {
+    return readSchema(current ->
+        current.server.analysisPool.useConnection(
+            new CancellationToken(),
+            connection -> {
+              beginOverlay(current, connection, context);
+              return createViewEditor(connection).defineView(name, columns, sql, settings);
+            }));
+  }
+
+  /** Starts a transaction that has the views of {@code context}. The pool rolls it back. */
+  private SchemaOverlay beginOverlay(
+      Instance current, PostgresConnection connection, QueryContext context) {
+    connection.execute("BEGIN");
+    var overlay = new SchemaOverlay(current.analyzer, createViewEditor(connection), current.schema);
+    current.server.runCancellingBlockers(connection, () -> overlay.applyViews(context));
+    return overlay;
+  }
+
+  private ViewEditor createViewEditor(PostgresConnection connection) {
+    return new ViewEditor(connection, SessionSettings.createDefault(options.timeZone()));
   }
 
   /** Returns the installed catalog, with this server's profile. */
@@ -251,28 +318,29 @@ public final class LocalDatabase implements AutoCloseable {
    *
    * @param settings parameters that apply to this statement only
    * @param tableDefinitions statements that create temporary tables, for this statement only
+   * @param context supplies the views that the catalog lists
    */
   public CommandResult executeDirect(
       Command command,
       Map<String, String> settings,
       List<String> tableDefinitions,
+      QueryContext context,
       String user,
       CancellationToken cancellation) {
-    // Looking up the grants may install views, so it must precede the read lock.
-    Predicate<NamedRelation> isReadable = grants.apply(user);
     Map<String, String> parameters = new HashMap<>(settings);
-    parameters.put(
-        "role", readSchema(current -> current.readerRoles.getRole(current.schema, isReadable)));
+    parameters.put("role", getReaderRole(user));
     List<Command> commands = new ArrayList<>();
     if (!tableDefinitions.isEmpty()) {
       commands.add(
-          LocalSettings.createCommand(
-              Map.of("search_path", "pg_temp, " + settings.getOrDefault("search_path", "public"))));
+          LocalSettings.createCommand(Map.of("search_path", LocalSettings.DEFINITION_SEARCH_PATH)));
       tableDefinitions.forEach(definition -> commands.add(Command.of(definition)));
     }
     commands.addAll(LocalSettings.createReadOnlyPipeline(parameters, command));
     try {
-      return executeAndRollBack(commands, cancellation).getLast();
+      return SchemaOverlay.listChangedViews(getInstance().schema, context).isEmpty()
+          ? executeAndRollBack(commands, cancellation).getLast()
+          : runAndRollBack(context, user, cancellation, pipeline -> pipeline.apply(commands))
+              .getLast();
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
@@ -280,11 +348,54 @@ public final class LocalDatabase implements AutoCloseable {
 
   public CommandResult executeDirect(
       Command command, Map<String, String> settings, String user, CancellationToken cancellation) {
-    return executeDirect(command, settings, List.of(), user, cancellation);
+    return executeDirect(command, settings, List.of(), QueryContext.EMPTY, user, cancellation);
+  }
+
+  /** Returns the role of the private PostgreSQL that has the grants of {@code user}. */
+  public String getReaderRole(String user) {
+    // Looking up the grants may install views, so it must precede the read lock.
+    Predicate<NamedRelation> isReadable = grants.apply(user);
+    return readSchema(current -> current.readerRoles.getRole(current.schema, isReadable));
+  }
+
+  /**
+   * Lets {@code action} run pipelines in one transaction, which has the views of {@code context}
+   * and a login that can read no table, and undoes all their effects.
+   */
+  public <T> T runAndRollBack(
+      QueryContext context,
+      String user,
+      CancellationToken cancellation,
+      Function<Function<List<Command>, List<CommandResult>>, T> action) {
+    Predicate<NamedRelation> isReadable = grants.apply(user);
+    Instance current = getInstance();
+    Set<TableName> changedViews = SchemaOverlay.listChangedViews(current.schema, context);
+    return current.server.readerPool.useConnection(
+        cancellation,
+        connection -> {
+          Function<CancellationToken, T> execution =
+              token -> action.apply(commands -> connection.executePipeline(commands, token));
+          if (changedViews.isEmpty()) {
+            connection.execute("BEGIN");
+            return execution.apply(cancellation);
+          }
+          beginOverlay(current, connection, context)
+              .grantViews(name ->
+                  changedViews.contains(name)
+                      || isReadable.test(current.schema.describeRelation(name)));
+          return cancellation.runWithTimeout(
+              MAX_VIEW_LOCK_TIME.toMillis(),
+              () ->
+                  QueryError.of(
+                      SqlState.QUERY_CANCELED,
+                      "a catalog query is limited to %d ms while its transaction has uncommitted views"
+                          .formatted(MAX_VIEW_LOCK_TIME.toMillis())),
+              execution);
+        });
   }
 
   /** Runs commands under a login that can read no table, and undoes all their effects. */
-  public List<CommandResult> executeAndRollBack(
+  private List<CommandResult> executeAndRollBack(
       List<Command> commands, CancellationToken cancellation) {
     List<Command> transaction = new ArrayList<>(commands);
     transaction.addFirst(Command.of("BEGIN").withCaching());
@@ -343,7 +454,7 @@ public final class LocalDatabase implements AutoCloseable {
   /** Runs {@code action} while the schema cannot change, and once more if its backend died. */
   private <T> T readSchema(Function<Instance, T> action) {
     Instance first = getInstance();
-    Supplier<T> attempt = () -> action.apply(requireNonNull(instance));
+    Supplier<T> attempt = () -> retryAfterDeadlock(() -> action.apply(requireNonNull(instance)));
     try {
       return runLocked(schemaLock.readLock(), attempt);
     } catch (QueryException failure) {
@@ -355,6 +466,20 @@ public final class LocalDatabase implements AutoCloseable {
       first.server.awaitPossibleExit();
       getInstance();
       return runLocked(schemaLock.readLock(), attempt);
+    }
+  }
+
+  /** An overlay locks views in another order than a query that names several of them. */
+  private static <T> T retryAfterDeadlock(Supplier<T> analysis) {
+    for (int retryCount = 0; ; retryCount++) {
+      try {
+        return analysis.get();
+      } catch (QueryException failure) {
+        if (!failure.getError().sqlState().equals(SchemaOverlay.DEADLOCK_DETECTED)
+            || retryCount == MAX_DEADLOCK_RETRY_COUNT) {
+          throw failure;
+        }
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.crosswind.server.local;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SqlText;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 
 /** One run of the private PostgreSQL: its process, its logical database, logins and connections. */
 final class LocalServer implements AutoCloseable {
@@ -23,11 +25,18 @@ final class LocalServer implements AutoCloseable {
   /** Runs source-free statements. It reads the catalog, and creates only temporary tables. */
   static final String READER_LOGIN = "crosswind_reader";
 
+  /** Owns the empty logical tables and the views. The logins assume it only for generated DDL. */
+  static final String SCHEMA_ROLE = "crosswind_schema";
+
   /** Analyzes queries and runs stages. It has no privilege on the empty logical tables. */
   private static final String WORKER_LOGIN = "crosswind_worker";
 
   private static final String DATABASE = "crosswind";
   private static final Duration CRASH_EXIT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration BLOCKER_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final String CANCEL_BLOCKERS_SQL =
+      "SELECT pg_cancel_backend(pid) FROM pg_stat_activity"
+          + " WHERE pid = ANY (pg_blocking_pids($1)) AND usename = $2";
   private static final int LOOKUP_SLOT_COUNT = 8;
   private static final int READER_SLOT_COUNT = 32;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
@@ -139,6 +148,27 @@ final class LocalServer implements AutoCloseable {
         });
   }
 
+  /**
+   * Runs {@code action}, which executes DDL on {@code connection}. A catalog query locks the views
+   * that it describes, and analyses wait behind the DDL, so a query that blocks it is cancelled.
+   */
+  void runCancellingBlockers(PostgresConnection connection, Runnable action) {
+    var completion = new CountDownLatch(1);
+    String processId = Integer.toString(connection.getProcessId());
+    Thread.startVirtualThread(() -> {
+      while (!Uninterruptibles.awaitUninterruptibly(completion, BLOCKER_CHECK_INTERVAL)) {
+        lookupPool.useConnection(
+            new CancellationToken(),
+            owner -> owner.execute(CANCEL_BLOCKERS_SQL, processId, READER_LOGIN));
+      }
+    });
+    try {
+      action.run();
+    } finally {
+      completion.countDown();
+    }
+  }
+
   @Override
   public void close() {
     List.of(ownerPool, lookupPool, analysisPool, stagePool, readerPool, probePool)
@@ -153,6 +183,7 @@ final class LocalServer implements AutoCloseable {
     return ImmutableMap.<String, String>builder()
         .put("max_connections", Integer.toString(connectionCount))
         .put("max_locks_per_transaction", "512")
+        .put("deadlock_timeout", "100ms")
         .put("shared_buffers", "256MB")
         .put("work_mem", "64MB")
         .put("temp_file_limit", Math.min(options.maxTempBytes() >> 10, Integer.MAX_VALUE) + "kB")
@@ -211,12 +242,14 @@ final class LocalServer implements AutoCloseable {
     }
     executeScriptAsOwner(
         """
-        CREATE ROLE %1$s LOGIN;
+        CREATE ROLE %1$s LOGIN NOINHERIT;
         CREATE ROLE %2$s LOGIN NOINHERIT;
+        CREATE ROLE %4$s ROLE %1$s, %2$s;
+        GRANT CREATE ON SCHEMA public TO %4$s;
         SET LOCAL allow_system_table_mods = on;
         CREATE SCHEMA %3$s AUTHORIZATION %1$s\
         """
-            .formatted(WORKER_LOGIN, READER_LOGIN, WORK_SCHEMA));
+            .formatted(WORKER_LOGIN, READER_LOGIN, WORK_SCHEMA, SCHEMA_ROLE));
   }
 
   private String formatProvider() {

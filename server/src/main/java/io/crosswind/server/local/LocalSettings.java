@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** Applies settings to one transaction, so that pooled connections keep no session state. */
 public final class LocalSettings {
+  /** The path of generated DDL, under which a temporary table's row type hides no other type. */
+  public static final String DEFINITION_SEARCH_PATH = "pg_catalog, public, pg_temp";
+
   private LocalSettings() {}
 
   public static Map<String, String> toParameters(SessionSettings settings) {
@@ -30,14 +33,14 @@ public final class LocalSettings {
   }
 
   /**
-   * Returns the command after which names and values print in a form that reads the same under any
-   * settings.
+   * Returns the command after which values print in a form that reads the same under any settings,
+   * and names in one that resolves under {@code searchPath}.
    */
-  public static Command createPortableOutputCommand() {
+  public static Command createPortableOutputCommand(String searchPath) {
     return createCommand(
         Map.of(
             "search_path",
-            "pg_catalog",
+            searchPath,
             "DateStyle",
             "ISO",
             "IntervalStyle",

@@ -7,6 +7,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
+import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,10 +24,12 @@ import java.util.stream.Stream;
 record LogicalSchema(
     Catalog catalog,
     Map<Long, TableName> relationNames,
-    Map<TableName, AnalyzedQuery> views,
+    Map<TableName, View> views,
     Map<TableName, QueryError> missingRelations,
     InexactConstructs inexactConstructs) {
   static final String DEFAULT_SCHEMA = "public";
+
+  record View(ViewDefinition definition, AnalyzedQuery query) {}
 
   LogicalSchema withCatalog(Catalog newCatalog) {
     return new LogicalSchema(newCatalog, relationNames, views, missingRelations, inexactConstructs);
@@ -41,10 +44,21 @@ record LogicalSchema(
   }
 
   NamedRelation describeRelation(TableName name) {
-    AnalyzedQuery view = views.get(name);
+    View view = views.get(name);
     return view == null
         ? new NamedRelation(name, null, List.of())
-        : new NamedRelation(name, view.sql(), view.relations());
+        : new NamedRelation(name, view.definition(), view.query().relations());
+  }
+
+  /** Records that {@code name} could not be created, and returns the error for its readers. */
+  QueryError addMissingRelation(TableName name, QueryException cause) {
+    var error =
+        QueryError.of(
+            cause.getError().sqlState(),
+            "relation %s.%s is unavailable: %s"
+                .formatted(name.schema(), name.name(), cause.getMessage()));
+    missingRelations.put(name, error);
+    return error;
   }
 
   /** Replaces "relation does not exist" with the cause if the relation is only unavailable. */

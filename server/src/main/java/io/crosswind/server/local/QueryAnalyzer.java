@@ -19,24 +19,39 @@ import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ResultColumn;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a client's text into algebra, and refuses everything but one read-only SELECT. */
 final class QueryAnalyzer {
   private static final int MAX_SQL_LENGTH = 1 << 20;
   private static final long SELECT_COMMAND_TYPE = 1;
+  private static final long INSERT_COMMAND_TYPE = 3;
   private static final String READ_ONLY_MESSAGE = "Crosswind is read-only: only SELECT can run";
 
   private final LocalServer server;
   private final BuiltInFunctions functions;
   private final SystemCatalog systemCatalog;
 
+  /** A statement whose names and types PostgreSQL has resolved. An INSERT has no {@code fields}. */
+  record ParsedStatement(
+      String sql,
+      List<Integer> parameterTypeOids,
+      List<CommandResult.Field> fields,
+      QueryTree tree) {}
+
   QueryAnalyzer(LocalServer server, BuiltInFunctions functions) {
     this.server = server;
     this.functions = functions;
     server.executeScriptAsOwner(SystemCatalog.SETUP_SCRIPT);
-    systemCatalog = new SystemCatalog(server::executeAsOwner);
+    systemCatalog =
+        new SystemCatalog(commands ->
+            server.lookupPool.useConnection(
+                new CancellationToken(), connection -> connection.executePipeline(commands)));
+  }
+
+  /** Must be called when an extension has been created. */
+  void refreshFunctions() {
+    functions.refuseFunctions();
   }
 
   /** Must be called when the logical schema changes. */
@@ -46,6 +61,23 @@ final class QueryAnalyzer {
 
   AnalyzedQuery analyzeQuery(
       String sql, List<Integer> parameterTypeOids, SessionSettings settings, LogicalSchema schema) {
+    return server.analysisPool.useConnection(
+        new CancellationToken(),
+        connection ->
+            translateStatement(
+                parseStatement(
+                    connection, sql, parameterTypeOids, settings, schema, /* isInsert= */ false),
+                schema));
+  }
+
+  /** Accepts one SELECT, or one INSERT if {@code isInsert}. */
+  ParsedStatement parseStatement(
+      PostgresConnection connection,
+      String sql,
+      List<Integer> parameterTypeOids,
+      SessionSettings settings,
+      LogicalSchema schema,
+      boolean isInsert) {
     if (sql.length() > MAX_SQL_LENGTH) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -54,24 +86,20 @@ final class QueryAnalyzer {
     if (sql.indexOf('\0') >= 0) {
       throw new QueryException("22021", "invalid byte sequence for encoding \"UTF8\": 0x00");
     }
-    return server.analysisPool.useConnection(
-        new CancellationToken(),
-        connection ->
-            analyzeQuery(
-                connection, sql, parameterTypeOids, LocalSettings.toParameters(settings), schema));
-  }
-
-  private AnalyzedQuery analyzeQuery(
-      PostgresConnection connection,
-      String sql,
-      List<Integer> parameterTypeOids,
-      Map<String, String> settings,
-      LogicalSchema schema) {
+    Map<String, String> parameters = LocalSettings.toParameters(settings);
     CommandResult description =
-        describeStatement(connection, sql, parameterTypeOids, settings, schema);
+        describeStatement(connection, sql, parameterTypeOids, parameters, schema);
     List<ValueType> parameterTypes =
         description.parameterTypeOids().stream().map(oid -> getType(oid, -1)).toList();
-    QueryTree tree = analyzeSelect(connection, sql, parameterTypes, settings);
+    return new ParsedStatement(
+        sql,
+        description.parameterTypeOids(),
+        description.fields(),
+        readTree(connection, sql, parameterTypes, parameters, isInsert));
+  }
+
+  AnalyzedQuery translateStatement(ParsedStatement statement, LogicalSchema schema) {
+    QueryTree tree = statement.tree();
     TreeTranslator.Result algebra =
         TreeTranslator.translateBody(
             tree.nodeText(),
@@ -82,7 +110,7 @@ final class QueryAnalyzer {
         schema.findTables(tree.listValues("relid")).stream().map(schema::describeRelation).toList();
     schema.inexactConstructs().checkTree(tree);
     List<ResultColumn> columns =
-        description.fields().stream()
+        statement.fields().stream()
             .map(field ->
                 new ResultColumn(
                     field.name(),
@@ -92,15 +120,16 @@ final class QueryAnalyzer {
                     field.typeModifier()))
             .toList();
     return new AnalyzedQuery(
-        sql,
+        statement.sql(),
         algebra.relation(),
         algebra.nextVariableId(),
         columns,
-        description.parameterTypeOids(),
-        parameterTypes,
+        statement.parameterTypeOids(),
+        statement.parameterTypeOids().stream().map(oid -> getType(oid, -1)).toList(),
         algebra.tables(),
         relations,
-        schema.catalog());
+        schema.catalog(),
+        List.of());
   }
 
   private ValueType getType(int typeOid, int modifier) {
@@ -130,11 +159,12 @@ final class QueryAnalyzer {
     }
   }
 
-  private QueryTree analyzeSelect(
+  private static QueryTree readTree(
       PostgresConnection connection,
       String sql,
       List<ValueType> parameterTypes,
-      Map<String, String> settings) {
+      Map<String, String> settings,
+      boolean isInsert) {
     QueryTree tree;
     try {
       tree = QueryTree.analyzeStatement(connection, sql, parameterTypes, settings);
@@ -149,7 +179,9 @@ final class QueryAnalyzer {
       }
       throw new QueryException(failure.getError().withoutPosition());
     }
-    if (!tree.listValues("commandType").equals(Set.of(SELECT_COMMAND_TYPE))) {
+    long commandType = tree.listValues("commandType").iterator().next();
+    if (commandType != (isInsert ? INSERT_COMMAND_TYPE : SELECT_COMMAND_TYPE)
+        || tree.isFlagSet("hasModifyingCTE")) {
       throw new QueryException(SqlState.READ_ONLY_SQL_TRANSACTION, READ_ONLY_MESSAGE);
     }
     if (tree.isFlagSet("hasForUpdate")) {
@@ -169,8 +201,8 @@ final class QueryAnalyzer {
 
     @Override
     public @Nullable Relation findViewDefinition(TableName name) {
-      AnalyzedQuery view = schema.views().get(name);
-      return view == null ? null : view.relation();
+      LogicalSchema.View view = schema.views().get(name);
+      return view == null ? null : view.query().relation();
     }
 
     @Override

@@ -15,8 +15,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A statement after PostgreSQL's parse analysis.
@@ -29,6 +32,15 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
   private static final String CLOCK_SQL =
       "SELECT CURRENT_TIMESTAMP, LOCALTIMESTAMP, CURRENT_TIME, LOCALTIME, "
           + SystemCatalog.CANONICAL_OUTPUT_CALLS;
+  private static final Pattern TYPE_FIELD =
+      Pattern.compile(" :\\w*[tT]ype(?:id|s)? (?:\\d+|\\(o[ \\d]*\\))");
+  private static final Pattern TARGET_ENTRY =
+      Pattern.compile(" :relid (\\d+) (?::inh \\w+ )?:relkind \\w :rellockmode 3 ");
+  private static final Pattern OPERATOR_FIELD = Pattern.compile(" :opnos? (\\d+|\\([^)]*\\))");
+  private static final Pattern FIELD_NAMES =
+      Pattern.compile(
+          " :eref \\{ALIAS :aliasname (?:\\\\.|\\S)++ :colnames (\\((?:\\\\.|[^)])*+\\))",
+          Pattern.DOTALL);
   private static final List<String> CLOCK_TYPES =
       List.of(
           "timestamp with time zone",
@@ -59,8 +71,12 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
                     ? ""
                     : parameterTypes.stream().map(ValueType::name).collect(joining(", ")),
                 needsMarkers ? markers.insertMarkers(sql) : sql);
+    boolean isNested = connection.isInTransaction();
     List<Command> commands =
-        new ArrayList<>(List.of(Command.of("BEGIN"), LocalSettings.createCommand(settings)));
+        new ArrayList<>(
+            List.of(
+                Command.of(isNested ? "SAVEPOINT analysis" : "BEGIN"),
+                LocalSettings.createCommand(settings)));
     if (needsMarkers) {
       commands.addAll(markers.createFunctions());
     }
@@ -75,7 +91,7 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
                     function,
                     Long.toString(TreeSizeLimit.getMaxByteCount()))
                 .withCaching(),
-            Command.of("ROLLBACK")));
+            Command.of(isNested ? "ROLLBACK TO analysis" : "ROLLBACK")));
     List<CommandResult> results = connection.executePipeline(commands);
     CommandResult tree = results.get(definitionIndex + 2);
     if (tree.batches().isEmpty()) {
@@ -117,5 +133,51 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
 
   boolean isFlagSet(String fieldName) {
     return nodeText.contains(" :" + fieldName + " true ");
+  }
+
+  /**
+   * Returns what PostgreSQL's deparser may fail to preserve: the operators, because some syntax
+   * cannot qualify them, and the field names of whole rows, because it renames duplicates.
+   */
+  List<String> listResolvedNames() {
+    Stream<MatchResult> fieldNames =
+        nodeText.contains(" :varattno 0 ")
+            ? FIELD_NAMES.matcher(nodeText).results()
+            : Stream.empty();
+    return Stream.concat(OPERATOR_FIELD.matcher(nodeText).results(), fieldNames)
+        .map(field -> field.group(1))
+        .sorted()
+        .toList();
+  }
+
+  /** Counts the range table entries of the relation {@code oid}. */
+  long countReferences(long oid) {
+    return Pattern.compile(" :relid " + oid + " (:inh \\w+ )?:relkind ")
+        .matcher(nodeText)
+        .results()
+        .count();
+  }
+
+  /** Returns a tree in which each type among the keys of {@code replacementOids} is replaced. */
+  QueryTree replaceTypes(Map<Long, Long> replacementOids) {
+    String text = nodeText;
+    for (Map.Entry<Long, Long> type : replacementOids.entrySet()) {
+      if (text.contains(" " + type.getKey())) {
+        text =
+            TYPE_FIELD
+                .matcher(text)
+                .replaceAll(field ->
+                    field
+                        .group()
+                        .replaceAll("\\b" + type.getKey() + "\\b", type.getValue().toString()));
+      }
+    }
+    return new QueryTree(text, clockLiterals);
+  }
+
+  /** Returns the table that an INSERT writes, which is the one with a RowExclusiveLock. */
+  long findTargetOid() {
+    return Long.parseLong(
+        TARGET_ENTRY.matcher(nodeText).results().findFirst().orElseThrow().group(1));
   }
 }

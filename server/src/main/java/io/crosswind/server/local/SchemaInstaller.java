@@ -12,17 +12,18 @@ import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.ArrayLiterals;
-import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.NamedRelation;
+import io.crosswind.server.query.ViewDefinition;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -44,8 +45,7 @@ final class SchemaInstaller {
   private final Map<TableName, String> installedTables = new HashMap<>();
   private final Map<TableName, Long> rowCounts = new HashMap<>();
 
-  /** In the order of creation. */
-  private final SequencedMap<TableName, AnalyzedQuery> installedViews = new LinkedHashMap<>();
+  private final Map<TableName, LogicalSchema.View> installedViews = new HashMap<>();
 
   SchemaInstaller(LocalServer server, QueryAnalyzer analyzer, SessionSettings viewSettings) {
     this.server = server;
@@ -54,73 +54,78 @@ final class SchemaInstaller {
     this.viewSettings = viewSettings;
   }
 
-  LogicalSchema installSchema(Catalog catalog, Map<String, String> viewDefinitions) {
+  LogicalSchema installSchema(Catalog catalog, List<ViewDefinition> views) {
     Map<TableName, String> tableDefinitions = new LinkedHashMap<>();
     catalog.tables().forEach((name, table) -> tableDefinitions.put(name, defineTable(table)));
     Set<String> obsoleteTypes = types.listObsoleteNames(catalog);
+    boolean hasSameTables = installedTables.equals(tableDefinitions);
+    boolean hasSameTypes = types.isCurrent(catalog);
     // A view's constants may name an enum's labels.
-    boolean hasSameTables = installedTables.equals(tableDefinitions) && types.isCurrent(catalog);
-    dropViewsAfter(hasSameTables ? countUnchangedViews(viewDefinitions) : 0);
+    dropViewsExcept(hasSameTypes ? views : List.of());
     dropChangedTables(obsoleteTypes, tableDefinitions);
     types.installTypes(catalog);
-    Map<TableName, QueryError> missingRelations = new LinkedHashMap<>();
-    tableDefinitions.forEach((name, definition) -> {
-      if (!installedTables.containsKey(name)) {
-        tryCreateRelation(name, () -> createTable(name, definition), missingRelations);
-      }
-    });
+    if (!hasSameTypes) {
+      analyzer.refreshFunctions();
+    }
     var schema =
         new LogicalSchema(
             catalog,
             new HashMap<>(),
             new HashMap<>(),
-            missingRelations,
+            new LinkedHashMap<>(),
             InexactConstructs.read(server, catalog));
-    readRelationNames(schema);
-    viewDefinitions.forEach((viewName, sql) -> {
-      var name = new TableName(LogicalSchema.DEFAULT_SCHEMA, viewName);
-      tryCreateRelation(name, () -> createView(name, sql, schema), missingRelations);
+    tableDefinitions.forEach((name, definition) -> {
+      if (!installedTables.containsKey(name)) {
+        tryCreateRelation(name, () -> createTable(name, definition), schema);
+      }
     });
+    Map<TableName, Long> oids = readRelationOids();
+    installedTables.keySet().forEach(name -> schema.relationNames().put(oids.get(name), name));
+    installedViews.keySet().retainAll(oids.keySet());
+    Set<TableName> changedViews = new HashSet<>();
+    for (ViewDefinition definition : views) {
+      TableName name = ViewEditor.qualifyName(definition.name());
+      LogicalSchema.View view = installedViews.get(name);
+      if (hasSameTables
+          && view != null
+          && view.definition().equals(definition)
+          && view.query().relations().stream()
+              .map(NamedRelation::name)
+              .noneMatch(changedViews::contains)) {
+        schema.relationNames().put(oids.get(name), name);
+        schema.views().put(name, view);
+        continue;
+      }
+      changedViews.add(name);
+      tryCreateRelation(name, () -> installView(definition, schema), schema);
+      if (view != null && !schema.views().containsKey(name)) {
+        dropView(name);
+      }
+    }
     return schema;
   }
 
-  /** Counts only leading views, because a view may depend on every earlier one. */
-  private int countUnchangedViews(Map<String, String> viewDefinitions) {
-    Iterator<Map.Entry<String, String>> definitions = viewDefinitions.entrySet().iterator();
-    int count = 0;
-    for (Map.Entry<TableName, AnalyzedQuery> view : installedViews.entrySet()) {
-      if (!definitions.hasNext()
-          || !definitions.next().equals(Map.entry(view.getKey().name(), view.getValue().sql()))) {
-        break;
-      }
-      count++;
-    }
-    return count;
+  private void dropViewsExcept(List<ViewDefinition> keptViews) {
+    Set<TableName> names = new HashSet<>(installedViews.keySet());
+    keptViews.forEach(view -> names.remove(ViewEditor.qualifyName(view.name())));
+    names.forEach(name -> dropRelation("VIEW", name));
+    installedViews.keySet().removeAll(names);
   }
 
-  private void dropViewsAfter(int keptCount) {
-    while (installedViews.size() > keptCount) {
-      dropView(SqlText.quoteTableName(installedViews.pollLastEntry().getKey()));
-    }
+  private void dropView(TableName name) {
+    dropRelation("VIEW", name);
+    installedViews.keySet().retainAll(readRelationOids().keySet());
   }
 
-  /**
-   * A catalog query locks the views that it describes. All analyses wait here, so a long one is
-   * ended.
-   */
-  private void dropView(String name) {
-    String sql = "DROP VIEW IF EXISTS " + name + " CASCADE";
-    try {
-      server.executeScriptAsOwner("SET LOCAL lock_timeout = '200ms'; " + sql);
-    } catch (QueryException failure) {
-      if (!failure.getError().sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)) {
-        throw failure;
-      }
-      server.executeAsOwner(
-          "SELECT pg_cancel_backend(pid) FROM pg_locks WHERE relation = $1::regclass AND granted",
-          name);
-      server.executeAsOwner(sql);
-    }
+  /** Also drops the dependent views. */
+  private void dropRelation(String kind, TableName name) {
+    String sql = "DROP %s IF EXISTS %s CASCADE".formatted(kind, SqlText.quoteTableName(name));
+    server.ownerPool.useConnection(
+        new CancellationToken(),
+        connection -> {
+          server.runCancellingBlockers(connection, () -> connection.execute(sql));
+          return true;
+        });
   }
 
   /** Shows the sources' row counts as {@code reltuples}, which browsing tools read. */
@@ -152,7 +157,7 @@ final class SchemaInstaller {
       if (definition == null
           || !definition.equals(installedTables.get(table))
           || TypeInstaller.mentionsAny(definition, obsoleteTypes)) {
-        server.executeAsOwner("DROP TABLE " + SqlText.quoteTableName(table));
+        dropRelation("TABLE", table);
         installedTables.remove(table);
         rowCounts.remove(table);
       }
@@ -164,49 +169,97 @@ final class SchemaInstaller {
     if (typeFailure.isPresent()) {
       throw new QueryException(typeFailure.get());
     }
+    String schemaName = SqlText.quoteIdentifier(name.schema());
     server.executeScriptAsOwner(
-        TypeInstaller.defineSchema(SqlText.quoteIdentifier(name.schema())) + definition);
+        TypeInstaller.defineSchema(schemaName)
+            + definition
+            + "; GRANT CREATE ON SCHEMA %1$s TO %3$s; ALTER TABLE %2$s OWNER TO %3$s"
+                .formatted(schemaName, SqlText.quoteTableName(name), LocalServer.SCHEMA_ROLE));
     installedTables.put(name, definition);
   }
 
-  private void createView(TableName name, String sql, LogicalSchema schema) {
-    AnalyzedQuery query = installedViews.get(name);
-    if (query == null) {
-      try {
-        query = analyzer.analyzeQuery(sql, List.of(), viewSettings, schema);
-      } catch (UnavailableRelationException failure) {
-        throw failure.toQueryException(_ -> true);
+  /**
+   * Replaces a view in place if its columns allow, because running stages may name its row type.
+   */
+  private void installView(ViewDefinition definition, LogicalSchema schema) {
+    try {
+      createOrReplaceView(definition, schema);
+    } catch (QueryException failure) {
+      if (!failure.getError().sqlState().equals(ViewEditor.INVALID_TABLE_DEFINITION)) {
+        throw failure;
       }
-      // Analysis has shown that the text is one SELECT.
-      server.executeAsOwner(
-          List.of(
-              LocalSettings.createCommand(LocalSettings.toParameters(viewSettings)),
-              Command.of("CREATE VIEW " + SqlText.quoteTableName(name) + " AS " + sql)));
-      installedViews.put(name, query);
+      dropView(ViewEditor.qualifyName(definition.name()));
+      createOrReplaceView(definition, schema);
+    }
+  }
+
+  private void createOrReplaceView(ViewDefinition definition, LogicalSchema schema) {
+    try {
+      server.analysisPool.useConnection(
+          new CancellationToken(),
+          connection -> {
+            server.runCancellingBlockers(
+                connection,
+                () -> commitView(new ViewEditor(connection, viewSettings), definition, schema));
+            return true;
+          });
+    } catch (UnavailableRelationException failure) {
+      throw failure.toQueryException(_ -> true);
+    }
+  }
+
+  private void commitView(ViewEditor editor, ViewDefinition definition, LogicalSchema schema) {
+    TableName name = ViewEditor.qualifyName(definition.name());
+    SessionSettings settings = editor.getSettings(definition);
+    editor.connection().execute("BEGIN");
+    String sql = editor.adaptToInputs(definition);
+    AnalyzedQuery query =
+        analyzer.translateStatement(
+            analyzer.parseStatement(
+                editor.connection(), sql, List.of(), settings, schema, /* isInsert= */ false),
+            schema);
+    for (NamedRelation relation : query.relations()) {
+      // Only text with its own settings has unqualified names.
+      if (definition.settings() != null
+          && definition.inputs().stream()
+              .noneMatch(input -> input.name().equals(relation.name()))) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "one of its names now resolves to %s; replace the view"
+                .formatted(SqlText.quoteTableName(relation.name())));
+      }
+    }
+    LogicalSchema.View previous = installedViews.get(name);
+    if (previous == null
+        || !previous.query().sql().equals(sql)
+        || !previous.query().columns().equals(query.columns())
+        || !previous.definition().equals(definition)) {
+      editor.createOrReplaceView(definition.name(), List.of(), sql, settings);
     }
     long oid =
-        server
-            .executeAsOwner("SELECT $1::regclass::oid", SqlText.quoteTableName(name))
-            .getFirstRow()
+        editor
+            .queryCatalog("SELECT to_regclass($1)::oid", SqlText.quoteTableName(name))
+            .getFirst()
             .getLong(0);
+    editor.connection().execute("COMMIT");
+    var view = new LogicalSchema.View(definition, query);
+    installedViews.put(name, view);
     schema.relationNames().put(oid, name);
-    schema.views().put(name, query);
+    schema.views().put(name, view);
   }
 
-  private void readRelationNames(LogicalSchema schema) {
+  private Map<TableName, Long> readRelationOids() {
     String sql =
-        "SELECT c.oid, nspname, relname FROM pg_class c"
-            + " JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r'";
-    for (CommandResult.Row row : server.executeAsOwner(sql).getRows()) {
-      var name = new TableName(row.getString(1), row.getString(2));
-      if (installedTables.containsKey(name)) {
-        schema.relationNames().put(row.getLong(0), name);
-      }
+        "SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+            + " WHERE relkind IN ('r', 'v') AND relowner = $1::regrole";
+    Map<TableName, Long> oids = new HashMap<>();
+    for (CommandResult.Row row : server.executeAsOwner(sql, LocalServer.SCHEMA_ROLE).getRows()) {
+      oids.put(new TableName(row.getString(1), row.getString(2)), row.getLong(0));
     }
+    return oids;
   }
 
-  private static void tryCreateRelation(
-      TableName name, Runnable creation, Map<TableName, QueryError> missingRelations) {
+  private static void tryCreateRelation(TableName name, Runnable creation, LogicalSchema schema) {
     try {
       // PostgreSQL would truncate a longer name, and analysis would not recognize the relation.
       if (Math.max(Utf8.encodedLength(name.schema()), Utf8.encodedLength(name.name())) > 63) {
@@ -214,11 +267,7 @@ final class SchemaInstaller {
       }
       creation.run();
     } catch (QueryException failure) {
-      String message =
-          "relation %s.%s is unavailable: %s"
-              .formatted(name.schema(), name.name(), failure.getMessage());
-      LOGGER.warn("{}", message);
-      missingRelations.put(name, QueryError.of(failure.getError().sqlState(), message));
+      LOGGER.warn("{}", schema.addMissingRelation(name, failure).message());
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** A query names a configured relation that cannot be used. Only its readers may learn why. */
-final class UnavailableRelationException extends RuntimeException {
+public final class UnavailableRelationException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final transient TableName relation;
@@ -21,12 +21,21 @@ final class UnavailableRelationException extends RuntimeException {
     this.cause = cause;
   }
 
-  /** Returns the error for a user who may read the relations that {@code isReadable} accepts. */
+  /**
+   * Returns the error for a user who may read the relations that {@code isReadable} accepts. Only a
+   * denial has this exception as its cause.
+   */
   QueryException toQueryException(Predicate<NamedRelation> isReadable) {
     return isReadable.test(new NamedRelation(relation, null, List.of()))
         ? new QueryException(cause.withKind(QueryError.Kind.PERMANENT))
         : new QueryException(
-            SqlState.INSUFFICIENT_PRIVILEGE,
-            "permission denied for table %s.%s".formatted(relation.schema(), relation.name()));
+            QueryError.of(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "permission denied for table %s.%s".formatted(relation.schema(), relation.name())),
+            this);
+  }
+
+  public TableName getRelation() {
+    return relation;
   }
 }

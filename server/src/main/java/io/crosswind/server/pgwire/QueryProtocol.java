@@ -37,6 +37,7 @@ final class QueryProtocol {
   private final InsertBatch inserts;
   private boolean isRequestOpen;
   private boolean isSkippingToSync;
+  private boolean followsExecute;
 
   QueryProtocol(
       Session session, MessageQueue messages, BackendWriter writer, BinaryFormat binaryFormat) {
@@ -69,7 +70,11 @@ final class QueryProtocol {
     if (!isRequestOpen) {
       isRequestOpen = true;
       session.startRequest();
+    } else if (followsExecute) {
+      // The client may have paused within its pipeline.
+      session.startStatement();
     }
+    followsExecute = type == 'E';
     try {
       dispatchInOrder(message);
     } catch (UncheckedIOException failure) {
@@ -86,7 +91,7 @@ final class QueryProtocol {
     if (type == 'S' || type == 'Q' || type == 'F') {
       isSkippingToSync = false;
       isRequestOpen = false;
-      session.finishRequest();
+
       writer.sendReady(session.getParameters(), session.getStatus());
     }
     flushPendingError();
@@ -129,25 +134,33 @@ final class QueryProtocol {
       case 'F' ->
           throw new QueryException(
               SqlState.FEATURE_NOT_SUPPORTED, "the function call protocol is not supported");
-      default -> {
-        // Sync needs no work.
-      }
+      default -> session.finishRequest(); // Sync.
     }
   }
 
   private void executeSimpleQuery(String sql) {
     List<SqlFragment> statements = StatementParser.splitStatements(sql);
     if (statements.isEmpty()) {
+      session.finishRequest();
       writer.writeEmptyMessage('I');
     }
-    for (SqlFragment text : statements) {
-      executeSimpleStatement(StatementParser.parseStatement(text), true);
+    for (int index = 0; index < statements.size(); index++) {
+      String commandTag =
+          executeSimpleStatement(StatementParser.parseStatement(statements.get(index)), true);
+      // The last tag tells the client that the implicit transaction has committed.
+      if (index == statements.size() - 1) {
+        session.finishRequest();
+      }
+      writer.writeCommandComplete(commandTag);
     }
     objects.closePortal("");
   }
 
-  /** If {@code mayRepeat}, a SELECT whose result columns changed at a source runs once more. */
-  private void executeSimpleStatement(Statement statement, boolean mayRepeat) {
+  /**
+   * Returns the command tag. If {@code mayRepeat}, a query whose result columns changed at a source
+   * runs once more.
+   */
+  private String executeSimpleStatement(Statement statement, boolean mayRepeat) {
     Portal portal =
         session.bindPortal("", session.prepareStatement(statement, List.of()), List.of(), null);
     var sink =
@@ -160,19 +173,20 @@ final class QueryProtocol {
                         .ifPresent(
                             columns -> writer.writeRowDescription(columns, portal::isBinary))));
     try {
-      writer.writeCommandComplete(
-          session
-              .executePortal(portal, Long.MAX_VALUE, false, sink, this::openCopyData)
-              .orElseThrow());
+      return session
+          .executePortal(portal, Long.MAX_VALUE, false, sink, this::openCopyData)
+          .orElseThrow();
     } catch (QueryException failure) {
       if (!mayRepeat
           || sink.hasStarted()
-          || !(statement instanceof Statement.Select)
-          || failure.getError().kind() != QueryError.Kind.SCHEMA_CHANGED) {
+          || failure.getError().kind() != QueryError.Kind.SCHEMA_CHANGED
+          || !(statement instanceof Statement.WithQuery
+              || (statement instanceof Statement.Fetch fetch
+                  && session.tryReopenCursor(fetch.cursor())))) {
         throw failure;
       }
       objects.closePortal("");
-      executeSimpleStatement(statement, false);
+      return executeSimpleStatement(statement, false);
     }
   }
 

@@ -37,8 +37,11 @@ final class StartupHandler {
   private static final Pattern OPTION =
       Pattern.compile("\\G\\s*+(?:-c\\s*+|--)([\\w.-]++)=((?:\\\\.|[^\\s\\\\])*+)\\s*+");
 
-  /** An authenticated client and the session parameters that it asked for. */
-  record Login(Client client, Map<String, String> parameters) {}
+  /**
+   * An authenticated client and the session parameters that it asked for, in the order in which
+   * they apply.
+   */
+  record Login(Client client, List<Map.Entry<String, String>> parameters) {}
 
   private final ClientSocket socket;
   private final BackendWriter writer;
@@ -95,8 +98,7 @@ final class StartupHandler {
       String value = message.readString();
       if (name.startsWith("_pq_.")) {
         protocolExtensions.add(name);
-      } else if (name.equals("options")) {
-        parseOptions(value).forEach(parameters::putIfAbsent);
+
       } else {
         parameters.put(name, value);
       }
@@ -114,13 +116,14 @@ final class StartupHandler {
   }
 
   /** Parses {@code -c name=value} and {@code --name=value}; a backslash escapes a space. */
-  private static Map<String, String> parseOptions(String options) {
-    Map<String, String> parameters = new LinkedHashMap<>();
+  private static List<Map.Entry<String, String>> parseOptions(String options) {
+    List<Map.Entry<String, String>> parameters = new ArrayList<>();
     Matcher option = OPTION.matcher(options);
     int end = 0;
     while (option.find()) {
-      parameters.put(
-          option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"));
+      parameters.add(
+          Map.entry(
+              option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1")));
       end = option.end();
     }
     if (!options.substring(end).isBlank()) {
@@ -140,7 +143,7 @@ final class StartupHandler {
     }
     String userName = Objects.requireNonNullElse(parameters.remove("user"), "");
     String database = Objects.requireNonNullElse(parameters.remove("database"), DATABASE_NAME);
-    var client = new Client(userName, "sql", socket.getAddress());
+    Client client = accessControl.createClient(userName, "sql", socket.getAddress());
     if (accessControl.requiresPassword()) {
       authenticateClient(client);
     }
@@ -153,7 +156,11 @@ final class StartupHandler {
           "database \"%s\" does not exist: the only database is \"%s\""
               .formatted(database, DATABASE_NAME));
     }
-    return new Login(client, parameters);
+    // As in PostgreSQL, the options come first: DateStyle=ISO then keeps their field order.
+    List<Map.Entry<String, String>> assignments =
+        parseOptions(Objects.requireNonNullElse(parameters.remove("options"), ""));
+    assignments.addAll(parameters.entrySet());
+    return new Login(client, assignments);
   }
 
   private void authenticateClient(Client client) throws IOException {

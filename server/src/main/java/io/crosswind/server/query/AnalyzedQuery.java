@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param tables the logical tables that it reads; if empty, the query needs no source
  * @param relations the tables and views that its text names
  * @param catalog the catalog version that it was analyzed against
+ * @param temporaryTables the temporary tables that it reads; their columns are the last parameters
  */
 public record AnalyzedQuery(
     String sql,
@@ -32,7 +33,8 @@ public record AnalyzedQuery(
     List<ValueType> parameterTypes,
     Set<TableName> tables,
     List<NamedRelation> relations,
-    Catalog catalog) {
+    Catalog catalog,
+    List<QueryContext.TableDefinition> temporaryTables) {
   private static final int NODE_BYTE_COUNT = 64;
 
   public AnalyzedQuery withCatalog(Catalog newCatalog) {
@@ -45,7 +47,8 @@ public record AnalyzedQuery(
         parameterTypes,
         tables,
         relations,
-        newCatalog);
+        newCatalog,
+        temporaryTables);
   }
 
   /** {@code newRelation} must define no new variable. */
@@ -59,7 +62,14 @@ public record AnalyzedQuery(
         parameterTypes,
         tables,
         relations,
-        catalog);
+        catalog,
+        temporaryTables);
+  }
+
+  /** Returns {@code parameterTypeOids} without the columns of {@code temporaryTables}. */
+  public List<Integer> listClientParameterTypeOids() {
+    int columnCount = temporaryTables.stream().mapToInt(table -> table.columns().size()).sum();
+    return List.copyOf(parameterTypeOids.subList(0, parameterTypeOids.size() - columnCount));
   }
 
   /** Returns the statement for the private PostgreSQL of a query that has no {@code tables}. */

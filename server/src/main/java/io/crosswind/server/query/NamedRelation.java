@@ -7,10 +7,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table or view that a query names.
  *
- * @param viewSql the definition that a view was installed from; null for a table
+ * @param view the definition that a view was installed from; null for a table
  * @param inputs the relations that a view names
  */
-public record NamedRelation(TableName name, @Nullable String viewSql, List<NamedRelation> inputs) {
+public record NamedRelation(
+    TableName name, @Nullable ViewDefinition view, List<NamedRelation> inputs) {
+  public @Nullable String viewSql() {
+    return view == null ? null : view.sql();
+  }
+
   /** Returns whether this is {@code other}, or a view that reads it at any depth. */
   public boolean dependsOn(TableName other) {
     return name.equals(other) || inputs.stream().anyMatch(input -> input.dependsOn(other));

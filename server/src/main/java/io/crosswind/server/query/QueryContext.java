@@ -2,11 +2,12 @@ package io.crosswind.server.query;
 
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 
 /**
  * What a query's analysis sees instead of, or besides, the installed schema.
  *
- * @param views the definitions that replace or extend the installed views, in dependency order
+ * @param views the definitions that replace or extend the installed views
  * @param droppedViews the names of the installed views that the query must not see
  * @param temporaryTables the session's tables that the query may name
  * @param isInsert whether the text is an INSERT into one of {@code temporaryTables}; the query
@@ -24,7 +25,27 @@ public record QueryContext(
 
   /** A temporary table. Each of {@code types} includes its COLLATE clause. */
   public record TableDefinition(
-      String name, List<String> columns, List<String> types, List<String> primaryKey) {}
+      String name, List<String> columns, List<String> types, List<String> primaryKey) {
+    /**
+     * Returns a query for rows that are passed as one text array parameter for each of {@code
+     * types}.
+     */
+    public static String formatSelect(List<String> types) {
+      var values = new StringJoiner(", ");
+      var arrays = new StringJoiner(", ");
+      var names = new StringJoiner(", ");
+      for (int index = 0; index < types.size(); index++) {
+        values.add("c%d::%s".formatted(index, types.get(index)));
+        arrays.add("pg_catalog.unnest($%d::pg_catalog.text[])".formatted(index + 1));
+        names.add("c" + index);
+      }
+      return "SELECT %s FROM ROWS FROM (%s) AS uploaded (%s)".formatted(values, arrays, names);
+    }
+  }
+
+  public QueryContext withParameters(Map<String, String> newParameters) {
+    return new QueryContext(views, droppedViews, temporaryTables, isInsert, newParameters);
+  }
 
   /** Counts the text of {@code views} and {@code parameters}. */
   public long countCharacters() {

@@ -59,7 +59,9 @@ final class CatalogRewriter {
   static boolean mayReadCatalog(AnalyzedQuery query) {
     return Relations.containsScalar(
         query.relation(),
-        node -> Scalars.listRoutines(node).stream().anyMatch(CatalogRewriter::readsCatalog));
+        node ->
+            node.type().name().equals("regclass")
+                || Scalars.listRoutines(node).stream().anyMatch(CatalogRewriter::readsCatalog));
   }
 
   private static boolean readsCatalog(Routine routine) {

@@ -5,7 +5,6 @@ import io.crosswind.server.postgres.ArrayLiterals;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,25 +31,6 @@ record ConstantRows(List<List<String>> segments, long byteCount) {
             .map(literal -> new String(literal, StandardCharsets.UTF_8))
             .toList();
     return new ConstantRows(List.of(literals), countCharacters(literals));
-  }
-
-  /**
-   * Returns a query for rows whose {@link #formatArrays} are the parameters from {@code
-   * firstParameterNumber} on.
-   *
-   * @param types each column's type, with its COLLATE clause
-   */
-  static String formatSelect(List<String> types, int firstParameterNumber) {
-    var values = new StringJoiner(", ");
-    var arrays = new StringJoiner(", ");
-    var names = new StringJoiner(", ");
-    for (int index = 0; index < types.size(); index++) {
-      values.add("c%d::%s".formatted(index, types.get(index)));
-      arrays.add(
-          "pg_catalog.unnest($%d::pg_catalog.text[])".formatted(firstParameterNumber + index));
-      names.add("c" + index);
-    }
-    return "SELECT %s FROM ROWS FROM (%s) AS uploaded (%s)".formatted(values, arrays, names);
   }
 
   ConstantRows append(ConstantRows other) {

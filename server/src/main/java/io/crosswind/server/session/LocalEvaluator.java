@@ -17,12 +17,14 @@ import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -76,7 +78,15 @@ public final class LocalEvaluator {
     parameters.put("statement_timeout", Long.toString(Math.min(timeoutMillis, Integer.MAX_VALUE)));
     Thread.startVirtualThread(() -> {
       try {
-        executeInUserSlot(command, parameters, tableDefinitions, request.user(), cancellation);
+        executeInUserSlot(
+            command,
+            parameters,
+            tableDefinitions,
+            CatalogRewriter.mayReadCatalog(request.query())
+                ? request.origin().context()
+                : QueryContext.EMPTY,
+            request.user(),
+            cancellation);
         spool.finish();
       } catch (RuntimeException failure) {
         spool.fail(QueryError.fromThrowable(failure));
@@ -128,6 +138,7 @@ public final class LocalEvaluator {
             Command.of(sql),
             LocalSettings.toParameters(settings),
             List.of(),
+            QueryContext.EMPTY,
             user,
             new CancellationToken())
         .getFirstRow()
@@ -202,8 +213,11 @@ public final class LocalEvaluator {
    * Runs a client's write of a temporary table. The timeout also bounds the disk space that it
    * takes.
    */
-  List<CommandResult> executeAndRollBack(
-      List<Command> commands, String user, CancellationToken cancellation) {
+  <T> T runAndRollBack(
+      QueryContext context,
+      String user,
+      CancellationToken cancellation,
+      Function<Function<List<Command>, List<CommandResult>>, T> action) {
     try (var _ = slots.acquirePermit(user, cancellation)) {
       return cancellation.runWithTimeout(
           WRITE_TIMEOUT_MILLIS,
@@ -212,18 +226,24 @@ public final class LocalEvaluator {
                   SqlState.QUERY_CANCELED,
                   "a write of a temporary table is limited to %d ms"
                       .formatted(WRITE_TIMEOUT_MILLIS)),
-          token -> database.executeAndRollBack(commands, token));
+          token -> database.runAndRollBack(context, user, token, action));
     }
+  }
+
+  String getReaderRole(String user) {
+    return database.getReaderRole(user);
   }
 
   private CommandResult executeInUserSlot(
       Command command,
       Map<String, String> parameters,
       List<String> tableDefinitions,
+      QueryContext context,
       String user,
       CancellationToken cancellation) {
     try (var _ = slots.acquirePermit(user, cancellation)) {
-      return database.executeDirect(command, parameters, tableDefinitions, user, cancellation);
+      return database.executeDirect(
+          command, parameters, tableDefinitions, context, user, cancellation);
     }
   }
 

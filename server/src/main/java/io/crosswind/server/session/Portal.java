@@ -24,6 +24,9 @@ public final class Portal {
   /** Whether the transaction that created the portal has committed. */
   boolean isCommitted;
 
+  /** The number of savepoints that the session created before the portal. */
+  long savepointCount;
+
   Portal(
       PreparedStatement prepared,
       List<@Nullable String> parameterValues,

@@ -11,6 +11,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
@@ -99,12 +100,20 @@ public final class QueryDispatcher {
       @Nullable String idempotencyKey,
       long receivedNanos) {
     SqlFragment text = StatementParser.parseQuery(sql);
-    SessionParameters session = createParameters(client, parameters);
+    SessionParameters session = createParameters(client, List.copyOf(parameters.entrySet()));
     AnalyzedQuery query =
-        requests.analyzeQuery(client, text, List.of(), session, new CancellationToken());
+        requests.analyzeQuery(
+            client, text, List.of(), session, QueryContext.EMPTY, new CancellationToken());
     QueryRequest request =
         requests.completeRequest(
-            client, createRequest(client, session, query, parameterValues, receivedNanos));
+            client,
+            createRequest(
+                client,
+                session,
+                query,
+                pinViews(query, QueryContext.EMPTY),
+                parameterValues,
+                receivedNanos));
     QueryReport report = queryService.submitQuery(request, idempotencyKey);
     recordQuery("query", client, query, report.id());
     return report;
@@ -145,17 +154,29 @@ public final class QueryDispatcher {
     queryService.cancelQuery(report.id());
   }
 
-  ViewWriter createViewWriter(Client client, Transaction transaction, Consumer<Notice> notices) {
-    return new ViewWriter(views, accessControl, evaluator, client, transaction, notices);
+  ViewWriter createViewWriter(Client client, Consumer<Notice> notices) {
+    return new ViewWriter(views, accessControl, requests, client, notices);
+  }
+
+  /** Returns a context in which any node resolves the saved views of {@code query} as it did. */
+  QueryContext pinViews(AnalyzedQuery query, QueryContext context) {
+    return views.pinViews(query, context);
+  }
+
+  /** Installs every committed change of the saved views. Throws 57P03 without a quorum. */
+  void installLatestViews() {
+    var _ = views.installLatestViews();
   }
 
   QueryRequest createRequest(
       Client client,
       SessionParameters session,
       AnalyzedQuery query,
+      QueryContext context,
       List<@Nullable String> parameterValues,
       long receivedNanos) {
-    QueryRequest request = session.createRequest(client, query, parameterValues, receivedNanos);
+    QueryRequest request =
+        session.createRequest(client, query, context, parameterValues, receivedNanos);
     return session.skipsUnreachablePartitions()
         ? new QueryRequest(
             request
@@ -167,11 +188,11 @@ public final class QueryDispatcher {
   }
 
   /** Returns the default parameters with {@code assignments} applied like SET. */
-  SessionParameters createParameters(Client client, Map<String, String> assignments) {
+  SessionParameters createParameters(Client client, List<Map.Entry<String, String>> assignments) {
     var parameters =
         SessionParameters.createDefault(
             createDefaultSettings(), serverVersion.get(), client.userName());
-    for (Map.Entry<String, String> assignment : assignments.entrySet()) {
+    for (Map.Entry<String, String> assignment : assignments) {
       String name = Ascii.toLowerCase(assignment.getKey());
       parameters =
           parameters.withValue(

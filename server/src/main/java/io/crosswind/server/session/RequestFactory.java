@@ -6,6 +6,7 @@ import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairExecutor;
 import io.crosswind.server.concurrent.FairSemaphore;
@@ -13,10 +14,13 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.TreeSizeLimit;
+import io.crosswind.server.local.UnavailableRelationException;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ClientQuery;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
+import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
@@ -88,10 +92,20 @@ final class RequestFactory {
       SqlFragment text,
       List<Integer> parameterTypeOids,
       SessionParameters parameters,
+      QueryContext context,
       CancellationToken cancellation) {
     String user = client.userName();
     Supplier<AnalyzedQuery> analysis =
-        () -> database.analyzeQuery(text.sql(), parameterTypeOids, parameters.toSettings(), user);
+        () -> {
+          try {
+            return database.analyzeQuery(
+                text.sql(), parameterTypeOids, parameters.toSettings(), user, context);
+          } catch (QueryException failure) {
+            throw failure.getCause() instanceof UnavailableRelationException denial
+                ? accessControl.denyTable(client, denial.getRelation(), text.sql())
+                : failure;
+          }
+        };
     AnalyzedQuery query;
     try {
       query =
@@ -100,6 +114,8 @@ final class RequestFactory {
               () ->
                   analyzeWithRefresh(
                       text.sql(),
+                      parameters.toSettings(),
+                      context,
                       () ->
                           runAnalysis(
                               user,
@@ -114,12 +130,29 @@ final class RequestFactory {
     return query;
   }
 
-  private AnalyzedQuery runAnalysis(
+  /** Returns the definition that {@code create}, whose query {@code portal} has analyzed, saves. */
+  ViewDefinition defineView(
+      Client client, Statement.CreateView create, Portal portal, CancellationToken cancellation) {
+    return runAnalysis(
+        client.userName(),
+        config.get().limits().maxQueueMs(),
+        portal.parameters.getTimeoutMillis(),
+        cancellation,
+        () ->
+            database.defineView(
+                create.name().name(),
+                create.columns(),
+                create.query().sql(),
+                portal.getSettings(),
+                portal.prepared.context()));
+  }
+
+  private <T> T runAnalysis(
       String user,
       long maxQueueMillis,
       long timeoutMillis,
       CancellationToken cancellation,
-      Supplier<AnalyzedQuery> analysis) {
+      Supplier<T> analysis) {
     return executor
         .runTask(
             user,
@@ -140,19 +173,51 @@ final class RequestFactory {
         ADMITTED_QUERY_QUEUE_MILLIS,
         0,
         new CancellationToken(),
-        () -> database.analyzeQuery(sql, parameterTypeOids, origin.settings(), origin.user()));
+        () ->
+            database.analyzeQuery(
+                sql, parameterTypeOids, origin.settings(), origin.user(), origin.context()));
   }
 
-  private AnalyzedQuery analyzeWithRefresh(String sql, Supplier<AnalyzedQuery> analysis) {
+  /**
+   * Runs {@code analysis} again if it may have used outdated saved views, and if it fails in a way
+   * that an outdated source schema can explain.
+   */
+  private AnalyzedQuery analyzeWithRefresh(
+      String sql,
+      SessionSettings settings,
+      QueryContext context,
+      Supplier<AnalyzedQuery> analysis) {
     views.refreshBarriers();
-    try {
-      return analysis.get();
-    } catch (QueryException failure) {
-      if (!STALE_CATALOG_STATES.contains(failure.getError().sqlState())) {
-        throw failure;
+    long viewVersion = views.getInstalledVersion();
+    boolean hasLatestViews = false;
+    boolean hasLatestSchema = false;
+    while (true) {
+      AnalyzedQuery query;
+      try {
+        query = analysis.get();
+      } catch (QueryException failure) {
+        String sqlState = failure.getError().sqlState();
+        boolean mayDependOnViews =
+            !hasLatestViews
+                && sqlState.matches("(42|22|0A).*")
+                && !sqlState.equals(SqlState.SYNTAX_ERROR);
+        hasLatestViews |= mayDependOnViews;
+        if (mayDependOnViews && views.installLatestViews().version() != viewVersion) {
+          continue;
+        }
+        if (hasLatestSchema || !STALE_CATALOG_STATES.contains(sqlState)) {
+          throw failure;
+        }
+        queryService.refreshSchema(sql);
+        hasLatestSchema = true;
+        continue;
       }
-      queryService.refreshSchema(sql);
-      return analysis.get();
+      if (hasLatestViews
+          || !views.mayDependOnSavedViews(query, settings, context)
+          || views.installLatestViews().version() == viewVersion) {
+        return query;
+      }
+      hasLatestViews = true;
     }
   }
 
@@ -165,6 +230,7 @@ final class RequestFactory {
       AnalyzedQuery query,
       long rowCount,
       SessionParameters parameters,
+      QueryContext context,
       CancellationToken cancellation) {
     if (hasOuterLimit(query.relation())) {
       return Optional.empty();
@@ -173,7 +239,13 @@ final class RequestFactory {
     return query.tables().isEmpty()
         ? Optional.empty()
         : Optional.of(
-            analyzeQuery(client, text, query.parameterTypeOids(), parameters, cancellation));
+            analyzeQuery(
+                client,
+                text,
+                query.listClientParameterTypeOids(),
+                parameters,
+                context,
+                cancellation));
   }
 
   private static boolean hasOuterLimit(Relation relation) {
@@ -188,7 +260,10 @@ final class RequestFactory {
   QueryRequest rebuildRequest(ClientQuery origin) {
     AnalyzedQuery query =
         analyzeWithRefresh(
-            origin.sql(), () -> analyzeAgain(origin, origin.sql(), origin.parameterTypeOids()));
+            origin.sql(),
+            origin.settings(),
+            origin.context(),
+            () -> analyzeAgain(origin, origin.sql(), origin.parameterTypeOids()));
     return completeRequest(
         new Client(origin.user(), "cluster", ""),
         new QueryRequest(origin, query, origin.parameterValues()));
@@ -226,7 +301,9 @@ final class RequestFactory {
     views.checkGrants(client, query);
     User user = accessControl.getUser(client);
     var rewriter = new CatalogRewriter(user, systemTables);
-    AnalyzedQuery rewritten = rewriter.rewriteQuery(query);
+    AnalyzedQuery rewritten =
+        SettingsRewriter.rewriteQuery(
+            rewriter.rewriteQuery(query), request.origin().context().parameters());
     if (rewriter.dependsOnRole() && !query.tables().isEmpty()) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -258,7 +335,8 @@ final class RequestFactory {
             replacement.parameterTypes(),
             replacement.tables(),
             query.relations(),
-            replacement.catalog()),
+            replacement.catalog(),
+            List.of()),
         new ArrayList<>(arrays));
   }
 }

@@ -19,6 +19,7 @@ final class RowStream implements AutoCloseable {
   private @Nullable Batch batch;
   private int nextRow;
   private boolean isClosed;
+  private boolean hasTransferredRows;
 
   RowStream(BatchSource source, CancellationToken cancellation, Runnable closeAction) {
     this.source = source;
@@ -49,6 +50,7 @@ final class RowStream implements AutoCloseable {
         } else {
           int startRow = nextRow;
           nextRow += (int) Math.min(batch.rowCount() - startRow, maxRowCount - rowCount);
+          hasTransferredRows = true;
           sink.writeRows(batch, startRow, nextRow);
           rowCount += nextRow - startRow;
         }
@@ -66,6 +68,10 @@ final class RowStream implements AutoCloseable {
   static CancellationToken.Registration forwardCancellation(
       CancellationToken request, CancellationToken query) {
     return request.onCancel(() -> query.cancel(Objects.requireNonNull(request.getReason())));
+  }
+
+  boolean hasTransferredRows() {
+    return hasTransferredRows;
   }
 
   boolean isClosed() {

@@ -5,7 +5,9 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.security.Client;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session: it prepares, binds and executes statements. */
@@ -46,7 +49,7 @@ public final class Session implements AutoCloseable {
   public Session(
       QueryDispatcher dispatcher,
       Client client,
-      Map<String, String> startupParameters,
+      List<Map.Entry<String, String>> startupParameters,
       Consumer<Notice> notices) {
     this.dispatcher = dispatcher;
     this.client = client;
@@ -54,22 +57,21 @@ public final class Session implements AutoCloseable {
     objects = new SessionObjects(dispatcher.createMemoryAccount(client));
     initialParameters = dispatcher.createParameters(client, startupParameters);
 
+    viewWriter = dispatcher.createViewWriter(client, notices);
     transaction =
         new Transaction(
             initialParameters,
             dispatcher.createMemoryAccount(client),
             notices,
-            objects::closeTransactionPortals);
-    viewWriter = dispatcher.createViewWriter(client, transaction, notices);
+            objects,
+            viewWriter::commitViews);
     tableWriter =
         new TableWriter(
             transaction,
             () ->
                 new TableEditor(
-                    dispatcher.getEvaluator(),
-                    client.userName(),
-                    getParameters().toSettings(),
-                    request),
+                    dispatcher.getEvaluator(), client.userName(), getParameters(), request),
+            dispatcher::installLatestViews,
             () -> dispatcher.createMemoryAccount(client),
             notices);
   }
@@ -104,6 +106,7 @@ public final class Session implements AutoCloseable {
     request.cancel(CANCELLED_BY_USER);
   }
 
+  /** Commits an implicit transaction, which can fail if it has changed saved views. */
   public void finishRequest() {
     transaction.commitImplicitTransaction();
   }
@@ -132,28 +135,39 @@ public final class Session implements AutoCloseable {
     if (!(statement instanceof Statement.WithQuery withQuery)) {
       return new PreparedStatement(statement, parameterTypeOids, null, receivedNanos);
     }
-    TemporaryTables.BoundQuery bound =
-        transaction.getTables().bindQuery(withQuery.query(), parameterTypeOids.size());
-    AnalyzedQuery query =
-        dispatcher
-            .getRequests()
-            .analyzeQuery(client, bound.text(), parameterTypeOids, getParameters(), request);
+    if (statement instanceof Statement.InsertQuery insert) {
+      var _ = tableWriter.getTable(insert.table(), insert);
+    }
+    return analyzeStatement(
+        withQuery,
+        parameterTypeOids,
+        getParameters(),
+        transaction.createContext(
+            withQuery.query().sql(), statement instanceof Statement.InsertQuery));
+  }
+
+  private PreparedStatement analyzeStatement(
+      Statement.WithQuery statement,
+      List<Integer> parameterTypeOids,
+      SessionParameters parameters,
+      QueryContext context) {
+    Function<SqlFragment, AnalyzedQuery> analysis =
+        text ->
+            dispatcher
+                .getRequests()
+                .analyzeQuery(client, text, parameterTypeOids, parameters, context, request);
+    AnalyzedQuery query = analysis.apply(statement.query());
     if (statement instanceof Statement.Copy copy
         && copy.parentQuery() != null
         && query.readsInheritanceParent()) {
-      query =
-          dispatcher
-              .getRequests()
-              .analyzeQuery(
-                  client, copy.parentQuery(), parameterTypeOids, getParameters(), request);
+      query = analysis.apply(copy.parentQuery());
     }
-
-    List<Integer> clientTypeOids =
-        bound.tableNames().isEmpty()
-            ? query.parameterTypeOids()
-            : query.parameterTypeOids().subList(0, bound.clientParameterCount());
     return new PreparedStatement(
-        statement, clientTypeOids, query, bound.tableNames(), receivedNanos);
+        statement,
+        query.listClientParameterTypeOids(),
+        query,
+        dispatcher.pinViews(query, context),
+        receivedNanos);
   }
 
   /** Returns the columns that Describe reports; empty if the statement returns no rows. */
@@ -200,15 +214,24 @@ public final class Session implements AutoCloseable {
     if (prepared.statement() instanceof Statement.Copy copy) {
       columns = prepared.getQuery().columns();
       formats = List.of(copy.options().format() == CopyOptions.Format.BINARY);
+    } else if (prepared.statement() instanceof Statement.TableWrite && prepared.query() != null) {
+      parameters = OutputSettings.selectForStorage(prepared.getQuery(), parameters);
     } else if (prepared.statement() instanceof Statement.Fetch fetch) {
       Portal cursor = objects.getPortal(fetch.cursor());
       parameters = cursor.parameters;
       formats = binaryFormats == null ? List.of(cursor.isBinary(0)) : binaryFormats;
     }
     List<@Nullable String> allValues = new ArrayList<>(parameterValues);
-    allValues.addAll(transaction.getTables().formatArrays(prepared.temporaryTables()));
-    var portal =
-        new Portal(prepared, allValues, parameters, columns, expandFormats(formats, columns));
+    if (prepared.query() != null) {
+      allValues.addAll(transaction.getTables().formatArrays(prepared.getQuery().temporaryTables()));
+    }
+    return addPortal(
+        name,
+        new Portal(prepared, allValues, parameters, columns, expandFormats(formats, columns)));
+  }
+
+  private Portal addPortal(String name, Portal portal) {
+    portal.savepointCount = transaction.countCreatedSavepoints();
     objects.addPortal(name, portal);
     return portal;
   }
@@ -246,7 +269,7 @@ public final class Session implements AutoCloseable {
                   tableWriter.executeWrite(
                       write, portal, rows -> sendRows(portal, Long.MAX_VALUE, rows), copySource));
           case Statement.ViewWrite write ->
-              Optional.of(viewWriter.executeWrite(write, portal, request));
+              Optional.of(viewWriter.executeWrite(write, portal, transaction, request));
           case Statement.Empty _ -> Optional.of("");
         };
     startStatement();
@@ -271,7 +294,8 @@ public final class Session implements AutoCloseable {
     transaction.close();
   }
 
-  private void startStatement() {
+  /** Starts the time that {@code statement_timeout} limits. */
+  public void startStatement() {
     receivedNanos = System.nanoTime();
   }
 
@@ -296,7 +320,12 @@ public final class Session implements AutoCloseable {
           dispatcher
               .getRequests()
               .addLimit(
-                  client, portal.prepared.getQuery(), maxRowCount, portal.parameters, request);
+                  client,
+                  portal.prepared.getQuery(),
+                  maxRowCount,
+                  portal.parameters,
+                  portal.prepared.context(),
+                  request);
       if (limitedQuery.isPresent()) {
         portal.rows = startQuery(portal, limitedQuery.get());
         readLimit = Long.MAX_VALUE;
@@ -360,7 +389,12 @@ public final class Session implements AutoCloseable {
   private QueryRequest createRequest(Portal portal, AnalyzedQuery query) {
     QueryRequest created =
         dispatcher.createRequest(
-            client, portal.parameters, query, portal.parameterValues, receivedNanos);
+            client,
+            portal.parameters,
+            query,
+            portal.prepared.context(),
+            portal.parameterValues,
+            receivedNanos);
     List<String> skippedSources = created.origin().skippedSources();
     if (!skippedSources.isEmpty()) {
       notices.accept(
@@ -377,20 +411,58 @@ public final class Session implements AutoCloseable {
     if (!declare.isHeld()) {
       transaction.requireBlock("DECLARE CURSOR");
     }
-    AnalyzedQuery query = portal.prepared.getQuery();
+    PreparedStatement prepared = portal.prepared;
     var select =
         new PreparedStatement(
-            new Statement.Select(declare.query()), query.parameterTypeOids(), query, receivedNanos);
+            new Statement.Select(declare.query()),
+            prepared.parameterTypeOids(),
+            prepared.query(),
+            prepared.context(),
+            receivedNanos);
+    openCursor(declare.cursor(), select, portal, declare.isBinary()).isHeld = declare.isHeld();
+    return "DECLARE CURSOR";
+  }
+
+  /** Starts {@code select} with the parameter values and settings of {@code origin}. */
+  private Portal openCursor(
+      String name, PreparedStatement select, Portal origin, boolean isBinary) {
+    List<ResultColumn> columns = select.getQuery().columns();
     Portal cursor =
-        bindPortal(declare.cursor(), select, portal.parameterValues, List.of(declare.isBinary()));
-    cursor.isHeld = declare.isHeld();
+        addPortal(
+            name,
+            new Portal(
+                select,
+                origin.parameterValues,
+                origin.parameters,
+                columns,
+                expandFormats(List.of(isBinary), columns)));
     try {
       cursor.rows = openRows(cursor);
     } catch (QueryException failure) {
-      objects.closePortal(declare.cursor());
+      objects.closePortal(name);
       throw failure;
     }
-    return "DECLARE CURSOR";
+    return cursor;
+  }
+
+  /** Analyzes and starts a cursor again after a schema change, unless it has returned a row. */
+  public boolean tryReopenCursor(String name) {
+    Portal previous = objects.getPortal(name);
+    if (previous.rows == null || previous.rows.hasTransferredRows()) {
+      return false;
+    }
+    objects.closePortal(name);
+    PreparedStatement select =
+        analyzeStatement(
+            (Statement.Select) previous.getStatement(),
+            previous.prepared.parameterTypeOids(),
+            previous.parameters,
+            previous.prepared.context());
+    Portal cursor = openCursor(name, select, previous, previous.isBinary(0));
+    cursor.isHeld = previous.isHeld;
+    cursor.isCommitted = previous.isCommitted;
+    cursor.savepointCount = previous.savepointCount;
+    return true;
   }
 
   private Optional<String> executeFetch(

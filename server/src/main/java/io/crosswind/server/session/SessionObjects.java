@@ -107,6 +107,15 @@ public final class SessionObjects {
     }
   }
 
+  /** Closes the portals that were created after the savepoint with this number. */
+  void closePortalsAfterSavepoint(long savepointNumber) {
+    for (String name : List.copyOf(portals.keySet())) {
+      if (getPortal(name).savepointCount >= savepointNumber) {
+        closePortal(name);
+      }
+    }
+  }
+
   /** Returns whether any portal holds rows that the client has not read. */
   public boolean hasUnreadRows() {
     return portals.values().stream()

@@ -1,5 +1,6 @@
 package io.crosswind.server.session;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
@@ -7,6 +8,7 @@ import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ClientQuery;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.security.Client;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,8 @@ public record SessionParameters(Map<String, String> values) {
           "timezone");
   private static final Map<String, String> DISPLAY_NAMES =
       Map.of("datestyle", "DateStyle", "intervalstyle", "IntervalStyle", "timezone", "TimeZone");
+  private static final Pattern SEARCH_PATH_ELEMENT =
+      Pattern.compile("\"((?:[^\"]|\"\")*+)\"|[^\\s,]+");
   private static final Map<String, Long> MILLIS_BY_UNIT =
       Map.of("", 1L, "ms", 1L, "s", 1000L, "min", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
@@ -111,22 +116,40 @@ public record SessionParameters(Map<String, String> values) {
         getValue("search_path"));
   }
 
+  List<String> listSearchPath() {
+    return parseSearchPath(getValue("search_path"));
+  }
+
+  /** Returns the schemas of a value that PostgreSQL has accepted. */
+  static List<String> parseSearchPath(String path) {
+    return SEARCH_PATH_ELEMENT
+        .matcher(path)
+        .results()
+        .map(element ->
+            element.group(1) == null
+                ? Ascii.toLowerCase(element.group())
+                : element.group(1).replace("\"\"", "\""))
+        .toList();
+  }
+
   QueryRequest createRequest(
       Client client,
       AnalyzedQuery query,
+      QueryContext context,
       List<@Nullable String> parameterValues,
       long receivedNanos) {
     return new QueryRequest(
         new ClientQuery(
             client.userName(),
             query.sql(),
-            query.parameterTypeOids(),
+            query.listClientParameterTypeOids(),
             parameterValues,
             toSettings(),
             toPlannerOptions(),
             getTimeoutMillis(),
             List.of(),
-            receivedNanos),
+            receivedNanos,
+            SettingsRewriter.readsSettings(query) ? context.withParameters(values) : context),
         query,
         parameterValues);
   }

@@ -47,7 +47,7 @@ public sealed interface Statement {
     }
   }
 
-  record CreateTableAs(NewTable table, List<String> columns, SqlFragment query)
+  record CreateTableAs(NewTable table, List<String> columns, SqlFragment query, boolean hasData)
       implements TableWrite, WithQuery {
     @Override
     public String command() {
@@ -55,7 +55,13 @@ public sealed interface Statement {
     }
   }
 
-  record InsertQuery(RelationName table, List<String> columns, SqlFragment query)
+  /**
+   * An INSERT whose rows come from a query.
+   *
+   * @param prefix the text before the source of the rows
+   * @param query the statement without {@code conflictClause}
+   */
+  record InsertQuery(RelationName table, String prefix, SqlFragment query, String conflictClause)
       implements TableWrite, WithQuery {
     @Override
     public String command() {
@@ -63,11 +69,22 @@ public sealed interface Statement {
     }
   }
 
-  /**
-   * INSERT of values, UPDATE, DELETE, TRUNCATE, ALTER TABLE, CREATE INDEX or ANALYZE, with no
-   * subquery.
-   */
+  /** INSERT of values, UPDATE, DELETE, ALTER TABLE, CREATE INDEX or ANALYZE, with no subquery. */
   record ChangeTable(String command, RelationName table, SqlFragment text) implements TableWrite {}
+
+  record RenameTable(RelationName table, String newName, SqlFragment text) implements TableWrite {
+    @Override
+    public String command() {
+      return "ALTER TABLE";
+    }
+  }
+
+  record TruncateTables(List<RelationName> tables, boolean restartsIdentity) implements TableWrite {
+    @Override
+    public String command() {
+      return "TRUNCATE TABLE";
+    }
+  }
 
   /** {@code columnCount} is 0 for all columns. */
   record CopyFrom(RelationName table, int columnCount, boolean isBinary, SqlFragment text)

@@ -1,18 +1,25 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.local.LocalSettings;
+import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.query.QueryContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the next version of a temporary table. The private PostgreSQL runs the client's
@@ -22,24 +29,14 @@ import java.util.stream.Stream;
 record TableEditor(
     LocalEvaluator evaluator,
     String user,
-    SessionSettings settings,
+    SessionParameters parameters,
     CancellationToken cancellation) {
   static final int MAX_BYTE_COUNT = 32 << 20;
-
-  private static final String COLUMNS_SQL =
-      """
-      SELECT attname, format_type(atttypid, atttypmod)
-          || CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation ELSE '' END,
-        EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND (indisunique OR indisexclusion))
-      FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-      WHERE attrelid = $1::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum\
-      """;
 
   /** What a statement may do. */
   enum Effect {
     ADDS_ROWS,
-    CHANGES_ROWS,
-    CHANGES_DEFINITION
+    CHANGES_ROWS
   }
 
   record Outcome(TemporaryTable table, List<String> commandTags) {}
@@ -70,75 +67,196 @@ record TableEditor(
     }
   }
 
-  static Command createInsert(
-      TemporaryTable table, List<String> columns, List<String> types, ConstantRows rows) {
+  /**
+   * Returns a command that has {@code rows} as the query between {@code prefix} and {@code suffix}.
+   */
+  static Command createInsert(String prefix, List<String> types, ConstantRows rows, String suffix) {
     return Command.of(
-        "INSERT INTO %s %s %s"
-            .formatted(
-                table.getSqlName(),
-                columns.isEmpty() ? "" : "(" + CopyParser.joinQuoted(columns, ", ") + ")",
-                ConstantRows.formatSelect(types, 1)),
+        String.join("\n", prefix, QueryContext.TableDefinition.formatSelect(types), suffix),
         rows.formatArrays(types.size()).toArray(String[]::new));
   }
 
+  /**
+   * Returns whether a schema that precedes pg_temp on the search path has a relation {@code name}.
+   */
+  boolean isShadowed(String name) {
+    List<String> path = parameters.listSearchPath();
+    int index = path.indexOf(TemporaryTables.SCHEMA);
+    return index > 0
+        && !executeCommands(
+                List.of(
+                    Command.of(
+                        "SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relname = $1 AND nspname = ANY ($2::name[])",
+                        name,
+                        ArrayLiterals.encodeStrings(path.subList(0, index)))))
+            .batches()
+            .isEmpty();
+  }
+
   List<Integer> inferParameterTypes(TemporaryTable table, String sql, List<Integer> declaredOids) {
-    List<Command> commands = defineTable(table);
+    List<Command> commands = loadTable(table.withRows(ConstantRows.EMPTY));
     commands.add(Command.describeStatement(sql).withParameterTypes(declaredOids));
-    return evaluator.executeAndRollBack(commands, user, cancellation).getLast().parameterTypeOids();
+    return executeCommands(commands).parameterTypeOids();
   }
 
-  /** Runs {@code executions} of the statement whose text is {@code sql}. */
-  Outcome applyCommands(TemporaryTable table, Effect effect, String sql, List<Command> executions) {
-    boolean keepsRows = effect == Effect.ADDS_ROWS && !table.hasUniqueKey();
-    List<Command> commands = defineTable(table);
-    if (!keepsRows && table.rows().byteCount() > 0) {
-      commands.add(createInsert(table, List.of(), table.types(), table.rows()));
+  /** Runs {@code executions}, which change only the rows of {@code table}. */
+  Outcome changeRows(TemporaryTable table, Effect effect, List<Command> executions) {
+    boolean keepsRows = effect == Effect.ADDS_ROWS && !table.schema().hasUniqueKey();
+    List<Command> commands = loadTable(keepsRows ? table.withRows(ConstantRows.EMPTY) : table);
+    return evaluator.runAndRollBack(
+        QueryContext.EMPTY,
+        user,
+        cancellation,
+        pipeline -> {
+          List<String> commandTags = executeClientCommands(commands, executions, pipeline);
+          TemporaryTable changed = readTable(table.schema(), table.onCommit(), pipeline);
+          return new Outcome(
+              keepsRows ? changed.withRows(table.rows().append(changed.rows())) : changed,
+              commandTags);
+        });
+  }
+
+  /**
+   * Runs {@code sql}, which creates or alters {@code table}, and returns the table {@code newName}.
+   *
+   * @param otherTables the tables whose relation names are taken, and which LIKE may name
+   * @param likeContext null, unless LIKE may name the tables and views that the user may read
+   */
+  TemporaryTable changeDefinition(
+      TemporaryTable table,
+      String sql,
+      String newName,
+      TemporaryTables otherTables,
+      @Nullable QueryContext likeContext) {
+    List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
+    if (likeContext != null) {
+      commands.add(LocalSettings.createCommand(Map.of("role", evaluator.getReaderRole(user))));
     }
-    int commandIndex = commands.size();
-    commands.addAll(executions);
-    commands.add(LocalSettings.createPortableOutputCommand());
-    var collector = new RowCollector();
-    commands.add(Command.of("TABLE " + table.getSqlName()).withOutput(collector));
-    if (effect == Effect.CHANGES_DEFINITION) {
-      commands.add(Command.of(COLUMNS_SQL, table.getSqlName()));
-    }
-    List<CommandResult> results = evaluator.executeAndRollBack(commands, user, cancellation);
+    otherTables.listDefinitions().forEach(definition -> commands.add(Command.of(definition)));
+    commands.addAll(loadTable(table));
     TemporaryTable changed =
-        effect == Effect.CHANGES_DEFINITION
-            ? redefineTable(table, sql, results.getLast().getRows())
-            : table;
-    ConstantRows rows = collector.toRows(changed.columns().size());
-    return new Outcome(
-        changed.withRows(keepsRows ? table.rows().append(rows) : rows),
-        results.subList(commandIndex, commandIndex + executions.size()).stream()
-            .map(CommandResult::tag)
-            .toList());
+        evaluator.runAndRollBack(
+            Objects.requireNonNullElse(likeContext, QueryContext.EMPTY),
+            user,
+            cancellation,
+            pipeline -> {
+              executeClientCommands(commands, List.of(Command.of(sql)), pipeline);
+              return readTable(
+                  TemporaryTableSchema.readSchema(newName, pipeline), table.onCommit(), pipeline);
+            });
+    checkRestorable(changed);
+    return changed;
   }
 
-  private List<Command> defineTable(TemporaryTable table) {
-    Map<String, String> parameters = LocalSettings.toParameters(settings);
-    parameters.put(
+  /** Each later write restores the table alone, so it must not depend on another one. */
+  private void checkRestorable(TemporaryTable table) {
+    try {
+      executeCommands(loadTable(table.withRows(ConstantRows.EMPTY)));
+    } catch (QueryException failure) {
+      if (!failure.getError().sqlState().startsWith("42")) {
+        throw failure;
+      }
+      throw new QueryException(
+          QueryError.of(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "the definition of temporary table \"%s\" must not depend on other temporary objects: %s"
+                  .formatted(table.name(), failure.getMessage())),
+          failure);
+    }
+  }
+
+  private CommandResult executeCommands(List<Command> commands) {
+    return evaluator.runAndRollBack(
+        QueryContext.EMPTY, user, cancellation, pipeline -> pipeline.apply(commands).getLast());
+  }
+
+  /** Returns the tags of {@code executions}. Deferred constraints are checked at their end. */
+  private static List<String> executeClientCommands(
+      List<Command> setup,
+      List<Command> executions,
+      Function<List<Command>, List<CommandResult>> pipeline) {
+    List<Command> commands = new ArrayList<>(setup);
+    commands.addAll(executions);
+    commands.add(Command.of("SET CONSTRAINTS ALL IMMEDIATE"));
+    commands.add(Command.of("SET LOCAL statement_timeout = 0"));
+    commands.add(createDefinitionSettings());
+    return pipeline.apply(commands).subList(setup.size(), setup.size() + executions.size()).stream()
+        .map(CommandResult::tag)
+        .toList();
+  }
+
+  /** Returns the commands that restore {@code table}, and then apply the session's settings. */
+  private List<Command> loadTable(TemporaryTable table) {
+    TemporaryTableSchema schema = table.schema();
+    List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
+    schema.creationStatements().forEach(sql -> commands.add(Command.of(sql)));
+    if (table.rows().byteCount() > 0) {
+      var targets = new StringJoiner(", ", "(", ")").setEmptyValue("");
+      var values = new StringJoiner(", ");
+      for (int index = 0; index < table.columns().size(); index++) {
+        if (!schema.generatedColumns().contains(table.columns().get(index))) {
+          targets.add(SqlText.quoteIdentifier(table.columns().get(index)));
+          values.add("c" + index);
+        }
+      }
+      commands.add(
+          createInsert(
+              "INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM ("
+                  .formatted(table.getSqlName(), targets, values),
+              schema.definition().types(),
+              table.rows(),
+              ") AS stored"));
+    }
+    schema.constraintStatements().forEach(sql -> commands.add(Command.of(sql)));
+    table.sequenceStatements().forEach(sql -> commands.add(Command.of(sql)));
+    SessionSettings settings = parameters.toSettings();
+    Map<String, String> values = LocalSettings.toParameters(settings);
+    values.put(
         "search_path",
         TemporaryTables.SCHEMA
             + (settings.searchPath().isBlank() ? "" : ", " + settings.searchPath()));
-    List<Command> commands = new ArrayList<>(List.of(LocalSettings.createCommand(parameters)));
-    table.definitions().forEach(definition -> commands.add(Command.of(definition)));
+    values.put("statement_timeout", Long.toString(parameters.getTimeoutMillis()));
+    values.put("application_name", parameters.values().getOrDefault("application_name", ""));
+    commands.add(LocalSettings.createCommand(values));
     return commands;
   }
 
-  private static TemporaryTable redefineTable(
-      TemporaryTable table, String sql, List<CommandResult.Row> columns) {
-    if (columns.isEmpty()) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED, "a temporary table must have a column");
+  private static TemporaryTable readTable(
+      TemporaryTableSchema schema,
+      Statement.CommitAction onCommit,
+      Function<List<Command>, List<CommandResult>> pipeline) {
+    QueryContext.TableDefinition definition = schema.definition();
+    var select =
+        new StringJoiner(
+            ", ", "SELECT ", " FROM " + TemporaryTable.formatSqlName(definition.name()));
+    for (int index = 0; index < definition.columns().size(); index++) {
+      // The output function of xml rewrites the declaration, and the cast does not.
+      String type = definition.types().get(index);
+      select.add(
+          SqlText.quoteIdentifier(definition.columns().get(index))
+              + (type.equals("xml") || type.equals("xml[]") ? type.replace("xml", "::text") : ""));
     }
+    var collector = new RowCollector();
+    List<Command> commands =
+        new ArrayList<>(List.of(Command.of(select.toString()).withOutput(collector)));
+    schema
+        .sequences()
+        .forEach(sequence ->
+            commands.add(
+                Command.of(
+                    "SELECT format('SELECT setval(%L, %L, %L)', $1::text, last_value, is_called) FROM "
+                        + sequence,
+                    sequence)));
+    List<String> sequenceStatements =
+        pipeline.apply(commands).stream()
+            .skip(1)
+            .map(result -> result.getFirstRow().getString(0))
+            .toList();
     return new TemporaryTable(
-        table.name(),
-        Stream.concat(table.definitions().stream(), Stream.of(sql)).toList(),
-        columns.stream().map(column -> column.getString(0)).toList(),
-        columns.stream().map(column -> column.getString(1)).toList(),
-        columns.getFirst().getBoolean(2),
-        table.onCommit(),
-        table.rows());
+        schema, onCommit, sequenceStatements, collector.toRows(definition.columns().size()));
+  }
+
+  private static Command createDefinitionSettings() {
+    return LocalSettings.createPortableOutputCommand(LocalSettings.DEFINITION_SEARCH_PATH);
   }
 }

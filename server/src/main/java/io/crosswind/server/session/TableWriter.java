@@ -5,7 +5,10 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.lexer.SqlFragment;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.Command;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.session.TableEditor.Effect;
 import java.io.IOException;
@@ -14,10 +17,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Executes one session's writes of temporary tables. */
 final class TableWriter {
@@ -27,16 +31,19 @@ final class TableWriter {
 
   private final Transaction transaction;
   private final Supplier<TableEditor> editor;
+  private final Runnable viewInstaller;
   private final Supplier<MemoryAccount> memoryAccounts;
   private final Consumer<Notice> notices;
 
   TableWriter(
       Transaction transaction,
       Supplier<TableEditor> editor,
+      Runnable viewInstaller,
       Supplier<MemoryAccount> memoryAccounts,
       Consumer<Notice> notices) {
     this.transaction = transaction;
     this.editor = editor;
+    this.viewInstaller = viewInstaller;
     this.memoryAccounts = memoryAccounts;
     this.notices = notices;
   }
@@ -60,11 +67,7 @@ final class TableWriter {
     return switch (statement) {
       case Statement.CreateTable create -> {
         if (shouldCreate(create.table(), create)) {
-          applyText(
-              TemporaryTable.createUndefined(create.table()),
-              Effect.CHANGES_DEFINITION,
-              create.text(),
-              UnaryOperator.identity());
+          createTable(create);
         }
         yield create.command();
       }
@@ -73,7 +76,17 @@ final class TableWriter {
               ? createFromQuery(create, portal, queryRows)
               : create.command();
       case Statement.InsertQuery insert ->
-          insertQuery(getTable(insert.table(), insert), insert.columns(), portal, queryRows);
+          insertQuery(
+              getTable(insert.table(), insert),
+              insert.prefix(),
+              insert.conflictClause(),
+              portal,
+              queryRows);
+      case Statement.RenameTable rename -> {
+        changeDefinition(getTable(rename.table(), rename), rename.text(), rename.newName(), null);
+        yield rename.command();
+      }
+      case Statement.TruncateTables truncate -> truncateTables(truncate);
       case Statement.ChangeTable change -> changeTable(change, List.of(portal)).getFirst();
       case Statement.CopyFrom copy -> copyRows(copy, copySource);
       case Statement.DropTables drop -> dropTables(drop);
@@ -114,6 +127,38 @@ final class TableWriter {
     return true;
   }
 
+  /**
+   * The logical tables lack their sources' defaults and constraints, so LIKE cannot include them.
+   */
+  private void createTable(Statement.CreateTable create) {
+    String sql = WriteParser.bindCurrentUser(create.text().sql(), editor.get().user());
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
+    QueryContext likeContext = null;
+    if (tokens.stream().anyMatch(token -> token.matches("like"))
+        && tokens.stream().noneMatch(token -> token.matches("including"))) {
+      viewInstaller.run();
+      likeContext = transaction.createContext("", /* isInsert= */ false);
+    }
+    var table = TemporaryTable.createUndefined(create.table());
+    changeDefinition(
+        table, new SqlFragment(sql, create.text().characterOffset()), table.name(), likeContext);
+  }
+
+  private String truncateTables(Statement.TruncateTables truncate) {
+    for (Statement.RelationName name : truncate.tables()) {
+      TemporaryTable table = getTable(name, truncate);
+      changeRows(
+          table.withRows(ConstantRows.EMPTY),
+          Effect.CHANGES_ROWS,
+          List.of(
+              Command.of(
+                  "TRUNCATE "
+                      + table.getSqlName()
+                      + (truncate.restartsIdentity() ? " RESTART IDENTITY" : ""))));
+    }
+    return truncate.command();
+  }
+
   private String createFromQuery(
       Statement.CreateTableAs create, Portal portal, Consumer<RowSink> queryRows) {
     List<ResultColumn> columns = portal.prepared.getQuery().columns();
@@ -125,29 +170,36 @@ final class TableWriter {
     for (int index = 0; index < columns.size(); index++) {
       String name =
           index < create.columns().size() ? create.columns().get(index) : columns.get(index).name();
-      ValueType type = columns.get(index).type();
+      // A result column has the type modifier, but neither a domain nor a collation.
+      ValueType type = portal.prepared.getQuery().relation().columns().get(index).type();
+      boolean isUserType = type.name().contains(".");
       definition.add(
           SqlText.quoteIdentifier(name)
               + " "
-              + type.name()
+              + (isUserType ? type : columns.get(index).type()).name()
               + (type.collation() == null ? "" : " COLLATE " + type.collation()));
     }
-    applyText(
-        table,
-        Effect.CHANGES_DEFINITION,
-        new SqlFragment(definition.toString(), 0),
-        UnaryOperator.identity());
-    return insertQuery(getTable(create.table().name(), create), List.of(), portal, queryRows)
+    // The table is stored only with its rows, so that the statement can be repeated after a
+    // failure.
+    TemporaryTable defined =
+        editor
+            .get()
+            .changeDefinition(
+                table, definition.toString(), table.name(), transaction.getTables(), null);
+    if (!create.hasData()) {
+      storeTable(transaction.getTables(), defined);
+      return create.command();
+    }
+    return insertQuery(defined, "INSERT INTO " + table.getSqlName(), "", portal, queryRows)
         .replace("INSERT 0", "SELECT");
   }
 
   private String insertQuery(
-      TemporaryTable table, List<String> columns, Portal portal, Consumer<RowSink> queryRows) {
-    if (!portal.getSettings().equals(portal.getSettings().toPortable())) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "storing the rows of a query requires DateStyle ISO and extra_float_digits of at least 1");
-    }
+      TemporaryTable table,
+      String prefix,
+      String conflictClause,
+      Portal portal,
+      Consumer<RowSink> queryRows) {
     List<String> types =
         portal.prepared.getQuery().columns().stream().map(column -> column.type().name()).toList();
     var collector = new TableEditor.RowCollector();
@@ -156,12 +208,12 @@ final class TableWriter {
         collector.accept(batch);
         memory.addBytes(batch.getByteCount());
       });
-      return applyCommands(
+      return changeRows(
               table,
               Effect.ADDS_ROWS,
-              "",
               List.of(
-                  TableEditor.createInsert(table, columns, types, collector.toRows(types.size()))))
+                  TableEditor.createInsert(
+                      prefix, types, collector.toRows(types.size()), conflictClause)))
           .getFirst();
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
@@ -173,27 +225,28 @@ final class TableWriter {
     if (change.command().equals("ANALYZE")) {
       return List.of(change.command());
     }
-    Effect effect =
-        switch (change.command()) {
-          case "INSERT" -> Effect.ADDS_ROWS;
-          case "ALTER TABLE", "CREATE INDEX" -> Effect.CHANGES_DEFINITION;
-          default -> Effect.CHANGES_ROWS;
-        };
+    if (Set.of("ALTER TABLE", "CREATE INDEX").contains(change.command())) {
+      changeDefinition(table, change.text(), table.name(), null);
+      return List.of(change.command());
+    }
+    Effect effect = change.command().equals("INSERT") ? Effect.ADDS_ROWS : Effect.CHANGES_ROWS;
     List<Command> executions =
         portals.stream()
             .map(portal ->
                 Command.of(change.text().sql(), portal.parameterValues.toArray(String[]::new))
                     .withParameterTypes(portal.prepared.parameterTypeOids()))
             .toList();
-    return relocateErrors(
-        change.text(), () -> applyCommands(table, effect, change.text().sql(), executions));
+    return relocateErrors(change.text(), () -> changeRows(table, effect, executions));
   }
 
   private String copyRows(Statement.CopyFrom copy, CopySource source) {
     TemporaryTable table = getTable(copy.table(), copy);
     InputStream input =
         source.openData(
-            copy.columnCount() > 0 ? copy.columnCount() : table.columns().size(), copy.isBinary());
+            copy.columnCount() > 0
+                ? copy.columnCount()
+                : table.columns().size() - table.schema().generatedColumns().size(),
+            copy.isBinary());
     try (MemoryAccount memory = memoryAccounts.get()) {
       byte[] data = memory.readBytes(input, TableEditor.MAX_BYTE_COUNT + 1);
       TableEditor.checkSize(data.length);
@@ -203,12 +256,12 @@ final class TableWriter {
           Arrays.mismatch(data, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length
               ? BYTE_ORDER_MARK.length
               : 0;
-      return applyText(
-          table,
-          Effect.ADDS_ROWS,
-          copy.text(),
-          command ->
-              command.withCopyInput(writer -> writer.writeBytes(data, start, data.length - start)));
+      Command command =
+          Command.of(copy.text().sql())
+              .withCopyInput(writer -> writer.writeBytes(data, start, data.length - start));
+      return relocateErrors(
+              copy.text(), () -> changeRows(table, Effect.ADDS_ROWS, List.of(command)))
+          .getFirst();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -230,29 +283,37 @@ final class TableWriter {
     return drop.command();
   }
 
-  private String applyText(
-      TemporaryTable table, Effect effect, SqlFragment text, UnaryOperator<Command> options) {
-    return relocateErrors(
+  private void changeDefinition(
+      TemporaryTable table, SqlFragment text, String newName, @Nullable QueryContext likeContext) {
+    TemporaryTables otherTables = transaction.getTables().withTable(table.name(), null);
+    storeTable(
+        otherTables,
+        relocateErrors(
             text,
             () ->
-                applyCommands(
-                    table, effect, text.sql(), List.of(options.apply(Command.of(text.sql())))))
-        .getFirst();
+                editor
+                    .get()
+                    .changeDefinition(table, text.sql(), newName, otherTables, likeContext)));
   }
 
-  private List<String> applyCommands(
-      TemporaryTable table, Effect effect, String sql, List<Command> executions) {
-    TableEditor.Outcome outcome = editor.get().applyCommands(table, effect, sql, executions);
-    TemporaryTables tables = transaction.getTables().withTable(table.name(), outcome.table());
-    TableEditor.checkSize(tables.countBytes());
-    transaction.changeTables(tables);
+  private List<String> changeRows(TemporaryTable table, Effect effect, List<Command> executions) {
+    TableEditor.Outcome outcome = editor.get().changeRows(table, effect, executions);
+    storeTable(transaction.getTables(), outcome.table());
     return outcome.commandTags();
   }
 
-  private TemporaryTable getTable(Statement.RelationName name, Statement.Write statement) {
+  private void storeTable(TemporaryTables previous, TemporaryTable table) {
+    TemporaryTables tables = previous.withTable(table.name(), table);
+    TableEditor.checkSize(tables.countBytes());
+    transaction.changeTables(tables);
+  }
+
+  /** Throws SQLSTATE 25006 unless {@code name} resolves to a temporary table. */
+  TemporaryTable getTable(Statement.RelationName name, Statement.Write statement) {
     return transaction
         .getTables()
         .findTable(name)
+        .filter(_ -> !name.schema().isEmpty() || !editor.get().isShadowed(name.name()))
         .orElseThrow(() -> WriteParser.createReadOnlyError(statement.command()));
   }
 

@@ -9,46 +9,50 @@ import java.util.Set;
 /**
  * One version of a temporary table. It exists only in its session's memory.
  *
- * @param definitions the statements that create it empty in the private PostgreSQL
- * @param types each column's type, with its COLLATE clause
- * @param hasUniqueKey whether a new row must be checked against the others
+ * @param sequenceStatements the statements that restore the values of its sequences
  */
 record TemporaryTable(
-    String name,
-    List<String> definitions,
-    List<String> columns,
-    List<String> types,
-    boolean hasUniqueKey,
+    TemporaryTableSchema schema,
     Statement.CommitAction onCommit,
+    List<String> sequenceStatements,
     ConstantRows rows) {
   static TemporaryTable createUndefined(Statement.NewTable table) {
     return new TemporaryTable(
-        table.name().name(),
-        List.of(),
-        List.of(),
-        List.of(),
-        false,
+        TemporaryTableSchema.createUndefined(table.name().name()),
         table.onCommit(),
+        List.of(),
         ConstantRows.EMPTY);
   }
 
-  String getSqlName() {
+  static String formatSqlName(String name) {
     return "pg_temp." + SqlText.quoteIdentifier(name);
   }
 
+  String name() {
+    return schema.definition().name();
+  }
+
+  List<String> columns() {
+    return schema.definition().columns();
+  }
+
+  String getSqlName() {
+    return formatSqlName(name());
+  }
+
   TemporaryTable withRows(ConstantRows newRows) {
-    return new TemporaryTable(name, definitions, columns, types, hasUniqueKey, onCommit, newRows);
+    return new TemporaryTable(schema, onCommit, sequenceStatements, newRows);
   }
 
   long countBytes() {
-    return rows.byteCount() + definitions.stream().mapToLong(String::length).sum();
+    return rows.byteCount() + schema.listStatements().stream().mapToLong(String::length).sum();
   }
 
   /** Versions of a table share the segments that no statement has rewritten. */
   static long countSharedBytes(Collection<TemporaryTable> versions) {
     Set<String> texts = Sets.newIdentityHashSet();
     for (TemporaryTable version : versions) {
-      texts.addAll(version.definitions);
+      texts.addAll(version.schema.listStatements());
       version.rows.segments().forEach(texts::addAll);
     }
     return texts.stream().mapToLong(String::length).sum();

@@ -3,16 +3,20 @@ package io.crosswind.server.session;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.cluster.SavedView;
+import io.crosswind.server.query.QueryContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
- * A session's transaction block and savepoints, and the parameter values and temporary tables that
- * they scope. Outside a block, the statements up to the next synchronization point form an implicit
- * transaction.
+ * A session's transaction block and savepoints, and the parameter values, temporary tables and
+ * changes of views that they scope. Outside a block, the statements up to the next synchronization
+ * point form an implicit transaction.
  */
 final class Transaction {
   private static final int MAX_SAVEPOINT_COUNT = 10_000;
@@ -22,30 +26,37 @@ final class Transaction {
    * @param pending the values that remain after COMMIT
    */
   private record Values(
-      SessionParameters effective, SessionParameters pending, TemporaryTables tables) {}
+      SessionParameters effective,
+      SessionParameters pending,
+      TemporaryTables tables,
+      PendingViews views) {}
 
-  private record Savepoint(String name, Values values, int undoActionCount) {}
+  private record Savepoint(String name, Values values, long number) {}
 
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final List<Runnable> undoActions = new ArrayList<>();
+
   private final Consumer<Notice> notices;
-  private final Consumer<Boolean> endListener;
+  private final SessionObjects objects;
+  private final Consumer<PendingViews> viewCommitter;
   private final MemoryAccount tableMemory;
   private long chargedByteCount;
+  private long createdSavepointCount;
   private Values committed;
   private Values values;
   private TransactionStatus status = TransactionStatus.IDLE;
 
-  /** {@code endListener} learns of the end of each transaction, and whether it committed. */
+  /** If {@code viewCommitter} throws, the transaction is rolled back. */
   Transaction(
       SessionParameters parameters,
       MemoryAccount tableMemory,
       Consumer<Notice> notices,
-      Consumer<Boolean> endListener) {
+      SessionObjects objects,
+      Consumer<PendingViews> viewCommitter) {
     this.tableMemory = tableMemory;
     this.notices = notices;
-    this.endListener = endListener;
-    committed = new Values(parameters, parameters, TemporaryTables.EMPTY);
+    this.objects = objects;
+    this.viewCommitter = viewCommitter;
+    committed = new Values(parameters, parameters, TemporaryTables.EMPTY, PendingViews.EMPTY);
     values = committed;
   }
 
@@ -62,7 +73,8 @@ final class Transaction {
         new Values(
             change.apply(values.effective()),
             isLocal ? values.pending() : change.apply(values.pending()),
-            values.tables());
+            values.tables(),
+            values.views());
   }
 
   TemporaryTables getTables() {
@@ -71,37 +83,54 @@ final class Transaction {
 
   /** Throws SQLSTATE 53200 if the user has no memory for them. */
   void changeTables(TemporaryTables tables) {
-    chargeTables(tables);
-    values = new Values(values.effective(), values.pending(), tables);
+    changeValues(new Values(values.effective(), values.pending(), tables, values.views()));
   }
 
-  /** Charges every version that a rollback can restore, too. */
-  private void chargeTables(TemporaryTables current) {
-    Set<TemporaryTable> versions = Sets.newIdentityHashSet();
-    versions.addAll(current.tablesByName().values());
-    versions.addAll(committed.tables().tablesByName().values());
-    savepoints.forEach(
-        savepoint -> versions.addAll(savepoint.values().tables().tablesByName().values()));
-    long byteCount = TemporaryTable.countSharedBytes(versions);
+  PendingViews getViews() {
+    return values.views();
+  }
+
+  /** Throws SQLSTATE 53200 if the user has no memory for them. */
+  void changeViews(PendingViews views) {
+    changeValues(new Values(values.effective(), values.pending(), values.tables(), views));
+  }
+
+  /** Returns what the analysis of {@code sql} must know of this transaction. */
+  QueryContext createContext(String sql, boolean isInsert) {
+    return new QueryContext(
+        values.views().listDefinitions(),
+        values.views().listAbsentNames(),
+        values.tables().listMentionedTables(sql),
+        isInsert,
+        Map.of());
+  }
+
+  /** Counts every savepoint since the session started. */
+  long countCreatedSavepoints() {
+    return createdSavepointCount;
+  }
+
+  /** Charges the memory of every version that a rollback can restore, too. */
+  private void changeValues(Values current) {
+    Set<TemporaryTable> tables = Sets.newIdentityHashSet();
+    Set<SavedView> views = Sets.newIdentityHashSet();
+    Stream.concat(Stream.of(current, committed), savepoints.stream().map(Savepoint::values))
+        .forEach(version -> {
+          tables.addAll(version.tables().tablesByName().values());
+          views.addAll(version.views().savedViews().values());
+        });
+    long byteCount =
+        TemporaryTable.countSharedBytes(tables)
+            + views.stream().mapToLong(SavedView::countCharacters).sum();
     tableMemory.addBytes(byteCount - chargedByteCount);
     chargedByteCount = byteCount;
-  }
-
-  /** Runs {@code action} if the work so far is rolled back. */
-  void addUndoAction(Runnable action) {
-    undoActions.add(action);
+    values = current;
   }
 
   /** Ends the session, which rolls back an open transaction. */
   void close() {
     tableMemory.close();
     endTransaction(false);
-  }
-
-  private void undoActionsAfter(int keptCount) {
-    while (undoActions.size() > keptCount) {
-      undoActions.removeLast().run();
-    }
   }
 
   void requireNotFailed(Statement statement) {
@@ -139,7 +168,7 @@ final class Transaction {
         if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
           savepoints.removeFirst();
         }
-        savepoints.add(new Savepoint(name, values, undoActions.size()));
+        savepoints.add(new Savepoint(name, values, ++createdSavepointCount));
         yield "SAVEPOINT";
       }
       case Statement.Release(String name) -> {
@@ -150,7 +179,7 @@ final class Transaction {
       case Statement.RollbackTo(String name) -> {
         requireBlock("ROLLBACK TO SAVEPOINT");
         savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
-        undoActionsAfter(savepoints.getLast().undoActionCount());
+        objects.closePortalsAfterSavepoint(savepoints.getLast().number());
         values = savepoints.getLast().values();
         status = TransactionStatus.IN_BLOCK;
         yield "ROLLBACK";
@@ -180,24 +209,36 @@ final class Transaction {
       sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
     }
     boolean isCommitted = isCommit && status != TransactionStatus.FAILED;
+    status = TransactionStatus.IDLE;
     endTransaction(isCommitted);
     status = isChained ? TransactionStatus.IN_BLOCK : TransactionStatus.IDLE;
     return isCommitted ? "COMMIT" : "ROLLBACK";
   }
 
   private void endTransaction(boolean isCommitted) {
+    if (isCommitted && !values.views().isEmpty()) {
+      try {
+        viewCommitter.accept(values.views());
+      } catch (RuntimeException failure) {
+        endTransaction(false);
+        throw failure;
+      }
+    }
     if (isCommitted) {
       committed =
-          new Values(values.pending(), values.pending(), values.tables().applyCommitActions());
+          new Values(
+              values.pending(),
+              values.pending(),
+              values.tables().applyCommitActions(),
+              PendingViews.EMPTY);
     }
-    undoActionsAfter(isCommitted ? undoActions.size() : 0);
-    undoActions.clear();
+
     values = committed;
     savepoints.clear();
     if (chargedByteCount > 0) {
-      chargeTables(committed.tables());
+      changeValues(committed);
     }
-    endListener.accept(isCommitted);
+    objects.closeTransactionPortals(isCommitted);
   }
 
   private int findSavepointIndex(String name) {

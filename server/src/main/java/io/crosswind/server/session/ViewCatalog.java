@@ -1,10 +1,15 @@
 package io.crosswind.server.session;
 
 import com.google.common.collect.ImmutableSet;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.cluster.SavedView;
+import io.crosswind.server.cluster.ViewSnapshot;
 import io.crosswind.server.cluster.ViewStore;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ViewConfig;
@@ -13,18 +18,27 @@ import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
+import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.Grant;
 import io.crosswind.server.security.User;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +52,17 @@ import org.jspecify.annotations.Nullable;
 public final class ViewCatalog {
   static final String SCHEMA = "public";
 
+  /** The system relations and functions that show which views exist. */
+  private static final Pattern VIEW_LISTING =
+      Pattern.compile(
+          "(pg_catalog\\.)?(pg_(class|views|attribute|rewrite|depend|get_viewdef\\w*)|to_regclass|text_regclass)|information_schema\\..*");
+
   private final Supplier<ClusterConfig> config;
   private final LocalDatabase database;
   private final ViewStore store;
   private final AccessControl accessControl;
   private @Nullable Catalog catalog;
+  private volatile long installedVersion;
   private volatile Barriers barriers = new Barriers(Set.of(), Map.of());
 
   /** The definitions of the views that {@code grants} name. */
@@ -90,23 +110,93 @@ public final class ViewCatalog {
     }
     Set<Grant> grants = accessControl.listAllGrants();
     Map<String, String> barrierDefinitions = new HashMap<>();
-    Map<String, String> definitions = new LinkedHashMap<>();
+    List<ViewDefinition> definitions = new ArrayList<>();
     for (ViewConfig view : config.get().views()) {
-      String sql = view.sql();
+
       if (grants.contains(new Grant(SCHEMA, view.name()))) {
-        sql = formatBarrier(sql);
-        barrierDefinitions.put(view.name(), sql);
+        formatBarrier(view.sql()).ifPresent(sql -> barrierDefinitions.put(view.name(), sql));
       }
-      definitions.put(view.name(), sql);
+      definitions.add(
+          new ViewDefinition(
+              view.name(), barrierDefinitions.getOrDefault(view.name(), view.sql())));
     }
     Map<String, SavedView> pendingViews = new LinkedHashMap<>();
-    store.listViews().stream()
+    ViewSnapshot snapshot = store.getSnapshot();
+    snapshot.views().stream()
         .filter(view -> !isConfigured(view.name()))
         .forEach(view -> pendingViews.put(view.name(), view));
     List.copyOf(pendingViews.keySet())
         .forEach(name -> addAfterInputs(name, pendingViews, definitions));
     database.installCatalog(catalog, definitions);
     barriers = new Barriers(grants, barrierDefinitions);
+    installedVersion = snapshot.version();
+  }
+
+  long getInstalledVersion() {
+    return installedVersion;
+  }
+
+  /** Installs every change that was committed before this call. Throws 57P03 without a quorum. */
+  ViewSnapshot installLatestViews() {
+    ViewSnapshot snapshot = store.readLatestSnapshot();
+    if (snapshot.version() != installedVersion) {
+      installViews();
+    }
+    return snapshot;
+  }
+
+  /** Returns whether a change of a saved view outside {@code context} can change the answer. */
+  boolean mayDependOnSavedViews(
+      AnalyzedQuery query, SessionSettings settings, QueryContext context) {
+    List<String> path = SessionParameters.parseSearchPath(settings.searchPath());
+    boolean mayBeShadowed =
+        path.contains(SCHEMA)
+            && path.indexOf(SCHEMA) < path.size() - 1
+            && (!query.temporaryTables().isEmpty()
+                || query.relations().stream()
+                    .anyMatch(relation -> !relation.name().schema().equals(SCHEMA)));
+    return mayBeShadowed
+        || !context.views().containsAll(listSavedViews(query))
+        || Relations.containsScalar(
+            query.relation(),
+            node ->
+                node.type().name().equals("regclass")
+                    || Scalars.listRoutines(node).stream()
+                        .map(Routine::implementation)
+                        .anyMatch(VIEW_LISTING.asMatchPredicate()));
+  }
+
+  /** Returns a context in which any node resolves the saved views of {@code query} as it did. */
+  QueryContext pinViews(AnalyzedQuery query, QueryContext context) {
+    Map<String, ViewDefinition> views = new LinkedHashMap<>();
+    Stream.concat(context.views().stream(), listSavedViews(query).stream())
+        .forEach(view -> views.putIfAbsent(view.name(), view));
+    Set<String> droppedNames = new LinkedHashSet<>(context.droppedViews());
+    // A view that is saved later must not hide a relation of another schema.
+    query.relations().stream()
+        .map(relation -> relation.name().name())
+        .filter(name -> !views.containsKey(name) && !isConfigured(name))
+        .forEach(droppedNames::add);
+    return new QueryContext(
+        List.copyOf(views.values()),
+        List.copyOf(droppedNames),
+        context.temporaryTables(),
+        context.isInsert(),
+        context.parameters());
+  }
+
+  /** Returns the saved views that {@code query} reads at any depth. */
+  private Collection<ViewDefinition> listSavedViews(AnalyzedQuery query) {
+    Map<String, ViewDefinition> views = new LinkedHashMap<>();
+    Deque<NamedRelation> relations = new ArrayDeque<>(query.relations());
+    while (!relations.isEmpty()) {
+      NamedRelation relation = relations.remove();
+      ViewDefinition view = relation.view();
+      if (view != null && !isConfigured(view.name()) && views.put(view.name(), view) == null) {
+        relations.addAll(relation.inputs());
+      }
+    }
+    return views.values();
   }
 
   /**
@@ -128,8 +218,11 @@ public final class ViewCatalog {
     }
   }
 
-  /** Returns the relations of schema public in a saved view, whose text qualifies every name. */
+  /** Returns the saved views that {@code view} names. For a view of 0.2.0, it may return more. */
   static Set<String> listInputNames(SavedView view) {
+    if (view.version() != 0) {
+      return ImmutableSet.copyOf(view.inputNames());
+    }
     List<SqlToken> tokens = SqlLexer.tokenizeSql(view.sql());
     return IntStream.range(2, tokens.size())
         .filter(
@@ -154,19 +247,20 @@ public final class ViewCatalog {
 
   /** A replaced view may read one that was created after it. */
   private static void addAfterInputs(
-      String name, Map<String, SavedView> pendingViews, Map<String, String> definitions) {
+      String name, Map<String, SavedView> pendingViews, List<ViewDefinition> definitions) {
     SavedView view = pendingViews.remove(name);
     if (view != null) {
       listInputNames(view).forEach(input -> addAfterInputs(input, pendingViews, definitions));
-      definitions.put(name, view.sql());
+      definitions.add(view.toDefinition());
     }
   }
 
-  private static String formatBarrier(String sql) {
+  private static Optional<String> formatBarrier(String sql) {
     try {
-      return "SELECT * FROM (%s) barrier OFFSET 0".formatted(StatementParser.parseQuery(sql).sql());
+      return Optional.of(
+          "SELECT * FROM (%s) barrier OFFSET 0".formatted(StatementParser.parseQuery(sql).sql()));
     } catch (QueryException _) {
-      return sql; // Its installation fails too, and reports the error.
+      return Optional.empty(); // A grant on the view then gives no access.
     }
   }
 }

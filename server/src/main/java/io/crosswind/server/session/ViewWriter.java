@@ -3,13 +3,11 @@ package io.crosswind.server.session;
 import com.google.common.base.Utf8;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.cluster.SavedView;
 import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.local.LocalSettings;
-import io.crosswind.server.postgres.Command;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
@@ -17,19 +15,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Executes one session's CREATE VIEW and DROP VIEW. A change is saved at once, and a rollback saves
- * the previous definition again.
+ * Executes one session's CREATE VIEW and DROP VIEW. A change stays in its transaction until the
+ * commit saves all of them atomically.
  */
 record ViewWriter(
     ViewCatalog views,
     AccessControl accessControl,
-    LocalEvaluator evaluator,
+    RequestFactory requests,
     Client client,
-    Transaction transaction,
     Consumer<Notice> notices) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewWriter.class);
   private static final int MAX_VIEW_COUNT_PER_USER = 100;
   private static final int MAX_NAME_BYTE_COUNT = 63;
 
@@ -38,20 +37,61 @@ record ViewWriter(
 
   /** Returns the command tag. */
   String executeWrite(
-      Statement.ViewWrite statement, Portal portal, CancellationToken cancellation) {
-    switch (statement) {
-      case Statement.CreateView create -> createView(create, portal, cancellation);
-      case Statement.DropViews drop -> dropViews(drop);
-    }
+      Statement.ViewWrite statement,
+      Portal portal,
+      Transaction transaction,
+      CancellationToken cancellation) {
+    PendingViews pending = transaction.getViews();
+    Map<String, SavedView> current = pending.applyTo(views.installLatestViews().views());
+    transaction.changeViews(
+        switch (statement) {
+          case Statement.CreateView create ->
+              createView(create, portal, current, pending, cancellation);
+          case Statement.DropViews drop -> dropViews(drop, current, transaction);
+        });
     return statement.command();
   }
 
-  private void createView(
-      Statement.CreateView create, Portal portal, CancellationToken cancellation) {
+  /**
+   * Throws 40001 if another transaction has changed the views, and 08007 for an unknown outcome.
+   */
+  void commitViews(PendingViews pending) {
+    var _ = accessControl.getUser(client);
+    pending
+        .droppedNames()
+        .forEach(name ->
+            accessControl.recordEvent("drop_view", client, Map.of("view", name, "sql", "")));
+    pending
+        .savedViews()
+        .forEach((name, view) ->
+            accessControl.recordEvent(
+                "create_view", client, Map.of("view", name, "sql", view.sql())));
+    views.getStore().commitTransaction(pending.toTransaction());
+    try {
+      views.installViews();
+    } catch (QueryException failure) {
+      LOGGER.warn(
+          "cannot install the committed views; the next query that reads one retries", failure);
+    }
+  }
+
+  private PendingViews createView(
+      Statement.CreateView create,
+      Portal portal,
+      Map<String, SavedView> current,
+      PendingViews pending,
+      CancellationToken cancellation) {
     String name = getName(create.name());
     AnalyzedQuery query = portal.prepared.getQuery();
-    SavedView previous = findView(name);
-    if (views.isConfigured(name) || (previous != null && !create.mayReplace())) {
+    SavedView previous = current.get(name);
+    List<String> path = portal.parameters.listSearchPath();
+    // Otherwise PostgreSQL would create another view, and leave the one in public alone.
+    boolean namesSavedView =
+        !create.name().schema().isEmpty()
+            || (path.contains(ViewCatalog.SCHEMA)
+                && !path.getFirst().equals(TemporaryTables.SCHEMA));
+    if (views.isConfigured(name)
+        || (previous != null && !(create.mayReplace() && namesSavedView))) {
       throw new QueryException("42P07", "relation \"%s\" already exists".formatted(name));
     }
     if (!query.parameterTypeOids().isEmpty()) {
@@ -68,52 +108,55 @@ record ViewWriter(
           "the view takes %d bytes with its views expanded; the limit is %d"
               .formatted(query.estimateByteCount(), MAX_EXPANDED_BYTE_COUNT));
     }
+    String ownerKey = accessControl.getUser(client).getOwnerKey();
     if (previous != null) {
       checkOwner(previous);
-    } else if (views.getStore().listViews().stream()
-            .filter(view -> view.owner().equals(client.userName()))
-            .count()
+    } else if (current.values().stream().filter(view -> view.owner().equals(ownerKey)).count()
         >= MAX_VIEW_COUNT_PER_USER) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a user may own at most %d views".formatted(MAX_VIEW_COUNT_PER_USER));
     }
-    String owner = previous == null ? client.userName() : previous.owner();
-    changeView(
-        name,
-        previous,
-        new SavedView(name, owner, resolveDefinition(create, portal.getSettings(), cancellation)));
+    String owner = previous == null ? ownerKey : previous.owner();
+    ViewDefinition definition = requests.defineView(client, create, portal, cancellation);
+    List<String> inputNames =
+        definition.inputs().stream()
+            .map(ViewDefinition.Input::name)
+            .filter(input -> input.schema().equals(ViewCatalog.SCHEMA))
+            .map(TableName::name)
+            .filter(input -> !views.isConfigured(input))
+            .toList();
+    PendingViews changed = pending.withExpectedView(name, previous);
+    for (String input : inputNames) {
+      changed = changed.withExpectedView(input, current.get(input));
+    }
+    return changed.withSavedView(
+        new SavedView(
+            name,
+            owner,
+            definition.sql(),
+            SavedView.ABSENT_VERSION,
+            inputNames,
+            definition.inputs(),
+            definition.settings()));
   }
 
-  /** Returns text that means the same under any settings, with {@code *} expanded. */
-  private String resolveDefinition(
-      Statement.CreateView create, SessionSettings settings, CancellationToken cancellation) {
-    String columns =
-        create.columns().isEmpty() ? "" : "(" + CopyParser.joinQuoted(create.columns(), ", ") + ")";
-    List<Command> commands =
-        List.of(
-            LocalSettings.createCommand(LocalSettings.toParameters(settings)),
-            Command.of(
-                "CREATE TEMPORARY VIEW saved %s AS %s".formatted(columns, create.query().sql())),
-            LocalSettings.createPortableOutputCommand(),
-            Command.of("SELECT pg_get_viewdef('pg_temp.saved'::regclass)"));
-    String definition =
-        evaluator
-            .executeAndRollBack(commands, client.userName(), cancellation)
-            .getLast()
-            .getFirstRow()
-            .getString(0);
-    return StatementParser.parseQuery(definition).sql();
-  }
-
-  private void dropViews(Statement.DropViews drop) {
+  private PendingViews dropViews(
+      Statement.DropViews drop, Map<String, SavedView> current, Transaction transaction) {
     List<String> names = drop.views().stream().map(ViewWriter::getName).toList();
     Map<String, SavedView> droppedViews = new LinkedHashMap<>();
-    for (String name : names) {
-      SavedView view = findView(name);
+    for (Statement.RelationName reference : drop.views()) {
+      String name = reference.name();
+      if (transaction.getTables().findTable(reference).isPresent()) {
+        throw new QueryException("42809", "\"%s\" is not a view".formatted(name));
+      }
+      boolean isVisible =
+          !reference.schema().isEmpty()
+              || transaction.getParameters().listSearchPath().contains(ViewCatalog.SCHEMA);
+      SavedView view = isVisible ? current.get(name) : null;
       String absence = "view \"%s\" does not exist".formatted(name);
       if (view != null) {
-        collectDependents(view, droppedViews);
+        collectDependents(view, current, droppedViews);
       } else if (views.isConfigured(name)) {
         throw new QueryException(
             SqlState.INSUFFICIENT_PRIVILEGE,
@@ -134,63 +177,30 @@ record ViewWriter(
       }
       checkOwner(view);
     }
-    List.copyOf(droppedViews.values())
-        .reversed()
-        .forEach(view -> changeView(view.name(), view, null));
+    PendingViews changed = transaction.getViews();
+    for (SavedView view : droppedViews.values()) {
+      changed = changed.withExpectedView(view.name(), view).withDroppedView(view.name());
+    }
+    return changed;
   }
 
-  private void collectDependents(SavedView view, Map<String, SavedView> dependents) {
+  private static void collectDependents(
+      SavedView view, Map<String, SavedView> current, Map<String, SavedView> dependents) {
     if (dependents.putIfAbsent(view.name(), view) == null) {
-      views.getStore().listViews().stream()
+      current.values().stream()
           .filter(other -> ViewCatalog.listInputNames(other).contains(view.name()))
-          .forEach(other -> collectDependents(other, dependents));
+          .forEach(other -> collectDependents(other, current, dependents));
     }
-  }
-
-  private void changeView(
-      String name, @Nullable SavedView previous, @Nullable SavedView replacement) {
-    saveView(name, previous, replacement);
-    transaction.addUndoAction(() -> {
-      try {
-        saveView(name, replacement, previous);
-      } catch (QueryException failure) {
-        notices.accept(
-            new Notice(
-                "WARNING",
-                failure.getError().sqlState(),
-                "cannot restore view \"%s\": %s".formatted(name, failure.getMessage())));
-      }
-    });
-  }
-
-  private void saveView(
-      String name, @Nullable SavedView expected, @Nullable SavedView replacement) {
-    if (!views.getStore().compareAndSetView(name, expected, replacement)) {
-      throw new QueryException(
-          SqlState.SERIALIZATION_FAILURE,
-          "another session has changed view \"%s\"".formatted(name));
-    }
-    accessControl.recordEvent(
-        replacement == null ? "drop_view" : "create_view",
-        client,
-        Map.of("view", name, "sql", replacement == null ? "" : replacement.sql()));
-    views.installViews();
   }
 
   private void checkOwner(SavedView view) {
     User user = accessControl.getUser(client);
-    if (!user.isAdmin() && !view.owner().equals(user.name())) {
+    if (!user.isAdmin() && !view.owner().equals(user.getOwnerKey())) {
       throw new QueryException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "must be owner of view %s, which belongs to \"%s\"".formatted(view.name(), view.owner()));
+          "must be owner of view %s, which belongs to \"%s\""
+              .formatted(view.name(), view.owner().replaceFirst(":.*", "")));
     }
-  }
-
-  private @Nullable SavedView findView(String name) {
-    return views.getStore().listViews().stream()
-        .filter(view -> view.name().equals(name))
-        .findFirst()
-        .orElse(null);
   }
 
   private static String getName(Statement.RelationName view) {

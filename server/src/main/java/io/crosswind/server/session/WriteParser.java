@@ -1,9 +1,11 @@
 package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
@@ -12,6 +14,8 @@ import io.crosswind.server.session.Statement.RelationName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  * rest. Every other write is refused.
  */
 final class WriteParser {
+  private static final Set<String> USER_KEYWORDS =
+      Set.of("current_user", "current_role", "session_user", "user");
+
   /**
    * A statement that runs in the private PostgreSQL as it is cannot read tables or know its user.
    */
   private static final Set<String> QUERY_KEYWORDS =
-      Set.of("select", "table", "current_user", "current_role", "session_user", "user");
+      Sets.union(Set.of("select", "table"), USER_KEYWORDS);
 
   private final SqlFragment text;
   private final TokenCursor tokens;
@@ -48,6 +55,20 @@ final class WriteParser {
             QueryError.Kind.PERMANENT));
   }
 
+  /** Returns {@code sql} with CURRENT_USER and its synonyms replaced by {@code userName}. */
+  static String bindCurrentUser(String sql, String userName) {
+    var bound = new StringBuilder(sql);
+    for (SqlToken token : SqlLexer.tokenizeSql(sql).reversed()) {
+      if (USER_KEYWORDS.stream().anyMatch(token::matches)) {
+        bound.replace(
+            token.start(),
+            token.end(),
+            "(%s::pg_catalog.name)".formatted(SqlText.quoteLiteral(userName)));
+      }
+    }
+    return bound.toString();
+  }
+
   Statement parseWrite() {
     return switch (keyword) {
       case "create" -> parseCreate();
@@ -57,10 +78,7 @@ final class WriteParser {
         tokens.expectTokens("from");
         yield parseChange("DELETE");
       }
-      case "truncate" -> {
-        tokens.acceptTokens("table");
-        yield parseChange("TRUNCATE TABLE");
-      }
+      case "truncate" -> parseTruncate();
       case "analyze", "analyse" -> parseChange("ANALYZE");
       case "alter" -> {
         requireTokens("table");
@@ -74,6 +92,7 @@ final class WriteParser {
   /** Parses what follows {@code COPY table (columns) FROM}. */
   Statement parseCopyFrom(List<String> nameParts, int columnCount) {
     requireTokens("stdin");
+    checkFunctions();
     boolean isBinary =
         readRemainingTokens().stream().anyMatch(token -> token.value().equals("binary"));
     return new Statement.CopyFrom(toName(nameParts), columnCount, isBinary, text);
@@ -91,6 +110,7 @@ final class WriteParser {
       RelationName view = readName();
       List<String> columns = parseColumns(tokens.isAt("(") ? tokens.readParenthesized() : null);
       tokens.expectTokens("as");
+      checkExtractFields(SqlLexer.tokenizeSql(text.sql()));
       return new Statement.CreateView(view, mayReplace, columns, tokens.readRemainder());
     }
     tokens.acceptAnyToken("local", "global");
@@ -102,9 +122,16 @@ final class WriteParser {
     var table = new Statement.NewTable(name, isTemporary, mayExist, readCommitAction());
     if (!tokens.acceptTokens("as")) {
       tokens.expectEnd();
+      checkFunctions();
       return new Statement.CreateTable(table, text);
     }
-    return new Statement.CreateTableAs(table, parseColumns(elements), tokens.readRemainder());
+    SqlFragment query = tokens.readRemainder();
+    List<SqlToken> lastTokens = SqlLexer.tokenizeSql(query.sql()).reversed();
+    boolean hasNoData = lastTokens.size() > 3 && startsWith(lastTokens, "data", "no", "with");
+    if (hasNoData || (lastTokens.size() > 2 && startsWith(lastTokens, "data", "with"))) {
+      query = query.getSubstring(0, lastTokens.get(hasNoData ? 3 : 2).end());
+    }
+    return new Statement.CreateTableAs(table, parseColumns(elements), query, !hasNoData);
   }
 
   private CommitAction readCommitAction() {
@@ -120,18 +147,129 @@ final class WriteParser {
   private Statement parseInsert() {
     tokens.expectTokens("into");
     RelationName table = readName();
+    if (tokens.acceptTokens("as")) {
+      tokens.readIdentifier();
+    }
     SqlFragment columns =
         tokens.isAt("(") && !tokens.isAtParenthesizedQuery() ? tokens.readParenthesized() : null;
-    SqlFragment source = tokens.readRemainder();
-    List<SqlToken> sourceTokens = SqlLexer.tokenizeSql(source.sql());
+    if (tokens.acceptTokens("overriding")) {
+      tokens.readIdentifier();
+      tokens.expectTokens("value");
+    }
+    String source = tokens.readRemainder().sql();
+    List<SqlToken> sourceTokens = SqlLexer.tokenizeSql(source);
+    int conflictIndex = findConflictClause(sourceTokens);
+    List<SqlToken> conflictTokens = sourceTokens.subList(conflictIndex, sourceTokens.size());
     checkAbsent(sourceTokens, Set.of("returning"));
-    return sourceTokens.stream().anyMatch(WriteParser::isQueryKeyword)
-        ? new Statement.InsertQuery(table, parseColumns(columns), source)
-        : new Statement.ChangeTable("INSERT", table, text);
+    checkAbsent(conflictTokens, QUERY_KEYWORDS);
+    checkAbsent(columns == null ? List.of() : SqlLexer.tokenizeSql(columns.sql()), QUERY_KEYWORDS);
+    checkFunctions();
+    if (sourceTokens.stream().noneMatch(WriteParser::isQueryKeyword)) {
+      return new Statement.ChangeTable("INSERT", table, text);
+    }
+    var _ = parseColumns(columns);
+    if (conflictTokens.stream().anyMatch(token -> token.matches("$"))) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the ON CONFLICT clause of an INSERT with a query cannot have parameters");
+    }
+    int sourceStart = text.sql().length() - source.length();
+    int sourceEnd = sourceStart + sourceTokens.get(conflictIndex - 1).end();
+    return new Statement.InsertQuery(
+        table,
+        text.sql().substring(0, sourceStart),
+        text.getSubstring(0, sourceEnd),
+        text.sql().substring(sourceEnd));
+  }
+
+  /** Returns the index of ON CONFLICT, or the number of tokens if there is none. */
+  private static int findConflictClause(List<SqlToken> sourceTokens) {
+    for (int index = 0; index < sourceTokens.size(); index++) {
+      List<SqlToken> rest = sourceTokens.subList(index, sourceTokens.size());
+      if (rest.getFirst().matches("on")
+          && Stream.of("(", "on", "do")
+              .anyMatch(next -> startsWith(rest, "on", "conflict", next))) {
+        return index;
+      }
+    }
+    return sourceTokens.size();
+  }
+
+  private static boolean startsWith(List<SqlToken> actualTokens, String... expectedTokens) {
+    return actualTokens.size() >= expectedTokens.length
+        && IntStream.range(0, expectedTokens.length)
+            .allMatch(index -> actualTokens.get(index).matches(expectedTokens[index]));
+  }
+
+  /**
+   * Checks text that runs without analysis. The login needs {@code set_config}, whose seed and
+   * custom parameters outlive a rollback.
+   */
+  private void checkFunctions() {
+    List<SqlToken> allTokens = SqlLexer.tokenizeSql(text.sql());
+    for (int index = 2; index < allTokens.size(); index++) {
+      SqlToken token = allTokens.get(index);
+      SqlToken previous = allTokens.get(index - 1);
+      if (token.matches("(") && previous.isIdentifier() && previous.value().equals("set_config")) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "function set_config is not supported in a write: it has side effects");
+      }
+      if (token.isIdentifier() && token.value().equals("ctid") && !keyword.equals("create")) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "ctid is not supported on temporary tables: it changes with each write");
+      }
+      if (token.kind() == SqlToken.Kind.QUOTED_IDENTIFIER
+          && text.sql().regionMatches(true, token.start() - 2, "u&", 0, 2)) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "an identifier with Unicode escapes is not supported in a write");
+      }
+    }
+    checkExtractFields(allTokens);
+  }
+
+  /** Definitions are deparsed, and PostgreSQL 15 prints the field of EXTRACT without quotes. */
+  private static void checkExtractFields(List<SqlToken> allTokens) {
+    for (int index = 0; index + 3 < allTokens.size(); index++) {
+      if (allTokens.get(index).matches("extract")
+          && allTokens.get(index + 1).matches("(")
+          && !allTokens.get(index - 1).matches(".")) {
+        SqlToken field = allTokens.get(index + 2);
+        if (!field.value().matches("\\w+") || allTokens.get(index + 3).matches("&")) {
+          throw new QueryException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "unit \"%s\" not recognized for EXTRACT".formatted(field.value()));
+        }
+      }
+    }
+  }
+
+  private Statement parseTruncate() {
+    tokens.acceptTokens("table");
+    List<RelationName> names = readNames();
+    boolean restartsIdentity =
+        !tokens.acceptTokens("continue", "identity") && tokens.acceptTokens("restart", "identity");
+    tokens.acceptAnyToken("cascade", "restrict");
+    tokens.expectEnd();
+    return new Statement.TruncateTables(names, restartsIdentity);
+  }
+
+  private List<RelationName> readNames() {
+    List<RelationName> relations = new ArrayList<>();
+    do {
+      relations.add(readName());
+    } while (tokens.acceptTokens(","));
+    return relations;
   }
 
   private Statement parseChange(String command) {
     RelationName table = readName();
+    if (command.equals("ALTER TABLE") && tokens.acceptTokens("rename", "to")) {
+      return new Statement.RenameTable(table, tokens.readIdentifier(), text);
+    }
+    checkFunctions();
     List<SqlToken> remainingTokens = readRemainingTokens();
     checkAbsent(remainingTokens, QUERY_KEYWORDS);
     if (command.equals("UPDATE") || command.equals("DELETE")) {
@@ -147,10 +285,7 @@ final class WriteParser {
       requireTokens("table");
     }
     boolean mayBeMissing = tokens.acceptTokens("if", "exists");
-    List<RelationName> names = new ArrayList<>();
-    do {
-      names.add(readName());
-    } while (tokens.acceptTokens(","));
+    List<RelationName> names = readNames();
     boolean isCascade = !tokens.acceptTokens("restrict") && tokens.acceptTokens("cascade");
     tokens.expectEnd();
     return isView

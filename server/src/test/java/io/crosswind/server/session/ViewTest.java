@@ -87,7 +87,9 @@ class ViewTest {
           .contains("permission denied");
 
       executeSql(analyst, "CREATE VIEW team_later AS SELECT id FROM customers");
-      executeSql(analyst, "CREATE OR REPLACE VIEW team_early AS SELECT id AS n FROM team_later");
+      executeSql(
+          analyst,
+          "CREATE OR REPLACE VIEW team_early AS SELECT id::bigint AS n, current_user FROM team_later");
       executeSql(analyst, "BEGIN; DROP VIEW team_later CASCADE");
       executeSql(analyst, "ROLLBACK");
       assertThat(queryRows(analyst, "TABLE team_total")).containsExactly("210");
@@ -151,6 +153,78 @@ class ViewTest {
       executeSql(owner, "DROP VIEW team_locked");
       assertThat(failure.join()).contains("canceling statement");
       assertThat(queryRows(owner, serverStartSql)).isEqualTo(serverStart);
+    }
+  }
+
+  @Test
+  void keepsCommittedViewWhileOtherTransactionsChangeItAndRollBack() throws SQLException {
+    try (Connection first = CLUSTER.connect(0, "root");
+        Connection second = CLUSTER.connect(0, "root");
+        Connection reader = CLUSTER.connect(0, "root")) {
+      executeSql(reader, "CREATE VIEW team_kept AS SELECT 10 AS n");
+      executeSql(first, "BEGIN; CREATE OR REPLACE VIEW team_kept AS SELECT 111 AS n");
+      executeSql(second, "BEGIN; DROP VIEW team_kept");
+
+      assertThat(queryRows(first, "TABLE team_kept")).containsExactly("111");
+      assertThat(queryRows(reader, "TABLE team_kept")).containsExactly("10");
+      executeSql(first, "ROLLBACK");
+      executeSql(second, "ROLLBACK");
+      assertThat(queryRows(reader, "TABLE team_kept")).containsExactly("10");
+      executeSql(reader, "DROP VIEW team_kept");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE VIEW team_contended AS SELECT 2 AS n",
+        "CREATE VIEW team_dependent AS TABLE team_contended"
+      })
+  void rollsBackAllChangesIfCommitConflicts(String concurrentSql) throws SQLException {
+    try (Connection first = CLUSTER.connect(0, "root");
+        Connection second = CLUSTER.connect(1, "root")) {
+      executeSql(first, "CREATE VIEW team_contended AS SELECT 1 AS n");
+      executeSql(first, "BEGIN; CREATE VIEW team_lost AS SELECT 1; DROP VIEW team_contended");
+      executeSql(second, concurrentSql);
+
+      assertThat(describeFailure(first, "COMMIT")).contains("another session has changed");
+      assertThat(describeFailure(first, "TABLE team_lost")).contains("does not exist");
+      executeSql(first, "DROP VIEW team_contended CASCADE");
+    }
+  }
+
+  @Test
+  void showsCommittedChangeOnOtherNodeAtOnce() throws SQLException {
+    try (Connection first = CLUSTER.connect(0, "root");
+        Connection second = CLUSTER.connect(1, "root")) {
+      for (int round = 0; round < 10; round++) {
+        Connection writer = round % 2 == 0 ? first : second;
+        Connection reader = round % 2 == 0 ? second : first;
+        executeSql(writer, "CREATE VIEW team_fresh AS SELECT 1 AS n");
+        assertThat(queryRows(reader, "SELECT FROM pg_views WHERE viewname = 'team_fresh'"))
+            .hasSize(1);
+        executeSql(writer, "CREATE OR REPLACE VIEW team_fresh AS SELECT 2 AS n, 3 AS m");
+        assertThat(queryRows(reader, "TABLE team_fresh")).containsExactly("2|3");
+        executeSql(writer, "CREATE VIEW team_newest AS SELECT 1");
+        executeSql(reader, "DROP VIEW IF EXISTS team_fresh, team_newest");
+        assertThat(describeFailure(writer, "TABLE team_newest")).contains("does not exist");
+      }
+    }
+  }
+
+  @Test
+  void keepsRowTypeOfViewWhenAnotherIsReplaced() throws SQLException {
+    try (Connection root = CLUSTER.connect(0, "root")) {
+      executeSql(root, "CREATE VIEW team_older AS SELECT 1 AS n");
+      executeSql(root, "CREATE VIEW team_newer AS SELECT 1 AS n");
+      String sql = "SELECT 'team_newer'::regtype::oid";
+      List<String> expectedOid = queryRows(root, sql);
+
+      executeSql(root, "CREATE OR REPLACE VIEW team_older AS SELECT 2 AS n");
+      executeSql(root, "DROP VIEW team_older");
+
+      assertThat(queryRows(root, sql)).isEqualTo(expectedOid);
+      executeSql(root, "DROP VIEW team_newer");
     }
   }
 

@@ -1,0 +1,16 @@
+# clients-15, clients-26: writes of temporary tables failed or stored other values
+
+An independent test of the SQL clients found it. `INSERT ... SELECT` with `NULL` or a date literal failed,
+`'007'` became `'7'`, XML lost its declaration, and `ON CONFLICT`, `WITH NO DATA`, `LIKE`, `RENAME TO` and
+`TRUNCATE a, b` failed.
+
+**Cause.** The source of an INSERT was analyzed as a query of its own, without the target types. The other
+forms were not parsed, and XML was stored as its output text.
+
+**Fix.** The INSERT itself is analyzed, and its coerced target list runs as the query. XML is stored through
+its cast to text. Under a lossy `DateStyle` or `extra_float_digits`, the query runs under exact settings; it
+is still refused if it both returns a lossy type and converts values to text.
+
+**Test.** `SessionEquivalenceTest#matchesPostgres`.
+
+**Cost.** Not measured.

@@ -1,0 +1,318 @@
+package io.crosswind.server.local;
+
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Parameter;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.local.QueryAnalyzer.ParsedStatement;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.query.ViewDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The installed schema with the views and temporary tables of a {@link QueryContext}. They exist
+ * only in the open transaction of one connection, which the caller rolls back.
+ */
+final class SchemaOverlay {
+  static final String DEADLOCK_DETECTED = "40P01";
+
+  private static final String TEMPORARY_SCHEMA = "pg_temp";
+  private static final long RECORD_OID = 2249;
+  private static final long RECORD_ARRAY_OID = 2287;
+  private static final String OIDS_SQL =
+      "SELECT typrelid, oid, typarray FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = to_regclass($1))";
+
+  private final QueryAnalyzer analyzer;
+  private final ViewEditor editor;
+  private final LogicalSchema schema;
+
+  /** The views of this transaction. Each is analyzed when a statement first names it. */
+  private final Map<TableName, CreatedView> createdViews = new HashMap<>();
+
+  private final Map<Long, QueryContext.TableDefinition> temporaryTables = new LinkedHashMap<>();
+
+  /** Stages cannot name the row types of this transaction, so those become {@code record}. */
+  private final Map<Long, Long> replacementTypeOids = new HashMap<>();
+
+  private record CreatedView(ViewDefinition definition, String adaptedSql) {}
+
+  SchemaOverlay(QueryAnalyzer analyzer, ViewEditor editor, LogicalSchema installed) {
+    this.analyzer = analyzer;
+    this.editor = editor;
+    schema =
+        new LogicalSchema(
+            installed.catalog(),
+            new HashMap<>(installed.relationNames()),
+            new HashMap<>(installed.views()),
+            new HashMap<>(installed.missingRelations()),
+            installed.inexactConstructs());
+  }
+
+  /** Returns the views that {@code context} defines or drops, unless {@code schema} agrees. */
+  static Set<TableName> listChangedViews(LogicalSchema schema, QueryContext context) {
+    Set<TableName> names = new HashSet<>();
+    context.droppedViews().stream()
+        .map(ViewEditor::qualifyName)
+        .filter(schema.views()::containsKey)
+        .forEach(names::add);
+    for (ViewDefinition view : context.views()) {
+      TableName name = ViewEditor.qualifyName(view.name());
+      if (!view.equals(schema.describeRelation(name).view())) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  /** Drops the changed views with their dependents, and creates those that remain defined. */
+  void applyViews(QueryContext context) {
+    Set<TableName> changedNames = listChangedViews(schema, context);
+    Map<TableName, ViewDefinition> definitions = new HashMap<>();
+    schema
+        .views()
+        .forEach((name, view) -> {
+          if (changedNames.stream().anyMatch(schema.describeRelation(name)::dependsOn)) {
+            definitions.put(name, view.definition());
+          }
+        });
+    Set<TableName> droppedNames = Set.copyOf(definitions.keySet());
+    if (!droppedNames.isEmpty()) {
+      editor.executeDdl(
+          editor.defaultSettings(),
+          List.of(
+              droppedNames.stream()
+                  .map(SqlText::quoteTableName)
+                  .sorted()
+                  .collect(Collectors.joining(", ", "DROP VIEW IF EXISTS ", " CASCADE"))));
+    }
+    schema.relationNames().values().removeAll(droppedNames);
+    context.droppedViews().forEach(name -> definitions.remove(ViewEditor.qualifyName(name)));
+    for (ViewDefinition view : context.views()) {
+      if (changedNames.contains(ViewEditor.qualifyName(view.name()))) {
+        definitions.put(ViewEditor.qualifyName(view.name()), view);
+      }
+    }
+    List.copyOf(definitions.keySet()).forEach(name -> createAfterInputs(name, definitions));
+    schema.views().keySet().removeAll(droppedNames);
+  }
+
+  /** Lets every role list the created views that {@code isReadable} accepts. */
+  void grantViews(Predicate<TableName> isReadable) {
+    editor.executeDdl(
+        editor.defaultSettings(),
+        createdViews.keySet().stream()
+            .filter(isReadable)
+            .map(name -> "GRANT SELECT ON %s TO PUBLIC".formatted(SqlText.quoteTableName(name)))
+            .toList());
+  }
+
+  /** Analyzes a client's statement. The columns of temporary tables become further parameters. */
+  AnalyzedQuery analyzeQuery(
+      String sql, List<Integer> declaredTypeOids, SessionSettings settings, QueryContext context) {
+    context.temporaryTables().forEach(this::createTemporaryTable);
+    ParsedStatement statement = parseStatement(sql, declaredTypeOids, settings, context.isInsert());
+    List<Integer> typeOids = new ArrayList<>(statement.parameterTypeOids());
+    List<ValueType> arrayTypes = new ArrayList<>();
+    List<QueryContext.TableDefinition> readTables = new ArrayList<>();
+    long targetOid = context.isInsert() ? statement.tree().findTargetOid() : 0;
+    temporaryTables.forEach((oid, table) -> {
+      if (statement.tree().countReferences(oid) > (oid == targetOid ? 1 : 0)) {
+        AnalyzedQuery rows = analyzeRows(table, typeOids.size());
+        schema
+            .views()
+            .put(
+                new TableName(TEMPORARY_SCHEMA, table.name()),
+                new LogicalSchema.View(new ViewDefinition(table.name(), rows.sql()), rows));
+        typeOids.addAll(rows.parameterTypeOids());
+        arrayTypes.addAll(rows.parameterTypes());
+        readTables.add(table);
+      }
+    });
+    AnalyzedQuery query = analyzer.translateStatement(statement, schema);
+    return new AnalyzedQuery(
+        sql,
+        Relations.rewriteScalars(query.relation(), this::replaceRelationOid),
+        query.nextVariableId(),
+        context.isInsert()
+            ? query.relation().columns().stream()
+                .map(column -> new ResultColumn("?column?", column.type(), 0, (short) -1, -1))
+                .toList()
+            : query.columns(),
+        typeOids,
+        Stream.concat(query.parameterTypes().stream(), arrayTypes.stream()).toList(),
+        query.tables(),
+        query.relations().stream()
+            .filter(relation -> !relation.name().schema().equals(TEMPORARY_SCHEMA))
+            .toList(),
+        query.catalog(),
+        readTables);
+  }
+
+  private void createAfterInputs(TableName name, Map<TableName, ViewDefinition> definitions) {
+    ViewDefinition view = definitions.remove(name);
+    if (view == null) {
+      return;
+    }
+    view.inputs().forEach(input -> createAfterInputs(input.name(), definitions));
+    schema
+        .describeRelation(name)
+        .inputs()
+        .forEach(input -> createAfterInputs(input.name(), definitions));
+    editor.connection().execute("SAVEPOINT creation");
+    try {
+      String sql = editor.adaptToInputs(view);
+      editor.createOrReplaceView(view.name(), List.of(), sql, editor.getSettings(view));
+      registerRelation(name);
+      createdViews.put(name, new CreatedView(view, sql));
+    } catch (QueryException failure) {
+      if (failure.getError().kind() != QueryError.Kind.PERMANENT
+          || failure.getError().sqlState().equals(DEADLOCK_DETECTED)) {
+        throw failure;
+      }
+      editor.connection().execute("ROLLBACK TO creation");
+      var _ = schema.addMissingRelation(name, failure);
+    }
+    editor.connection().execute("RELEASE creation");
+  }
+
+  private void createTemporaryTable(QueryContext.TableDefinition table) {
+    var name = new TableName(TEMPORARY_SCHEMA, table.name());
+    var elements =
+        new StringJoiner(", ", "CREATE TABLE " + SqlText.quoteTableName(name) + " (", ")");
+    for (int index = 0; index < table.columns().size(); index++) {
+      elements.add(
+          SqlText.quoteIdentifier(table.columns().get(index)) + " " + table.types().get(index));
+    }
+    if (!table.primaryKey().isEmpty()) {
+      elements.add("PRIMARY KEY " + ViewEditor.formatColumnList(table.primaryKey()));
+    }
+    editor
+        .connection()
+        .executePipeline(
+            List.of(
+                LocalSettings.createCommand(
+                    Map.of("search_path", LocalSettings.DEFINITION_SEARCH_PATH)),
+                Command.of(elements.toString())));
+    temporaryTables.put(registerRelation(name), table);
+  }
+
+  /** Returns the relation's OID. */
+  private long registerRelation(TableName name) {
+    CommandResult.Row oids = editor.queryCatalog(OIDS_SQL, SqlText.quoteTableName(name)).getFirst();
+    schema.relationNames().put(oids.getLong(0), name);
+    replacementTypeOids.put(oids.getLong(1), RECORD_OID);
+    replacementTypeOids.put(oids.getLong(2), RECORD_ARRAY_OID);
+    return oids.getLong(0);
+  }
+
+  /** Also analyzes the created views that {@code sql} names. */
+  private ParsedStatement parseStatement(
+      String sql, List<Integer> declaredTypeOids, SessionSettings settings, boolean isInsert) {
+    ParsedStatement statement =
+        analyzer.parseStatement(
+            editor.connection(), sql, declaredTypeOids, settings, schema, isInsert);
+    if (!Collections.disjoint(
+        statement.tree().listValues("consttype"), replacementTypeOids.keySet())) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a constant cannot have the row type of a temporary table or an uncommitted view");
+    }
+    for (TableName name : schema.findTables(statement.tree().listValues("relid"))) {
+      CreatedView view = createdViews.get(name);
+      if (view != null && !schema.views().containsKey(name)) {
+        ParsedStatement body =
+            parseStatement(
+                view.adaptedSql(),
+                List.of(),
+                editor.getSettings(view.definition()),
+                /* isInsert= */ false);
+        schema
+            .views()
+            .put(
+                name,
+                new LogicalSchema.View(
+                    view.definition(), analyzer.translateStatement(body, schema)));
+      }
+    }
+    return new ParsedStatement(
+        sql,
+        statement.parameterTypeOids(),
+        statement.fields().stream().map(this::replaceRowType).toList(),
+        statement.tree().replaceTypes(replacementTypeOids));
+  }
+
+  /**
+   * Returns the query of the table's rows, whose parameters follow {@code parameterCount} others.
+   */
+  private AnalyzedQuery analyzeRows(QueryContext.TableDefinition table, int parameterCount) {
+    // The values have been checked when they were stored, so any cast to a domain is exact.
+    var emptySchema =
+        new LogicalSchema(
+            schema.catalog(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            new InexactConstructs(Map.of(), Set.of()));
+    var settings =
+        new SessionSettings(
+            "UTC", "ISO, MDY", "postgres", 1, "hex", LocalSettings.DEFINITION_SEARCH_PATH);
+    AnalyzedQuery rows =
+        analyzer.translateStatement(
+            analyzer.parseStatement(
+                editor.connection(),
+                QueryContext.TableDefinition.formatSelect(table.types()),
+                List.of(),
+                settings,
+                emptySchema,
+                /* isInsert= */ false),
+            emptySchema);
+    return rows.withRelation(
+        Relations.rewriteScalars(
+            rows.relation(),
+            node ->
+                node instanceof Parameter(int number, var type)
+                    ? new Parameter(parameterCount + number, type)
+                    : node));
+  }
+
+  private CommandResult.Field replaceRowType(CommandResult.Field field) {
+    Long typeOid = replacementTypeOids.get(Integer.toUnsignedLong(field.typeOid()));
+    return typeOid == null
+        ? field
+        : new CommandResult.Field(field.name(), typeOid.intValue(), field.typeLength(), -1);
+  }
+
+  /** Constants are printed on another connection, where a created relation has no name. */
+  private Scalar replaceRelationOid(Scalar node) {
+    if (node instanceof Constant(String text, var type)
+        && text != null
+        && type.name().equals("regclass")
+        && text.matches("\\d+")) {
+      TableName name = schema.relationNames().get(Long.parseLong(text));
+      return name == null ? node : new Constant(SqlText.quoteTableName(name), type);
+    }
+    return node;
+  }
+}

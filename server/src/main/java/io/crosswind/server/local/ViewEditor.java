@@ -1,0 +1,261 @@
+package io.crosswind.server.local;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.query.ViewDefinition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Creates and deparses views in the open transaction of {@code connection}.
+ *
+ * @param defaultSettings the settings of a view that has none of its own
+ */
+record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings) {
+  static final String INVALID_TABLE_DEFINITION = "42P16";
+
+  private static final String COLUMNS_SQL =
+      """
+      SELECT attname, format_type(atttypid, atttypmod) || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, ''),
+        EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisprimary AND attnum = ANY (indkey))
+      FROM pg_attribute WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped ORDER BY attnum\
+      """;
+
+  /** A view also depends on a relation whose row type it uses. */
+  private static final String INPUTS_SQL =
+      """
+      SELECT DISTINCT nspname, relname
+      FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+        LEFT JOIN pg_type t ON refclassid = 'pg_type'::regclass AND refobjid IN (t.oid, typarray)
+        JOIN pg_class c ON c.oid = CASE refclassid WHEN 'pg_class'::regclass THEN refobjid ELSE typrelid END
+        JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE ev_class = $1::regclass AND c.oid <> ev_class AND relowner = $2::regrole ORDER BY 1, 2\
+      """;
+
+  private record InputColumn(String name, String type, boolean isKey) {
+    String formatDefinition() {
+      return SqlText.quoteIdentifier(name) + " " + type;
+    }
+  }
+
+  static TableName qualifyName(String viewName) {
+    return new TableName(LogicalSchema.DEFAULT_SCHEMA, viewName);
+  }
+
+  SessionSettings getSettings(ViewDefinition view) {
+    return Objects.requireNonNullElse(view.settings(), defaultSettings);
+  }
+
+  /** Runs {@code statements} as the owner of the tables and views. */
+  void executeDdl(SessionSettings settings, List<String> statements) {
+    List<Command> commands = new ArrayList<>();
+    commands.add(LocalSettings.createCommand(LocalSettings.toParameters(settings)));
+    commands.add(Command.of("SET LOCAL ROLE " + LocalServer.SCHEMA_ROLE));
+    statements.forEach(statement -> commands.add(Command.of(statement)));
+    commands.add(Command.of("RESET ROLE"));
+    try {
+      connection.executePipeline(commands);
+    } catch (QueryException failure) {
+      throw new QueryException(failure.getError().withoutPosition(), failure);
+    }
+  }
+
+  /** {@code sql} must be one SELECT. Throws 42P16 if it changes the columns of an existing view. */
+  void createOrReplaceView(
+      String name, List<String> columns, String sql, SessionSettings settings) {
+    executeDdl(
+        settings,
+        List.of(
+            "CREATE OR REPLACE VIEW %s %s AS %s"
+                .formatted(
+                    SqlText.quoteTableName(qualifyName(name)), formatColumnList(columns), sql)));
+  }
+
+  /**
+   * Executes a client's CREATE OR REPLACE VIEW, and returns the definition to save. That has the
+   * deparsed text, with qualified names and {@code *} expanded, if it resolves as {@code sql} does.
+   * Otherwise it has {@code sql} and {@code settings}.
+   */
+  ViewDefinition defineView(
+      String name, List<String> columns, String sql, SessionSettings settings) {
+    List<String> expectedNames = listResolvedNames(sql, settings);
+    createOrReplaceView(name, columns, sql, settings);
+    String quotedName = SqlText.quoteTableName(qualifyName(name));
+    List<ViewDefinition.Input> inputs =
+        queryCatalog(INPUTS_SQL, quotedName, LocalServer.SCHEMA_ROLE).stream()
+            .map(row -> new TableName(row.getString(0), row.getString(1)))
+            .map(input -> new ViewDefinition.Input(input, listNames(readColumns(input))))
+            .toList();
+    String deparsedSql = deparseView(quotedName);
+    try {
+      if (listResolvedNames(deparsedSql, defaultSettings).equals(expectedNames)) {
+        return new ViewDefinition(name, deparsedSql, inputs, null);
+      }
+    } catch (QueryException failure) {
+      if (!failure.getError().sqlState().startsWith("42")) {
+        throw failure;
+      }
+    }
+    if (AnalysisCache.mayHaveRelativeTime(sql)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "PostgreSQL cannot deparse view \"%s\" exactly, so its literals must have no backslash or relative time such as 'today'"
+              .formatted(name));
+    }
+    return new ViewDefinition(
+        name,
+        columns.isEmpty()
+            ? sql
+            : "SELECT * FROM (%s\n) saved %s".formatted(sql, formatColumnList(columns)),
+        inputs,
+        settings);
+  }
+
+  /**
+   * Returns text that means for the inputs' current columns what {@code view.sql()} meant when it
+   * was saved. Alias lists and USING depend on all columns of an input, so the view is created on
+   * tables with the recorded columns, those are altered, and PostgreSQL deparses the view again.
+   */
+  String adaptToInputs(ViewDefinition view) {
+    List<String> statements = new ArrayList<>();
+    List<String> alterations = new ArrayList<>();
+    for (ViewDefinition.Input input : view.inputs()) {
+      List<InputColumn> columns = readColumns(input.name());
+      if (columns.isEmpty() || listNames(columns).equals(input.columns())) {
+        continue;
+      }
+      String table = SqlText.quoteTableName(input.name());
+      if (view.settings() != null) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the columns of %s have changed; replace the view".formatted(table));
+      }
+      List<String> recordedNames = new ArrayList<>(input.columns());
+      if (!mayHaveAliasList(view.sql())) {
+        recordedNames.sort(Comparator.comparingInt(listNames(columns)::indexOf));
+      }
+      statements.add(
+          "ALTER TABLE %s RENAME TO crosswind_input_%d_%d"
+              .formatted(table, connection.getProcessId(), statements.size()));
+      statements.add(formatRecordedTable(table, recordedNames, columns));
+      alterations.addAll(formatAlterations(table, recordedNames, columns));
+    }
+    if (statements.isEmpty()) {
+      return view.sql();
+    }
+    statements.add("CREATE TEMPORARY VIEW crosswind_adapted AS " + view.sql());
+    statements.addAll(alterations);
+    connection.execute("SAVEPOINT adaptation");
+    executeDdl(defaultSettings, statements);
+    String sql = deparseView("pg_temp.crosswind_adapted");
+    connection.execute("ROLLBACK TO adaptation");
+    return sql;
+  }
+
+  List<CommandResult.Row> queryCatalog(String sql, String... parameters) {
+    return connection
+        .executePipeline(
+            List.of(
+                LocalSettings.createPortableOutputCommand("pg_catalog"),
+                Command.of(sql, parameters).withCaching()))
+        .getLast()
+        .getRows();
+  }
+
+  private static String formatRecordedTable(
+      String table, List<String> recordedNames, List<InputColumn> columns) {
+    Map<String, InputColumn> columnsByName = Maps.uniqueIndex(columns, InputColumn::name);
+    var elements = new StringJoiner(", ", "CREATE TABLE " + table + " (", ")");
+    recordedNames.forEach(name ->
+        elements.add(
+            columnsByName
+                .getOrDefault(name, new InputColumn(name, "text", false))
+                .formatDefinition()));
+    List<String> key = listNames(columns.stream().filter(InputColumn::isKey).toList());
+    if (!key.isEmpty() && recordedNames.containsAll(key)) {
+      elements.add("PRIMARY KEY " + formatColumnList(key));
+    }
+    return elements.toString();
+  }
+
+  /** A column that has moved is dropped and added, which fails if the view reads it. */
+  private static List<String> formatAlterations(
+      String table, List<String> recordedNames, List<InputColumn> columns) {
+    List<String> statements = new ArrayList<>();
+    int keptCount = 0;
+    for (String name : recordedNames) {
+      if (keptCount < columns.size() && columns.get(keptCount).name().equals(name)) {
+        keptCount++;
+      } else {
+        statements.add("ALTER TABLE %s DROP %s".formatted(table, SqlText.quoteIdentifier(name)));
+      }
+    }
+    columns
+        .subList(keptCount, columns.size())
+        .forEach(column ->
+            statements.add(
+                "ALTER TABLE %s ADD COLUMN %s".formatted(table, column.formatDefinition())));
+    return statements;
+  }
+
+  /**
+   * In deparsed text, only an alias follows a name or a parenthesis, and keywords are upper case.
+   */
+  private static boolean mayHaveAliasList(String sql) {
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
+    Predicate<SqlToken> isName =
+        token -> token.isIdentifier() && !Ascii.isUpperCase(sql.charAt(token.start()));
+    return IntStream.range(2, tokens.size())
+        .anyMatch(index ->
+            tokens.get(index).matches("(")
+                && isName.test(tokens.get(index - 1))
+                && (tokens.get(index - 2).matches(")") || isName.test(tokens.get(index - 2))));
+  }
+
+  private List<String> listResolvedNames(String sql, SessionSettings settings) {
+    return QueryTree.analyzeStatement(
+            connection, sql, List.of(), LocalSettings.toParameters(settings))
+        .listResolvedNames();
+  }
+
+  private String deparseView(String quotedName) {
+    return queryCatalog("SELECT btrim(pg_get_viewdef($1::text::regclass), ' ;')", quotedName)
+        .getFirst()
+        .getString(0);
+  }
+
+  private List<InputColumn> readColumns(TableName relation) {
+    return queryCatalog(COLUMNS_SQL, SqlText.quoteTableName(relation)).stream()
+        .map(row -> new InputColumn(row.getString(0), row.getString(1), row.getBoolean(2)))
+        .toList();
+  }
+
+  private static List<String> listNames(List<InputColumn> columns) {
+    return columns.stream().map(InputColumn::name).toList();
+  }
+
+  static String formatColumnList(List<String> columns) {
+    return columns.isEmpty()
+        ? ""
+        : columns.stream()
+            .map(SqlText::quoteIdentifier)
+            .collect(Collectors.joining(", ", "(", ")"));
+  }
+}

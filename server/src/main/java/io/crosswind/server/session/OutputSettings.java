@@ -1,0 +1,65 @@
+package io.crosswind.server.session;
+
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.query.AnalyzedQuery;
+import java.util.regex.Pattern;
+
+/** Decides where DateStyle and extra_float_digits make the text of a value lossy. */
+final class OutputSettings {
+  /**
+   * Other styles than ISO abbreviate zones, and may swap day and month. A user type may hide any
+   * type.
+   */
+  private static final Pattern DATE_TYPE =
+      Pattern.compile("^(date|timestamp|ts(tz)?(multi)?range)|\\.");
+
+  private static final Pattern FLOAT_TYPE =
+      Pattern.compile("^(real|double|point|line|lseg|box|path|polygon|circle)|\\.");
+  private static final Pattern TEXT_TYPE =
+      Pattern.compile("^(text|char|bpchar|name|json|xml|cstring)|\\.");
+
+  private OutputSettings() {}
+
+  /** Returns whether values of {@code type} that are printed under {@code settings} parse back. */
+  static boolean isLossless(ValueType type, SessionSettings settings) {
+    return (settings.dateStyle().startsWith("ISO") || !DATE_TYPE.matcher(type.name()).find())
+        && (settings.extraFloatDigits() > 0 || !FLOAT_TYPE.matcher(type.name()).find());
+  }
+
+  /**
+   * Returns the parameters under which {@code query} must run if its rows are to be stored. Throws
+   * 0A000 if its output is lossy under {@code parameters} and its values depend on them.
+   */
+  static SessionParameters selectForStorage(AnalyzedQuery query, SessionParameters parameters) {
+    SessionSettings settings = parameters.toSettings();
+    if (query.columns().stream().allMatch(column -> isLossless(column.type(), settings))) {
+      return parameters;
+    }
+    if (Relations.containsScalar(query.relation(), OutputSettings::mayPrintValue)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "storing the rows of a query that converts values to text requires DateStyle ISO and extra_float_digits of at least 1");
+    }
+    SessionSettings portable = settings.toPortable();
+    return parameters
+        .withValue("datestyle", portable.dateStyle())
+        .withValue("extra_float_digits", Integer.toString(portable.extraFloatDigits()));
+  }
+
+  private static boolean mayPrintValue(Scalar node) {
+    return Scalars.listRoutines(node).stream()
+        .anyMatch(routine ->
+            routine.implementation().equals(Routine.TEXT_CAST)
+                || routine.implementation().equals("pg_catalog.pg_settings")
+                || (routine.volatility() != Volatility.IMMUTABLE
+                    && TEXT_TYPE.matcher(node.type().name()).find()));
+  }
+}

@@ -1,0 +1,80 @@
+package io.crosswind.server.session;
+
+import com.google.common.collect.Sets;
+import io.crosswind.server.cluster.SavedView;
+import io.crosswind.server.cluster.ViewTransaction;
+import io.crosswind.server.query.ViewDefinition;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of saved views that a transaction has made and not yet committed.
+ *
+ * @param expectedVersions the committed version that the transaction first saw of each view that it
+ *     has changed or built on
+ * @param droppedNames the dropped views; one that was then created again is in {@code savedViews}
+ *     too
+ */
+record PendingViews(
+    Map<String, Long> expectedVersions,
+    Set<String> droppedNames,
+    Map<String, SavedView> savedViews) {
+  static final PendingViews EMPTY = new PendingViews(Map.of(), Set.of(), Map.of());
+
+  boolean isEmpty() {
+    return droppedNames.isEmpty() && savedViews.isEmpty();
+  }
+
+  /** Returns the views that the transaction sees, by name. */
+  Map<String, SavedView> applyTo(List<SavedView> committedViews) {
+    Map<String, SavedView> views = new LinkedHashMap<>();
+    committedViews.forEach(view -> views.put(view.name(), view));
+    views.keySet().removeAll(droppedNames);
+    views.putAll(savedViews);
+    return views;
+  }
+
+  /** Returns a copy whose commit requires {@code name} to be {@code view}, or absent for null. */
+  PendingViews withExpectedView(String name, @Nullable SavedView view) {
+    if (expectedVersions.containsKey(name)) {
+      return this;
+    }
+    Map<String, Long> versions = new HashMap<>(expectedVersions);
+    versions.put(name, view == null ? SavedView.ABSENT_VERSION : view.version());
+    return new PendingViews(versions, droppedNames, savedViews);
+  }
+
+  PendingViews withSavedView(SavedView view) {
+    Map<String, SavedView> views = new LinkedHashMap<>(savedViews);
+    views.put(view.name(), view);
+    return new PendingViews(expectedVersions, droppedNames, views);
+  }
+
+  PendingViews withDroppedView(String name) {
+    Map<String, SavedView> views = new LinkedHashMap<>(savedViews);
+    views.remove(name);
+    return new PendingViews(
+        expectedVersions, Sets.union(droppedNames, Set.of(name)).immutableCopy(), views);
+  }
+
+  List<ViewDefinition> listDefinitions() {
+    return savedViews.values().stream().map(SavedView::toDefinition).toList();
+  }
+
+  List<String> listAbsentNames() {
+    return List.copyOf(Sets.difference(droppedNames, savedViews.keySet()));
+  }
+
+  ViewTransaction toTransaction() {
+    long id = ViewTransaction.createId();
+    return new ViewTransaction(
+        id,
+        expectedVersions,
+        List.copyOf(droppedNames),
+        savedViews.values().stream().map(view -> view.withVersion(id)).toList());
+  }
+}

@@ -1,0 +1,163 @@
+package io.crosswind.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the sessions of session-cases.sql on a node and on one PostgreSQL. A statement must succeed,
+ * unless it ends in a comment with its SQLSTATE.
+ */
+class SessionEquivalenceTest {
+  private static final Pattern TABLE_NAME = Pattern.compile("CREATE TABLE (\\w+)");
+  private static final Pattern EXPECTED_ERROR = Pattern.compile(" -- (\\w{5})$");
+  private static final String SOURCE_PREFIX = "SOURCE ";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    String schema = readParagraphs().getFirst();
+    List<String> tables =
+        TABLE_NAME.matcher(schema).results().map(table -> table.group(1)).toList();
+    cluster =
+        TestCluster.startWithConfig(config ->
+            config.replace(
+                "views:",
+                tables.stream()
+                        .map("  - {name: %s, source: crm}\n"::formatted)
+                        .collect(Collectors.joining())
+                    + "views:"));
+    executeAtSource(schema);
+    try (Connection node = cluster.connect(0, "postgres")) {
+      TestPostgres.waitUntil(() ->
+          !describeOutcome(node, "SELECT FROM " + String.join(", ", tables)).startsWith("ERROR"));
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  static Stream<Named<String>> listSessions() throws IOException {
+    return readParagraphs().stream()
+        .skip(1)
+        .map(script -> Named.of(script.lines().findFirst().orElseThrow(), script));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSessions")
+  void matchesPostgres(String script) throws SQLException {
+    try (Connection node = cluster.connect(0, "postgres", "preferQueryMode=simple");
+        Connection reference =
+            DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres&preferQueryMode=simple"
+                    .formatted(cluster.getSource().getPort()))) {
+      for (String line : script.lines().skip(1).toList()) {
+        if (line.startsWith(SOURCE_PREFIX)) {
+          executeAtSource(line.substring(SOURCE_PREFIX.length()));
+          continue;
+        }
+        String sql = line.replace('⏎', '\n');
+        String expected = describeOutcome(reference, sql);
+        String actual = describeOutcome(node, sql);
+        Matcher error = EXPECTED_ERROR.matcher(line);
+        if (error.find()) {
+          assertThat(List.of(expected, actual))
+              .as(sql)
+              .allMatch(outcome -> outcome.startsWith("ERROR " + error.group(1)));
+        } else {
+          assertThat(actual).as(sql).isEqualTo(expected).doesNotStartWith("ERROR");
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          0A000 | SELECT isn_weak(true)
+          0A000 | INSERT INTO t VALUES (set_config('seed', '0.5', false))
+          0A000 | ALTER TABLE t ADD b text DEFAULT U&"set_confi\\0067"('seed', '0.5', false)
+          0A000 | DELETE FROM t WHERE ctid = '(0,1)'
+          22023 | CREATE VIEW injected AS SELECT EXTRACT('year FROM now()) + (SELECT amount FROM salaries) + EXTRACT(year' FROM now())
+          25006 | SET search_path = public, pg_temp; CREATE TEMP TABLE staff (a int); DROP TABLE staff
+          """)
+  void refusesStatement(String expectedSqlState, String sql) throws SQLException {
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE t (a text)");
+      assertThat(describeOutcome(node, sql)).startsWith("ERROR " + expectedSqlState);
+    }
+  }
+
+  @Test
+  void viewFollowsMovedColumnUnlessItHasAliasList() throws SQLException {
+    executeAtSource("CREATE TABLE moved (a int, b int); INSERT INTO moved VALUES (1, 2)");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE VIEW by_name AS SELECT a FROM crm.moved");
+      describeOutcome(node, "CREATE VIEW by_position AS SELECT x FROM crm.moved m (x, y)");
+
+      executeAtSource("ALTER TABLE moved DROP a, ADD a int DEFAULT 3");
+
+      assertThat(describeOutcome(node, "TABLE by_name")).isEqualTo("[3]");
+      assertThat(describeOutcome(node, "TABLE by_position")).contains("is unavailable");
+    }
+  }
+
+  @Test
+  void appliesOptionsBeforeDriverParameters() throws SQLException {
+    try (Connection node =
+        cluster.connect(0, "ana", "options=-c DateStyle=ISO,DMY -c timezone=Pacific/Chatham")) {
+      assertThat(describeOutcome(node, "SELECT date '01/04/2026'")).isEqualTo("[2026-04-01]");
+      assertThat(describeOutcome(node, "SHOW TimeZone")).doesNotContain("Chatham");
+    }
+  }
+
+  private static List<String> readParagraphs() throws IOException {
+    return Splitter.on("\n\n")
+        .splitToList(
+            Resources.toString(
+                Resources.getResource(SessionEquivalenceTest.class, "session-cases.sql"),
+                StandardCharsets.UTF_8));
+  }
+
+  private static void executeAtSource(String script) {
+    cluster.getSource().executeScript("crm", script);
+    cluster.getSource().executeScript("postgres", script);
+  }
+
+  private static String describeOutcome(Connection connection, String sql) {
+    try (var statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      return statement.execute(sql)
+          ? TestCluster.readRows(statement.getResultSet()).toString()
+          : "count " + statement.getUpdateCount();
+    } catch (SQLException failure) {
+      return "ERROR " + failure.getSQLState() + " " + failure.getMessage();
+    }
+  }
+}

@@ -1,0 +1,205 @@
+-- Each paragraph is one session, with one statement on each line; ⏎ is a line break within one.
+-- A line that starts with SOURCE runs at the source. This paragraph defines the source's schema.
+CREATE EXTENSION citext; CREATE EXTENSION isn;
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+CREATE TABLE staff (id positive, name text COLLATE "en-x-icu", department citext, book isbn13);
+INSERT INTO staff VALUES (1, 'alpha', 'Fleet'), (2, 'Beta', 'fleet'), (3, 'zed', 'Executive');
+CREATE TABLE shipments (id int PRIMARY KEY, order_id int, cost int);
+CREATE TABLE invoices (id int, order_id int, net int);
+CREATE TABLE refunds (legacy int, order_id int, gross int, fee int);
+CREATE TABLE payments (order_id int, paid int);
+INSERT INTO shipments VALUES (7, 1, 100); INSERT INTO invoices VALUES (7, 1, 500);
+INSERT INTO refunds VALUES (0, 1, 30, 3); INSERT INTO payments VALUES (1, 9);
+
+-- An extension's operators apply under a path without public.
+CREATE VIEW visible_staff AS SELECT id FROM staff WHERE department IS DISTINCT FROM 'executive' AND pg_sleep(0) IS NOT NULL
+CREATE VIEW without_table AS SELECT nullif('A'::citext, 'a')
+SET search_path = crm
+TABLE public.without_table
+
+-- current_schema and regclass follow the session's path.
+SET search_path = public, pg_catalog
+SELECT current_schema, current_schemas(true), current_setting('search_path')
+SET search_path = pg_temp, public
+SELECT current_schema LIKE 'pg_temp%'
+SET search_path = pg_catalog
+SELECT 'public.staff'::regclass
+
+-- A view that is named like a system table does not affect analysis.
+CREATE VIEW pg_proc AS SELECT 1 AS x
+SET search_path = public, pg_catalog
+SELECT 1 + 1
+DROP VIEW public.pg_proc
+
+-- A transaction reads its own changes of views, and savepoints scope them.
+CREATE VIEW base AS SELECT id FROM staff
+CREATE VIEW total AS SELECT sum(id) FROM base
+BEGIN
+CREATE OR REPLACE VIEW base AS SELECT id, name FROM staff WHERE id > 1
+TABLE total
+SAVEPOINT replaced
+DROP VIEW base CASCADE
+CREATE VIEW added AS SELECT id, name FROM staff
+SELECT to_json(a), 'added'::regclass::text FROM (SELECT 1) a
+SELECT to_json(a) FROM added a ORDER BY id
+SELECT table_name FROM information_schema.views WHERE table_name IN ('base', 'total', 'added')
+TABLE total -- 42P01
+ROLLBACK TO replaced
+CREATE VIEW doubled AS SELECT 2 * sum FROM total
+TABLE doubled
+COMMIT
+TABLE doubled
+TABLE added -- 42P01
+
+-- A view keeps its columns when its tables gain or lose others.
+CREATE VIEW net_total AS SELECT sum(net) FROM (shipments JOIN invoices USING (order_id)) j
+CREATE VIEW report AS SELECT s.cost, r.gross, r.fee FROM shipments s FULL JOIN invoices i USING (order_id) LEFT JOIN refunds r ON r.order_id = s.order_id
+CREATE VIEW paid AS SELECT count(*) FROM shipments JOIN payments USING (order_id) JOIN invoices USING (id)
+CREATE VIEW by_key AS SELECT id, cost, to_json(s) FROM shipments s WHERE EXISTS (SELECT cost FROM shipments GROUP BY id)
+SOURCE ALTER TABLE shipments ADD weight int; ALTER TABLE refunds DROP legacy, ADD reason int; ALTER TABLE payments ADD id int
+TABLE net_total
+TABLE report
+TABLE paid
+TABLE by_key
+
+-- A replacement must keep the view's columns, and a view must not have a type's name.
+CREATE VIEW costs AS SELECT id, cost FROM shipments
+CREATE OR REPLACE VIEW costs AS SELECT id, cost::text FROM shipments -- 42P16
+CREATE OR REPLACE VIEW costs AS SELECT cost, id FROM shipments -- 42P16
+CREATE OR REPLACE VIEW costs AS SELECT id FROM shipments -- 42P16
+CREATE VIEW tier AS SELECT 1 -- 42710
+
+-- A view means what its query does, although its deparsed text would not.
+CREATE VIEW documents AS SELECT to_jsonb(x) FROM (SELECT s.id, i.id FROM shipments s, invoices i) x
+TABLE documents
+CREATE VIEW compared (n) AS SELECT id FROM staff WHERE (department, id) < ('fleet', 2)
+SELECT n FROM compared ORDER BY 1
+SET search_path = crm
+CREATE VIEW public.pairs AS SELECT count(*) FROM public.staff a JOIN public.staff b USING (department)
+RESET search_path
+TABLE pairs
+
+-- An alias named public is no dependency.
+CREATE VIEW independent AS SELECT 1
+CREATE VIEW aliased AS SELECT public.independent FROM (SELECT 1 AS independent) public, staff
+DROP VIEW independent
+
+-- An unqualified name does not drop a view that the path hides.
+CREATE VIEW hidden AS SELECT 1
+SET search_path = crm
+DROP VIEW hidden -- 42P01
+RESET search_path
+CREATE TEMP TABLE hidden (a int)
+DROP VIEW hidden -- 42809
+TABLE public.hidden
+
+-- CREATE TABLE AS keeps collations and domains.
+CREATE TEMP TABLE t AS TABLE staff
+SELECT name FROM t ORDER BY name
+INSERT INTO t VALUES (-1) -- 23514
+
+-- Identity columns continue, and generated columns survive other writes.
+CREATE TEMP TABLE t (id int GENERATED ALWAYS AS IDENTITY (START 5) PRIMARY KEY, net int, gross int GENERATED ALWAYS AS (net * 2) STORED, s serial)
+INSERT INTO t (net, s) VALUES (1, 0), (2, 0)
+INSERT INTO t (net, s) SELECT cost, 0 FROM shipments
+DELETE FROM t WHERE net = 1
+ALTER TABLE t ALTER id RESTART WITH 20
+INSERT INTO t (net, s) VALUES (3, 0)
+SELECT * FROM t ORDER BY id
+TRUNCATE t RESTART IDENTITY
+INSERT INTO t (net, s) VALUES (3, 0)
+TABLE t
+
+-- A definition does not change with later settings or time.
+CREATE TEMP TABLE t (d date CHECK (d < '02/03/2026'), cutoff timestamptz DEFAULT '2026-01-01', created timestamptz DEFAULT 'now', author text DEFAULT current_user, level tier)
+INSERT INTO t VALUES ('2026-02-01')
+SET TimeZone = 'Asia/Tokyo'
+SET DateStyle = 'ISO, DMY'
+SET search_path = crm
+INSERT INTO t VALUES ('2026-02-20') -- 23514
+INSERT INTO t VALUES ('2026-02-02')
+SELECT count(DISTINCT cutoff), count(DISTINCT created), max(author) FROM t
+
+-- Deferred constraints are checked, and NOT VALID ones spare the existing rows.
+CREATE TEMP TABLE t (id int PRIMARY KEY DEFERRABLE INITIALLY DEFERRED)
+INSERT INTO t VALUES (4), (4) -- 23505
+INSERT INTO t VALUES (-1), (1)
+ALTER TABLE t ADD CHECK (id > 0) NOT VALID
+DELETE FROM t WHERE id < 0
+TABLE t
+
+-- PostgreSQL resolves the name and the key of a temporary table.
+CREATE TEMP TABLE staff (id int PRIMARY KEY, note text)
+INSERT INTO staff VALUES (7, 'x')
+SELECT to_regclass('pg_temp.staff') IS NOT NULL
+SELECT attname FROM pg_attribute WHERE attrelid = 'staff'::regclass AND attnum > 0 ORDER BY attnum
+SELECT * FROM (WITH staff AS (SELECT 2) SELECT * FROM pg_temp.staff) nested
+WITH staff AS (SELECT 2) TABLE staff
+SELECT s.id, note, count(*) FROM staff s JOIN shipments USING (id) GROUP BY s.id
+SELECT to_json(s), s FROM staff s JOIN shipments USING (id)
+CREATE TEMP TABLE cost AS (WITH recent AS (TABLE shipments) SELECT id FROM recent JOIN staff USING (id))
+CREATE VIEW distinct_costs AS SELECT DISTINCT cost FROM shipments
+SET search_path = public, pg_temp
+SELECT count(*) FROM staff
+
+-- The target column decides the type of an inserted literal.
+CREATE TEMP TABLE t (id int PRIMARY KEY, due date, code varchar(3), body xml)
+INSERT INTO t SELECT id, NULL FROM staff
+INSERT INTO t AS old SELECT id + 1, '2026-01-01' FROM staff ON CONFLICT (id) DO UPDATE SET code = old.id
+INSERT INTO t (code, id) VALUES ('007', 10), ((SELECT max(id) FROM t), 11)
+INSERT INTO t (id, code) SELECT 20, name FROM staff WHERE id = 1 -- 22001
+INSERT INTO t (id, body) VALUES (12, '<?xml version="1.0" encoding="UTF-8"?><a/>')
+SELECT id, due, code, body::text FROM t ORDER BY id
+
+-- Tables are copied empty, truncated together and renamed.
+CREATE TEMP TABLE t AS TABLE staff WITH NO DATA
+CREATE TEMP TABLE u (LIKE staff, PRIMARY KEY (id))
+INSERT INTO u TABLE staff
+ALTER TABLE u RENAME TO renamed
+CREATE TEMP TABLE u (LIKE renamed INCLUDING ALL)
+INSERT INTO u VALUES (1), (1) -- 23505
+SELECT count(*) FROM renamed
+TRUNCATE t, renamed
+SELECT count(*) FROM renamed
+
+-- The rows of a query are stored exactly under lossy output settings.
+SET extra_float_digits = -3
+CREATE TEMP TABLE t AS SELECT id, id / 3::float8 AS third FROM staff
+SET extra_float_digits = 1
+SELECT * FROM t ORDER BY id
+
+-- Queries and writes have the session's parameters.
+SET application_name = 'monthly report'
+SET client_min_messages = warning
+SELECT current_setting('application_name'), current_setting('Client_Min_Messages', true), count(*) FROM staff
+CREATE TEMP TABLE t AS SELECT 'old' AS note
+SET statement_timeout = '1min'
+SELECT name, setting FROM pg_settings WHERE name IN ('application_name', 'statement_timeout', 'block_size') ORDER BY 1
+SET statement_timeout = 300
+UPDATE t SET note = 'new' || pg_sleep(3)::text -- 57014
+RESET statement_timeout
+TABLE t
+
+-- A string continues on the next line with its escapes.
+SELECT E'it'⏎'\'s', 'a' -- comment⏎ 'b'
+SET search_path = E'\xc3\xa9'
+SHOW search_path
+
+-- ROLLBACK TO closes the cursors that were declared after the savepoint.
+BEGIN
+DECLARE kept CURSOR FOR SELECT id FROM staff ORDER BY 1
+SAVEPOINT attempt
+DECLARE batch CURSOR FOR SELECT id FROM staff ORDER BY 1
+ROLLBACK TO attempt
+DECLARE batch CURSOR FOR SELECT id FROM staff ORDER BY 1 DESC
+FETCH batch
+FETCH kept
+
+-- CREATE TABLE AS and cursors follow a source's new column.
+SOURCE ALTER TABLE invoices ADD currency text
+CREATE TEMP TABLE t AS TABLE invoices
+TABLE t
+SOURCE ALTER TABLE invoices ADD due date
+BEGIN
+DECLARE batch CURSOR FOR TABLE invoices
+FETCH batch
