@@ -5,6 +5,7 @@ import io.crosswind.server.catalog.CheckReport;
 import io.crosswind.server.catalog.TableDiscovery;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.config.ConfigFile;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.SourceUrl;
 import io.crosswind.server.config.TableConfig;
@@ -217,6 +218,6 @@ final class InitCommand implements Callable<Integer> {
   private static String formatYaml(Map<String, Object> document) {
     DumperOptions options = new DumperOptions();
     options.setWidth(MAX_LINE_LENGTH);
-    return new Yaml(options).dump(document);
+    return ConfigFile.addMarkers(new Yaml(options).dump(document));
   }
 }

@@ -37,7 +37,11 @@ public final class ConfigLoader {
 
   /** Throws {@link ConfigException} with the file, line and key of the first problem. */
   public static ClusterConfig loadConfig(Path file) {
-    return new ConfigLoader().parseCluster(YamlValue.readFile(file));
+    return parseConfig(ConfigFile.readFile(file));
+  }
+
+  static ClusterConfig parseConfig(ConfigFile file) {
+    return new ConfigLoader().parseCluster(file.root());
   }
 
   private ClusterConfig parseCluster(YamlValue root) {
@@ -134,7 +138,10 @@ public final class ConfigLoader {
         primary == null ? name : primary.name(),
         parseRegion(server),
         primary != null,
-        server.getValue("url").parseWith(SourceUrl::parseUrl),
+        server
+            .getValue("url")
+            .parseWith(
+                text -> SourceUrl.parseUrl(text).resolveRootCertificate(server::resolvePath)),
         inherited != null
             ? inherited.passwordEnv()
             : variable.map(YamlValue::asString).orElse(null),

@@ -28,6 +28,8 @@ public final class ConfigReloader {
   private ClusterConfig config;
   private String seenStamp;
   private String loadedStamp;
+  private ConfigFile appliedFile;
+  private @Nullable String loggedError;
 
   /** Loads the file, and throws {@link ConfigException} unless it lists {@code nodeId}. */
   public ConfigReloader(Path file, String nodeId) {
@@ -35,7 +37,8 @@ public final class ConfigReloader {
     this.nodeId = nodeId;
     seenStamp = readStamp(file);
     loadedStamp = seenStamp;
-    config = loadConfig(file, nodeId);
+    appliedFile = ConfigFile.readFile(file);
+    config = parseConfig(appliedFile, nodeId);
   }
 
   public ClusterConfig getConfig() {
@@ -43,8 +46,9 @@ public final class ConfigReloader {
   }
 
   /**
-   * Returns the new configuration once a changed file has stayed the same between two calls, so
-   * that a half-written one is not applied. An unusable file is logged and changes nothing.
+   * Returns the new configuration once a changed file has stayed the same between two calls. An
+   * unusable or incomplete file is logged and changes nothing. It is read again at each call,
+   * because making it readable does not change its stamp.
    */
   public Optional<ClusterConfig> pollChange() {
     String previousStamp = seenStamp;
@@ -52,14 +56,22 @@ public final class ConfigReloader {
     if (!seenStamp.equals(previousStamp) || seenStamp.equals(loadedStamp)) {
       return Optional.empty();
     }
-    loadedStamp = seenStamp;
     try {
-      ClusterConfig newConfig = loadConfig(file, nodeId);
+      ConfigFile newFile = ConfigFile.readFile(file);
+      ClusterConfig newConfig = parseConfig(newFile, nodeId);
+      if (!newConfig.equals(config)) {
+        newFile.checkEnding(appliedFile);
+      }
       if (!getStartupSettings(newConfig).equals(getStartupSettings(config))) {
         throw new ConfigException(
             file
                 + ": postgres, security, and this node's region, listen_host, ports and memory_mb change only with a restart");
       }
+      if (!readStamp(file).equals(seenStamp)) {
+        return Optional.empty();
+      }
+      loadedStamp = seenStamp;
+      appliedFile = newFile;
       if (newConfig.equals(config)) {
         return Optional.empty();
       }
@@ -67,7 +79,11 @@ public final class ConfigReloader {
       config = newConfig;
       return Optional.of(newConfig);
     } catch (ConfigException failure) {
-      LOGGER.error("keeping the previous configuration: {}", failure.getMessage());
+      String error = seenStamp + failure.getMessage();
+      if (!error.equals(loggedError)) {
+        loggedError = error;
+        LOGGER.error("keeping the previous configuration: {}", failure.getMessage());
+      }
       return Optional.empty();
     }
   }
@@ -83,12 +99,13 @@ public final class ConfigReloader {
         source.security());
   }
 
-  private static ClusterConfig loadConfig(Path file, String nodeId) {
-    ClusterConfig config = ConfigLoader.loadConfig(file);
+  private static ClusterConfig parseConfig(ConfigFile file, String nodeId) {
+    ClusterConfig config = ConfigLoader.parseConfig(file);
     if (config.findNode(nodeId).isEmpty()) {
       throw new ConfigException(
           "%s: nodes: no node has the id \"%s\"; the ids are %s"
-              .formatted(file, nodeId, config.nodes().stream().map(NodeConfig::id).toList()));
+              .formatted(
+                  file.path(), nodeId, config.nodes().stream().map(NodeConfig::id).toList()));
     }
     return config;
   }

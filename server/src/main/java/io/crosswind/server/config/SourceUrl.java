@@ -3,10 +3,12 @@ package io.crosswind.server.config;
 import com.google.common.base.Splitter;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,13 @@ public record SourceUrl(
         decodeComponent(matcher.group("user")),
         sslMode,
         parameters.get("sslrootcert"));
+  }
+
+  SourceUrl resolveRootCertificate(Function<String, Path> resolver) {
+    return sslRootCert == null || sslRootCert.equals("system")
+        ? this
+        : new SourceUrl(
+            host, port, database, user, sslMode, resolver.apply(sslRootCert).toString());
   }
 
   private static Map<String, String> parseParameters(@Nullable String text) {

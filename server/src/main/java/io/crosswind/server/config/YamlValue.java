@@ -1,7 +1,11 @@
 package io.crosswind.server.config;
 
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CharStreams;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -33,6 +37,8 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
  * accessor throws {@link ConfigException}.
  */
 public final class YamlValue {
+  private static final int MAX_CHARACTER_COUNT = new LoaderOptions().getCodePointLimit();
+
   private final Path file;
   private final String keyPath;
   private final Node node;
@@ -45,26 +51,56 @@ public final class YamlValue {
 
   /** Returns the root of a file of at most 3 million characters, nested at most 50 deep. */
   public static YamlValue readFile(Path file) {
+    return parseText(file, readText(file));
+  }
+
+  /** Decodes the file by its byte order mark, or else as UTF-8. */
+  static String readText(Path file) {
+    try (var reader =
+        new UnicodeReader(
+            ByteStreams.limit(Files.newInputStream(file), 4L * (MAX_CHARACTER_COUNT + 2)))) {
+      String text = CharStreams.toString(reader);
+      if (text.codePointCount(0, text.length()) > MAX_CHARACTER_COUNT) {
+        throw new ConfigException(
+            "%s: the file exceeds the limit of %d characters".formatted(file, MAX_CHARACTER_COUNT));
+      }
+      return text;
+    } catch (NoSuchFileException failure) {
+      throw new ConfigException(file + ": no such file", failure);
+    } catch (IOException failure) {
+      throw createReadError(file, failure);
+    }
+  }
+
+  static YamlValue parseText(Path file, String text) {
     LoaderOptions options = new LoaderOptions();
     options.setMergeOnCompose(true);
-    try (UnicodeReader reader = new UnicodeReader(Files.newInputStream(file))) {
-      Node root = new Yaml(options).compose(reader);
+    try {
+      Node root = new Yaml(options).compose(Reader.of(text));
       if (root == null) {
         throw new ConfigException(file + ":1: the file is empty");
       }
       return new YamlValue(file, "", root);
-    } catch (NoSuchFileException failure) {
-      throw new ConfigException(file + ": no such file", failure);
     } catch (MarkedYAMLException failure) {
       throw new ConfigException(
           "%s:%d: invalid YAML: %s"
               .formatted(file, failure.getProblemMark().getLine() + 1, failure.getProblem()),
           failure);
-    } catch (IOException | YAMLException failure) {
-      throw new ConfigException(
-          "%s: cannot read the file as UTF-8 YAML: %s".formatted(file, failure.getMessage()),
-          failure);
+    } catch (YAMLException failure) {
+      throw createReadError(file, failure);
     }
+  }
+
+  private static ConfigException createReadError(Path file, Exception failure) {
+    return new ConfigException(
+        failure instanceof AccessDeniedException
+            ? file + ": permission denied"
+            : "%s: cannot read the file as UTF-8 YAML: %s".formatted(file, failure.getMessage()),
+        failure);
+  }
+
+  Node getNode() {
+    return node;
   }
 
   public ConfigException createError(String problem) {
@@ -185,7 +221,11 @@ public final class YamlValue {
 
   /** Returns an absolute path; a relative one is resolved against the YAML file's directory. */
   public Path asPath() {
-    return parseWith(text -> file.toAbsolutePath().resolveSibling(text).normalize());
+    return parseWith(this::resolvePath);
+  }
+
+  Path resolvePath(String text) {
+    return file.toAbsolutePath().resolveSibling(text).normalize();
   }
 
   /** Applies {@code parser}, and adds the location to its IllegalArgumentException. */

@@ -1,0 +1,106 @@
+package io.crosswind.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConfigReloaderTest {
+  private static final String TEXT =
+      """
+      nodes:
+      - {id: a, region: r, host: 127.0.0.1, sql_port: 1, http_port: 2, cluster_port: 3}
+      sources:
+      - {name: eu, region: r, url: 'postgresql://reader@eu/orders?sslrootcert=source-ca.pem'}
+      - {name: us, region: r, url: 'postgresql://reader@us/orders'}
+      tables:
+      - name: orders
+        partitions:
+        - {source: eu}
+        - source: us
+          table: order_header
+      limits:
+        result_retention_s: 86400
+      views:
+      - name: eu_orders
+        sql: |-
+          SELECT id FROM orders
+          WHERE region = 'eu'
+      """;
+  private static final String MARKED_TEXT = "# BEGIN crosswind\n%s# END crosswind\n";
+
+  private Path file;
+
+  @BeforeEach
+  void writeFile(@TempDir Path directory) throws IOException {
+    file = Files.writeString(directory.resolve("crosswind.yaml"), TEXT);
+  }
+
+  @Test
+  void appliesNoPrefixOfTheAppliedFile() throws IOException {
+    var reloader = new ConfigReloader(file, "a");
+    for (int length = 0; length <= TEXT.length(); length++) {
+      assertThat(reloadText(reloader, TEXT.substring(0, length)))
+          .as(TEXT.substring(0, length))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void loadsNoPrefixOfAFileWithMarkers() throws IOException {
+    String text = MARKED_TEXT.formatted(TEXT).strip();
+    for (int length = 0; length < text.length(); length++) {
+      Files.writeString(file, text.substring(0, length));
+      assertThatThrownBy(() -> new ConfigReloader(file, "a")).isInstanceOf(ConfigException.class);
+    }
+    Files.writeString(file, "\uFEFF" + text.replace("\n", "\r\n"));
+    assertThat(new ConfigReloader(file, "a").getConfig().views()).hasSize(1);
+  }
+
+  @Test
+  void appliesEditsWithoutMarkersAndRemovalOfTheEndWithThem() throws IOException {
+    for (String text :
+        List.of(
+            TEXT + "- {name: v, sql: SELECT 1}\n",
+            TEXT.replace("  - {source: eu}\n", ""),
+            TEXT.replace("'eu'", "'emea'"),
+            TEXT.replace("86400", "864"),
+            MARKED_TEXT.formatted(TEXT.substring(0, TEXT.indexOf("views:"))))) {
+      var reloader = new ConfigReloader(Files.writeString(file, TEXT), "a");
+      assertThat(reloadText(reloader, text)).as(text).isPresent();
+    }
+  }
+
+  /** Like chown, the second write changes neither the size, the modification time nor the inode. */
+  @Test
+  void readsAnUnreadableFileAgainAlthoughItsStampIsUnchanged() throws IOException {
+    var reloader = new ConfigReloader(file, "a");
+    byte[] bytes = TEXT.replace("86400", "60").getBytes(StandardCharsets.UTF_8);
+    byte[] undecodable = bytes.clone();
+    undecodable[1] = (byte) 0xFF;
+    var modificationTime = Files.getLastModifiedTime(Files.write(file, undecodable));
+    assertThat(reloader.pollChange().or(reloader::pollChange)).isEmpty();
+    Files.setLastModifiedTime(Files.write(file, bytes), modificationTime);
+    assertThat(reloader.pollChange().orElseThrow().limits().resultRetentionSeconds()).isEqualTo(60);
+  }
+
+  @Test
+  void rootCertificateIsRelativeToTheFile() {
+    assertThat(ConfigLoader.loadConfig(file).listServers().getFirst().url().sslRootCert())
+        .isEqualTo(file.resolveSibling("source-ca.pem").toString());
+  }
+
+  private Optional<ClusterConfig> reloadText(ConfigReloader reloader, String text)
+      throws IOException {
+    Files.writeString(file, text);
+    return reloader.pollChange().or(reloader::pollChange);
+  }
+}
