@@ -3,6 +3,7 @@ package io.crosswind.planner.schema;
 import io.crosswind.planner.schema.LogicalTable.Partition;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -20,6 +21,7 @@ public final class QueryClock {
       Pattern.compile(
           "(?<![\\w.])(?:(now|transaction_timestamp|statement_timestamp)\\(\\)"
               + "|(CURRENT_DATE|CURRENT_TIME|CURRENT_TIMESTAMP|LOCALTIME|LOCALTIMESTAMP)\\b(\\(\\d\\))?)"
+              + "|\\('((?i:now|today|tomorrow|yesterday))'::text\\)(?=::(?:date|time|timestamp)(?![\\w.]))"
               + "|'[^']*+'|\"[^\"]*+\"");
 
   private static final Map<String, String> TYPES_BY_KEYWORD =
@@ -74,6 +76,15 @@ public final class QueryClock {
   /** CAST, unlike {@code ::}, is also valid where the call was a FROM item. */
   private static String formatValue(MatchResult match, Instant now) {
     String instant = "CAST('" + now + "' AS pg_catalog.timestamptz)";
+    if (match.group(4) != null) {
+      String date = "CAST(%s AS pg_catalog.date)".formatted(instant);
+      return switch (match.group(4).toLowerCase(Locale.ROOT)) {
+        case "today" -> date;
+        case "tomorrow" -> "pg_catalog.date_pli(%s, 1)".formatted(date);
+        case "yesterday" -> "pg_catalog.date_mii(%s, 1)".formatted(date);
+        default -> instant;
+      };
+    }
     if (match.group(2) == null) {
       return match.group(1) == null ? match.group() : instant;
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     runs under the source role's own {@code search_path} and settings.
  * @param isDeterministic whether every scan in one snapshot yields the same rows: false for a
  *     foreign table, and for a volatile function, LIMIT, DISTINCT ON, a window or TABLESAMPLE
- * @param readsClock whether it is a view that calls {@code now()} or one of its variants, and gets
+ * @param readsClock whether a view or policy calls {@code now()} or one of its variants, and gets
  *     the start of its statement at the source
  * @param callsUserFunctions whether they call a function that is neither built in nor written in C,
  *     which may read any table

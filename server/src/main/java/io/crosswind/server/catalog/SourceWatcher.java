@@ -182,9 +182,11 @@ final class SourceWatcher implements AutoCloseable {
       SourceSchema imported = schema;
       if (imported == null
           || digest == null
+          || !imported.lockedViews().isEmpty()
           || !digest.definitions().equals(current.definitions())
           || (!digest.equals(current) && tryAcquireStatisticsImport())) {
         imported = importSchema(gateway, source, config.get(), shutdown);
+        imported = schema == null ? imported : imported.restoreLockedViews(schema);
         schema = imported;
         digest = current;
       }

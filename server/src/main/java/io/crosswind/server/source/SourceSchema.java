@@ -5,7 +5,9 @@ import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param collations the user-defined collations that {@code tables} and {@code types} may use
  * @param hasStandardMoney whether {@code money} has the scale and the text that it has on a node
  * @param childTables the tables whose rows are also those of a readable parent table
+ * @param lockedViews the views whose clock definition could not be read because of a lock
  */
 public record SourceSchema(
     int majorVersion,
@@ -26,7 +29,13 @@ public record SourceSchema(
     List<Collation> collations,
     ServerEnvironment environment,
     boolean hasStandardMoney,
-    List<TableName> childTables) {
+    List<TableName> childTables,
+    List<TableName> lockedViews) {
+
+  /** A stored schema may lack {@code lockedViews}. */
+  public SourceSchema {
+    lockedViews = Objects.requireNonNullElse(lockedViews, List.of());
+  }
 
   /** An {@code OPAQUE} type is a base type, or a range with its own functions. */
   public enum TypeKind {
@@ -78,7 +87,39 @@ public record SourceSchema(
         collations,
         environment,
         hasStandardMoney,
-        childTables);
+        childTables,
+        lockedViews);
+  }
+
+  /** Takes the definition of each locked view from {@code previous}, if the view is unchanged. */
+  public SourceSchema restoreLockedViews(SourceSchema previous) {
+    List<TableName> missingViews = new ArrayList<>();
+    List<SourceTable> restored = new ArrayList<>();
+    for (SourceTable table : tables) {
+      Optional<SourceTable> complete =
+          !lockedViews.contains(table.name())
+              ? Optional.of(table)
+              : previous
+                  .findTable(table.name())
+                  .filter(known ->
+                      known.definitionHash() == table.definitionHash()
+                          && !previous.lockedViews.contains(table.name()));
+      restored.add(complete.orElse(table));
+      if (complete.isEmpty()) {
+        missingViews.add(table.name());
+      }
+    }
+    return new SourceSchema(
+        majorVersion,
+        encoding,
+        locale,
+        restored,
+        types,
+        collations,
+        environment,
+        hasStandardMoney,
+        childTables,
+        missingViews);
   }
 
   public Optional<SourceTable> findTable(TableName name) {

@@ -9,8 +9,12 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,23 +23,43 @@ import org.jspecify.annotations.Nullable;
  * rule.
  */
 final class ClockViews {
+  /** A text constant in a node tree, up to the decimal bytes that follow its length. */
+  private static final String TEXT_CONSTANT_REGEX = "CONST [^[}]*[[] (-?[0-9]+ ){4}";
+
   /**
    * The functions 1299, 2647 and 2648 are {@code now}, {@code transaction_timestamp} and {@code
-   * statement_timestamp}. Operations 0 to 8 are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}.
+   * statement_timestamp}. Operations 0 to 8 are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}. The
+   * last alternative is a cast of a text constant such as 'now' to a date or time type.
    */
   static final String CLOCK_NODE_REGEX =
-      " :funcid (1299|2647|2648) |[{]SQLVALUEFUNCTION :op [0-8] ";
+      " :funcid (1299|2647|2648) |[{]SQLVALUEFUNCTION :op [0-8] "
+          + "|[{]COERCEVIAIO :arg [{]%s(%s)[]][}] :resulttype (1082|1083|1114|1184|1266) "
+              .formatted(
+                  TEXT_CONSTANT_REGEX, formatBytesRegex("now", "today", "tomorrow", "yesterday"));
+
+  /**
+   * The nodes with text that some versions deparse without quotes, so that it would become SQL: a
+   * field of EXTRACT (functions 6199 to 6204) that is not one word, and the names of XML namespaces
+   * and JSON variables.
+   */
+  private static final String UNQUOTED_NODE_REGEX =
+      " :funcid (6199|620[0-4]) [^{]*[{](?!%s((6[5-9]|[78][0-9]|9[05789]|1[01][0-9]|12[0-2]) )+[]])| :(ns_names|passing_names) [(]"
+          .formatted(TEXT_CONSTANT_REGEX);
 
   /**
    * The objects that the definition names, and whether the source role can use each with the view
-   * owner's result. The text of an operator depends on the search path.
+   * owner's result, which for a relation requires that both may read it. The text of an operator
+   * depends on the search path, and that of a constant of a user-defined type on enum labels.
    */
   static final String USED_OBJECTS_SQL =
       """
-      SELECT object.identity, d.refclassid <> 'pg_operator'::regclass
+      SELECT concat(object.identity, CASE WHEN d.refclassid = 'pg_type'::regclass
+          THEN (SELECT sum(hashtextextended(enumlabel, oid::bigint)) FROM pg_enum) END) AS identity,
+        d.refclassid <> 'pg_operator'::regclass
         AND coalesce((SELECT has_schema_privilege(oid, 'USAGE') FROM pg_namespace
           WHERE quote_ident(nspname) = object.schema), true)
         AND coalesce((SELECT has_table_privilege(oid, 'SELECT') AND NOT relrowsecurity AND relkind <> 'f'
+            AND has_table_privilege((SELECT relowner FROM pg_class WHERE oid = r.ev_class), oid, 'SELECT')
           FROM pg_class WHERE oid = d.refobjid AND d.refclassid = 'pg_class'::regclass), true) AS is_usable
       FROM pg_depend d, pg_identify_object(d.refclassid, d.refobjid, d.refobjsubid) AS object
       WHERE d.classid = 'pg_rewrite'::regclass AND d.objid = r.oid\
@@ -43,7 +67,8 @@ final class ClockViews {
 
   /**
    * One {@link View} for each. A security barrier would be lost in a definition, and an alias that
-   * equals a schema makes a column look like a view.
+   * equals a schema makes a column look like a view. {@code pg_get_viewdef} would wait for a lock
+   * on the view or on a relation that it reads.
    */
   static final String VIEWS_SQL =
       """
@@ -58,7 +83,9 @@ final class ClockViews {
           JOIN rule ON rule.oid = objid AND ev_class <> id)
       SELECT json_build_object('name', json_build_object('schema', nspname, 'name', relname),
         'qualifiedName', c.oid::regclass::text,
-        'definition', CASE WHEN concat(c.reloptions) !~ 'security_barrier'
+        'isLocked', is_locked,
+        'definition', CASE WHEN NOT is_locked AND concat(c.reloptions) !~ 'security_barrier'
+          AND r.ev_action::text !~ '%s'
           AND NOT EXISTS (SELECT FROM (%s) AS used WHERE NOT is_usable)
           AND NOT EXISTS (SELECT FROM pg_class i JOIN pg_namespace s ON s.oid = i.relnamespace
             WHERE i.oid = ANY (inner_ids)
@@ -66,9 +93,13 @@ final class ClockViews {
           THEN rtrim(pg_get_viewdef(c.oid), ';') END,
         'innerViews', inner_ids::regclass[]::text[])
       FROM (SELECT id, array_remove(array_agg(inner_id), NULL) AS inner_ids FROM reader GROUP BY id) AS views
-        JOIN rule r ON r.ev_class = id JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = c.relnamespace\
+        JOIN rule r ON r.ev_class = id JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = c.relnamespace,
+        LATERAL (SELECT EXISTS (SELECT FROM pg_depend
+          WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass
+            AND refobjid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock'
+              AND database = (SELECT oid FROM pg_database WHERE datname = current_database())))) AS is_locked) AS locks\
       """
-          .formatted(CLOCK_NODE_REGEX, USED_OBJECTS_SQL);
+          .formatted(CLOCK_NODE_REGEX, UNQUOTED_NODE_REGEX, USED_OBJECTS_SQL);
 
   private static final int MAX_DEPTH = 16;
   private static final int MAX_DEFINITION_LENGTH = 1 << 20;
@@ -86,7 +117,11 @@ final class ClockViews {
    * @param innerViews the qualified names of the views that it reads and that call {@code now()}
    */
   record View(
-      TableName name, String qualifiedName, @Nullable String definition, List<String> innerViews) {}
+      TableName name,
+      String qualifiedName,
+      @Nullable String definition,
+      List<String> innerViews,
+      boolean isLocked) {}
 
   ClockViews(List<View> views) {
     viewsByQualifiedName = Maps.uniqueIndex(views, View::qualifiedName);
@@ -99,6 +134,32 @@ final class ClockViews {
     return view == null || table.traits().readsClock()
         ? table
         : table.withClockDefinition(expandDefinition(view, 0));
+  }
+
+  /** Returns the views that lack a definition because of a lock. */
+  List<TableName> listLockedViews() {
+    Set<String> lockedNames = new TreeSet<>();
+    for (int previousCount = -1; previousCount < lockedNames.size(); ) {
+      previousCount = lockedNames.size();
+      for (View view : viewsByName.values()) {
+        if (view.isLocked() || view.innerViews().stream().anyMatch(lockedNames::contains)) {
+          lockedNames.add(view.qualifiedName());
+        }
+      }
+    }
+    return lockedNames.stream()
+        .map(name -> requireNonNull(viewsByQualifiedName.get(name)).name())
+        .toList();
+  }
+
+  /** Matches the decimal bytes of any of {@code words}, in any letter case. */
+  private static String formatBytesRegex(String... words) {
+    return Stream.of(words)
+        .map(word ->
+            word.chars()
+                .mapToObj(letter -> "(%d|%d) ".formatted(letter, Character.toUpperCase(letter)))
+                .collect(Collectors.joining()))
+        .collect(Collectors.joining("|"));
   }
 
   /** Returns null if the view, or one of its inner views, cannot be replaced. */

@@ -2,6 +2,7 @@ package io.crosswind.server.source.postgresql;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.ServerEnvironment;
@@ -22,12 +23,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Runs the {@link SchemaQueries} on one connection. */
 record PostgresSchemaReader(
     PostgresConnection connection, ServerConfig server, CancellationToken cancellation)
     implements SchemaReader {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** A stored byte is invalid in UTF-8, or has no equivalent in it. */
+  private static final Set<String> CONVERSION_ERROR_STATES = Set.of("22021", "22P05");
 
   @Override
   public SchemaDigest readDigest(boolean trustsStatistics) {
@@ -41,11 +46,27 @@ record PostgresSchemaReader(
 
   @Override
   public SourceSchema importSchema(boolean trustsStatistics) {
+    try {
+      return readSchema(trustsStatistics, /* masksNonAscii= */ false);
+    } catch (QueryException failure) {
+      if (!CONVERSION_ERROR_STATES.contains(failure.getError().sqlState())) {
+        throw failure;
+      }
+      executeCommands(Command.of("ROLLBACK"));
+      return readSchema(trustsStatistics, /* masksNonAscii= */ true);
+    }
+  }
+
+  private SourceSchema readSchema(boolean trustsStatistics, boolean masksNonAscii) {
     List<CommandResult> results =
         executeCommands(
             Command.of("BEGIN ISOLATION LEVEL REPEATABLE READ"),
             Command.of(SchemaQueries.DATABASE),
-            Command.of(SchemaQueries.TABLES, Boolean.toString(trustsStatistics), server.source()),
+            Command.of(
+                SchemaQueries.TABLES,
+                Boolean.toString(trustsStatistics),
+                server.source(),
+                Boolean.toString(masksNonAscii)),
             Command.of(SchemaQueries.TYPES),
             Command.of(SchemaQueries.COLLATIONS),
             Command.of(SchemaQueries.CHILD_TABLES),
@@ -64,7 +85,8 @@ record PostgresSchemaReader(
         parseRows(results.get(4), SourceSchema.Collation.class),
         parseJson(database.getString(3), ServerEnvironment.class),
         database.getBoolean(4),
-        parseRows(results.get(5), TableName.class));
+        parseRows(results.get(5), TableName.class),
+        clockViews.listLockedViews());
   }
 
   @Override

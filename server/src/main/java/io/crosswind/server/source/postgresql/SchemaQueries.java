@@ -98,8 +98,9 @@ final class SchemaQueries {
   /**
    * The {@link TableTraits} of {@code c}, from the node trees of its views and policies. The
    * functions 1386 and 2059 are {@code age} of one argument. {@code body} has the user-defined
-   * functions that they call, and those that the text of these names. {@link ClockViews} adds the
-   * views' own calls of {@code now()}.
+   * functions that they call, and those that the text or node tree of these names; deparsing a body
+   * would wait for locks on its tables. {@link ClockViews} adds the views' own calls of {@code
+   * now()}.
    */
   private static final String TRAITS =
       DefinitionHash.MEMBERS_SQL
@@ -114,12 +115,14 @@ final class SchemaQueries {
               SELECT match[1]::oid FROM tree,
                 regexp_matches(text, ' :(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') AS match))
           ), body (id, text) AS (
-            SELECT oid, concat(prosrc, pg_get_function_sqlbody(oid)) FROM pg_proc
+            SELECT oid, concat(prosrc, prosqlbody) FROM pg_proc
             WHERE oid = ANY (ARRAY(SELECT oid FROM called WHERE is_user_code))
             UNION
-            SELECT p.oid, concat(prosrc, pg_get_function_sqlbody(p.oid))
-            FROM body, regexp_matches(text, '([[:alnum:]_]+)"?[[:space:]]*[(]', 'g') AS match, pg_proc p
-            WHERE proname = ANY (ARRAY[match[1], lower(match[1])]::name[]) AND p.oid >= 16384 AND prolang NOT IN (12, 13)
+            SELECT p.oid, concat(prosrc, prosqlbody)
+            FROM body, regexp_matches(text, ' :(?:op)?funcid ([0-9]{1,10}) |([[:alnum:]_]+)"?[[:space:]]*[(]', 'g') AS match, pg_proc p
+            WHERE (p.oid = least(match[1]::bigint, 4294967295)::oid
+                OR text !~ '^[(]*[{]QUERY ' AND proname = ANY (ARRAY[match[2], lower(match[2])]::name[]))
+              AND p.oid >= 16384 AND prolang NOT IN (12, 13)
           ), planned (class_id, object_id) AS (
             SELECT 'pg_class'::regclass, indexrelid FROM member JOIN pg_index ON indrelid = id
             UNION ALL SELECT 'pg_class'::regclass, id FROM member
@@ -136,18 +139,26 @@ final class SchemaQueries {
               AND NOT EXISTS (SELECT FROM called WHERE provolatile = 'v')
               AND NOT EXISTS (SELECT FROM tree WHERE text ~
                 ' :(limitCount|limitOffset|tablesample) [{]| :has(DistinctOn|WindowFuncs) true'),
-            'readsClock', c.relkind = 'v' AND (EXISTS (SELECT FROM called WHERE oid IN (1386, 2059))
-              OR EXISTS (SELECT FROM body WHERE text ~* '[[:<:]]((now|(transaction|statement)_timestamp)[[:space:]]*[(]|(current_date|(current_|local)time(stamp)?)[[:>:]])')),
+            'readsClock', (c.relkind = 'v' OR row_security_active(c.oid))
+              AND (EXISTS (SELECT FROM called WHERE oid IN (1386, 2059))
+              OR EXISTS (SELECT FROM member JOIN pg_policy ON polrelid = id JOIN pg_class m ON m.oid = id
+                WHERE m.relrowsecurity AND polcmd IN ('r', '*') AND polqual::text ~ '%1$s')
+              OR EXISTS (SELECT FROM body WHERE text ~ '%1$s| :funcid (1386|2059) '
+                OR text ~* '[[:<:]]((now|(transaction|statement)_timestamp)"?[[:space:]]*[(]|(current_date|(current_|local)time(stamp)?)[[:>:]])|''(now|today|tomorrow|yesterday)''(::text[)]?)?::(date|time)')),
             'callsUserFunctions', EXISTS (SELECT FROM called WHERE is_user_code),
             'readsForeignTable', EXISTS (SELECT FROM foreign_table),
             'isInheritanceParent', c.relkind = 'r' AND c.relhassubclass,
             'isPartitioned', c.relkind = 'p')\
-          """;
+          """
+              .formatted(ClockViews.CLOCK_NODE_REGEX);
 
   /** A key of an inheritance parent says nothing about the rows of its children. */
   private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";
 
-  /** One {@link SourceTable} for each table. {@code $2} is the source's name. */
+  /**
+   * One {@link SourceTable} for each table. {@code $2} is the source's name. {@code $3} is whether
+   * non-ASCII characters in comments and statistics become question marks.
+   */
   static final String TABLES =
       """
       SELECT json_build_object('source', $2::text,
@@ -164,6 +175,7 @@ final class SchemaQueries {
           SELECT (SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = key)
           FROM pg_constraint, unnest(conkey) WITH ORDINALITY AS k (key, position)
           WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable AND %3$s
+            AND (SELECT indisvalid FROM pg_index WHERE indexrelid = conindid)
           ORDER BY position),
         'indexes', ARRAY(
           SELECT json_build_object('isUnique', indisunique AND indimmediate AND %3$s,
@@ -180,16 +192,24 @@ final class SchemaQueries {
         'traits', (%6$s),
         'mapping', json_build_object('expressions', '{}'::json, 'widenedIntegers', '{}'::json),
         'comments', (
-          SELECT coalesce(json_object_agg(coalesce(attname, ''), left(description, 4000)), '{}')
+          SELECT coalesce(json_object_agg(coalesce(attname, ''), %7$s), '{}')
           FROM pg_description LEFT JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid
           WHERE objoid = c.oid AND classoid = 'pg_class'::regclass),
         'rowCount', coalesce(size.row_count, greatest(c.reltuples, 1000)),
         'pageCount', coalesce(size.page_count, 0)::bigint,
-        'columnStatistics', coalesce((%4$s), '{}'))
+        'columnStatistics', (SELECT coalesce((%8$s)::json, '{}') FROM (%4$s) AS statistics (document)))
       %5$s
       ORDER BY c.nspname, c.relname\
       """
-          .formatted(DefinitionHash.SQL, COLUMN, KEYS_HOLD, STATISTICS, SIZED_TABLES, TRAITS);
+          .formatted(
+              DefinitionHash.SQL,
+              COLUMN,
+              KEYS_HOLD,
+              STATISTICS,
+              SIZED_TABLES,
+              TRAITS,
+              formatMaskedText("left(description, 4000)"),
+              formatMaskedText("document::text"));
 
   /**
    * The constraints of the domain {@code t}. A node checks them again whenever it loads values,
@@ -336,14 +356,20 @@ final class SchemaQueries {
   static final String DIGEST =
       """
       SELECT concat(sum(%s # hashtextextended(concat(c.nspname, '.', c.relname, ARRAY(
-          SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0))),
+          SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0)),
+          (SELECT database::text FROM (%s) AS database)),
         concat(sum(hashtextextended(concat_ws(' ', c.oid, c.relpages, c.reltuples, size.is_measured,
           pg_stat_get_analyze_count(c.oid) + pg_stat_get_autoanalyze_count(c.oid),
           round(4 * ln(1 + size.page_count::float8)), round(4 * ln(1 + greatest(size.row_count, 0))),
           floor(4 * size.changed_row_count / (200 + greatest(size.row_count, 0)))), 0)))
       %s\
       """
-          .formatted(DefinitionHash.SQL, SIZED_TABLES);
+          .formatted(DefinitionHash.SQL, DATABASE, SIZED_TABLES);
 
   private SchemaQueries() {}
+
+  private static String formatMaskedText(String textSql) {
+    return "CASE WHEN $3::boolean THEN regexp_replace(%1$s, '[^[:ascii:]]', '?', 'g') ELSE %1$s END"
+        .formatted(textSql);
+  }
 }
