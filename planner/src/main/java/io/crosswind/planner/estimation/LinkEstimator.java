@@ -59,6 +59,10 @@ public final class LinkEstimator {
   /** {@code isPaced} is that of {@link LinkState}. An unpaced sender starts in slow start. */
   LinkEstimator(boolean isPaced) {
     this.isPaced = isPaced;
+    // The probes of an unpaced path cannot refute a low rate, so it must return to the guess.
+    if (isPaced) {
+      secondsPerByte.markBaselineGuessed();
+    }
   }
 
   public void recordRoundTrip(double nowSeconds, double seconds) {

@@ -40,12 +40,22 @@ final class StateFilter {
 
   private static final double ONE_DEVIATION_QUANTILE = 0.84;
 
+  /** The likelihood of a sample at the baseline, from which it confirms a guessed one. */
+  private static final double CONFIRMING_LIKELIHOOD = 0.5;
+
   private final double minLogValue;
   private final double meanEpisodeSeconds;
   private final double[] binValues;
   private final double[] probabilities;
   private final double[] stepProbabilities;
   private double logBaseline;
+
+  /**
+   * What steps return to: the baseline, or the samples' value while the baseline is only a guess.
+   */
+  private double logStepTarget;
+
+  private boolean isBaselineGuessed;
   private double stepLogBaseline = Double.NaN;
   private double median;
   private double logDeviation;
@@ -60,6 +70,7 @@ final class StateFilter {
   StateFilter(double minValue, double baseline, double maxValue, double meanEpisodeSeconds) {
     this.meanEpisodeSeconds = meanEpisodeSeconds;
     logBaseline = Math.log(baseline);
+    logStepTarget = logBaseline;
     // A bin is centered on the baseline.
     minLogValue = logBaseline - BIN_WIDTH * Math.ceil(Math.log(baseline / minValue) / BIN_WIDTH);
     binValues = new double[1 + (int) Math.ceil((Math.log(maxValue) - minLogValue) / BIN_WIDTH)];
@@ -71,6 +82,14 @@ final class StateFilter {
     settledValue = baseline;
     mixStep(1);
     summarizeDistribution();
+  }
+
+  /**
+   * Declares the initial baseline a guess, to which no estimate returns until a sample has
+   * confirmed it.
+   */
+  void markBaselineGuessed() {
+    isBaselineGuessed = true;
   }
 
   /**
@@ -114,6 +133,15 @@ final class StateFilter {
       logBaseline = logUpperBound;
     } else if (logDeviation < Math.log(STEP_RATIO)) {
       logBaseline += gain * (Math.log(median) - logBaseline);
+    }
+    if (isBaselineGuessed && logDeviation < Math.log(STEP_RATIO)) {
+      logStepTarget = Math.log(median);
+    }
+    isBaselineGuessed &=
+        logUpperBound > logBaseline + Math.log(STEP_RATIO)
+            || likelihood.applyAsDouble(getBaseline()) < CONFIRMING_LIKELIHOOD;
+    if (!isBaselineGuessed) {
+      logStepTarget = logBaseline;
     }
     sampleSeconds = nowSeconds;
   }
@@ -202,7 +230,7 @@ final class StateFilter {
   }
 
   private void mixStep(double probability) {
-    if (!(Math.abs(logBaseline - stepLogBaseline) < BIN_WIDTH / 4)) {
+    if (!(Math.abs(logStepTarget - stepLogBaseline) < BIN_WIDTH / 4)) {
       computeStepProbabilities();
     }
     for (int bin = 0; bin < probabilities.length; bin++) {
@@ -211,10 +239,10 @@ final class StateFilter {
   }
 
   private void computeStepProbabilities() {
-    stepLogBaseline = logBaseline;
+    stepLogBaseline = logStepTarget;
     double sum = 0;
     for (int bin = 0; bin < stepProbabilities.length; bin++) {
-      double distance = minLogValue + bin * BIN_WIDTH - logBaseline;
+      double distance = minLogValue + bin * BIN_WIDTH - logStepTarget;
       double share =
           distance < 0 ? BELOW_BASELINE_SHARE : 1 - BASELINE_SHARE - BELOW_BASELINE_SHARE;
       stepProbabilities[bin] =

@@ -228,4 +228,18 @@ class LinkEstimatorTest {
         .isCloseTo(0.3, within(1e-9));
     assertThat(link.getEstimate()).isGreaterThan(9e6);
   }
+
+  @Test
+  void slowLinkKeepsItsMeasuredRateAfterIdleTimeAndRoundTripSteps() {
+    var link = new TestLink(1);
+    link.bytesPerSecond = 250_000;
+    link.isInUse = true;
+    link.runProbes(20);
+    link.nowSeconds += 40;
+    assertThat(link.getEstimate()).isCloseTo(link.bytesPerSecond, withinPercentage(35));
+    for (int index = 0; index < 20; index++) {
+      link.sampler.recordRoundTrip(link.nowSeconds, 3 * ROUND_TRIP_SECONDS);
+    }
+    assertThat(link.getEstimate()).isCloseTo(link.bytesPerSecond, withinPercentage(35));
+  }
 }
