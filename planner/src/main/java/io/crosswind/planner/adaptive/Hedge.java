@@ -89,8 +89,9 @@ public record Hedge(Plan running, ServerMove move, String reason) {
   /** The hedge wins by the rule of {@link Comparison}, and loses once it is all but sure to. */
   public Outcome judgeRace(ExecutionProgress progress, CostModel costModel) {
     if (findLateSeconds(running, move.origin(), progress, costModel) > 0) {
-      // If both are late, the cause is the work.
-      return findLateSeconds(move.plan(), move.target(), progress, costModel) > 0
+      // If both are late, the cause is the work, unless the second server is only slow to start.
+      return findLateSeconds(move.plan(), move.target(), progress, costModel)
+              > (hasProgressedAt(move.origin(), progress) ? 0 : MAX_REFUTATION_SECONDS)
           ? Outcome.LOST
           : isFinishedAt(move.plan(), move.target(), progress) ? Outcome.WON : Outcome.UNDECIDED;
     }
@@ -155,12 +156,28 @@ public record Hedge(Plan running, ServerMove move, String reason) {
           expectedSeconds
               * Math.exp(LATENESS_DEVIATION_COUNT * logDeviation * (1 + 2 * logDeviation));
       double seconds = dispatched.progress().executionSeconds();
-      if (maxSeconds < 2 * expectedSeconds + MAX_REFUTATION_SECONDS
-          && seconds > ValidityRanges.addMaxSlip(maxSeconds) + Comparison.REPORT_AGE_SECONDS) {
+      double refutationSeconds = 2 * expectedSeconds + MAX_REFUTATION_SECONDS;
+      if ((maxSeconds < refutationSeconds || !hasProgressed(dispatched.progress()))
+          && seconds
+              > ValidityRanges.addMaxSlip(Math.min(maxSeconds, refutationSeconds))
+                  + Comparison.REPORT_AGE_SECONDS) {
         return seconds;
       }
     }
     return 0;
+  }
+
+  private static boolean hasProgressedAt(Site.Server server, ExecutionProgress progress) {
+    return progress.stages().values().stream()
+        .filter(each ->
+            each.stage().site().equals(server)
+                && each.progress().state() == StageProgress.State.RUNNING)
+        .allMatch(each -> hasProgressed(each.progress()));
+  }
+
+  /** Returns whether a statement has yielded a row or finished a chunk. */
+  private static boolean hasProgressed(StageProgress progress) {
+    return progress.rowCount() > 0 || RemainingWork.getFinishedFraction(progress) > 0;
   }
 
   private static boolean isFinishedAt(Plan plan, Site.Server server, ExecutionProgress progress) {

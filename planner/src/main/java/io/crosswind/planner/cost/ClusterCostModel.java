@@ -70,6 +70,11 @@ public final class ClusterCostModel implements CostModel {
   }
 
   @Override
+  public boolean isReachable(Site.Server server) {
+    return getServer(server).path().isUp();
+  }
+
+  @Override
   public WorkModel getWorkModel() {
     return workModel;
   }

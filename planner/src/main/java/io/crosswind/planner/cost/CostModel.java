@@ -19,6 +19,9 @@ public interface CostModel {
   /** Returns the usable copies of a source at generation 0; empty if none is reachable. */
   List<Site.Server> listServers(String source);
 
+  /** Returns false for a server that is listed only because its source has no other. */
+  boolean isReachable(Site.Server server);
+
   WorkModel getWorkModel();
 
   LoadState getLoad(Site site);

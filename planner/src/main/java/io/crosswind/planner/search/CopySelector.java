@@ -53,7 +53,13 @@ public final class CopySelector implements PlanSpace {
       SourceTable current = copies.get(table.name());
       if (!table.copies().isEmpty()
           && (current == null || Double.isInfinite(seconds.applyAsDouble(current)))) {
-        SourceTable best = Collections.min(table.copies(), comparingDouble(seconds));
+        SourceTable best =
+            Collections.min(
+                table.copies(),
+                comparingDouble(seconds)
+                    .thenComparing(copy ->
+                        costModel.listServers(copy.source()).stream()
+                            .noneMatch(costModel::isReachable)));
         copies.put(table.name(), best);
         planSpace = current != null && current.source().equals(best.source()) ? planSpace : null;
       }
@@ -92,7 +98,8 @@ public final class CopySelector implements PlanSpace {
         new Work(
             0, 0, WorkFormulas.estimateScanSeconds(copy.rowCount(), (double) copy.pageCount(), 1));
     return costModel.listServers(copy.source()).stream()
-        .filter(server -> !progress.excludedServers().contains(server.server()))
+        .filter(server ->
+            costModel.isReachable(server) && !progress.excludedServers().contains(server.server()))
         .mapToDouble(server ->
             isReadAnyway ? 0 : ServerSelector.predictRoundTripSeconds(costModel, server, work))
         .min()

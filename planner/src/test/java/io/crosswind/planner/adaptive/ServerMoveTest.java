@@ -101,8 +101,23 @@ class ServerMoveTest {
                 createRunning(3, 0),
                 new StageProgress(StageProgress.State.FINISHED, 100, 1_000, 0, 0, 1, 0)))
         .isEqualTo(Hedge.Outcome.WON);
+    var producing = new StageProgress(StageProgress.State.RUNNING, 10, 100, 0, 0, 4, 0);
+    assertThat(judgeRace(hedge, producing, createRunning(2, 0))).isEqualTo(Hedge.Outcome.LOST);
+  }
+
+  @Test
+  void lateHedgeOfStalledStatementLosesOnlyAfterTenSeconds() {
+    Hedge hedge = findHedge(first, createRunning(2, 0)).orElseThrow();
     assertThat(judgeRace(hedge, createRunning(4, 0), createRunning(2, 0)))
+        .isEqualTo(Hedge.Outcome.UNDECIDED);
+    assertThat(judgeRace(hedge, createRunning(13, 0), createRunning(11, 0)))
         .isEqualTo(Hedge.Outcome.LOST);
+  }
+
+  @Test
+  void hedgesUncertainStatementThatYieldsNothingForLong() {
+    assertThat(findHedge(first.withWork(new WorkEstimate(0, WORK, 0.7)), createRunning(20, 0)))
+        .isPresent();
   }
 
   @Test

@@ -1,6 +1,9 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.query.ClientQuery;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
 import java.util.List;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMillis the query's {@code statement_timeout}, or 0 for none
  * @param inlineResult a succeeded query's result if it is small enough to need no {@code
  *     resultNodes}
- * @param relationsHash identifies the relations that the SQL resolved to, or 0 if unknown
+ * @param options those of an unfinished stored query; null for the defaults
+ * @param context what the analysis of an unfinished stored query saw; null for the installed schema
  */
 public record SavedQuery(
     QueryReport report,
@@ -27,7 +31,8 @@ public record SavedQuery(
     List<@Nullable String> parameterValues,
     long timeoutMillis,
     @Nullable ResultPage inlineResult,
-    long relationsHash) {
+    @Nullable PlannerOptions options,
+    @Nullable QueryContext context) {
   /** Creates a query that has no result yet. */
   public SavedQuery(
       QueryReport report,
@@ -46,10 +51,12 @@ public record SavedQuery(
         parameterValues,
         timeoutMillis,
         null,
-        0);
+        null,
+        null);
   }
 
-  public SavedQuery withRelationsHash(long hash) {
+  /** Adds the rest of what another node needs to build the same request. */
+  public SavedQuery withOrigin(ClientQuery origin) {
     return new SavedQuery(
         report,
         settings,
@@ -59,7 +66,8 @@ public record SavedQuery(
         parameterValues,
         timeoutMillis,
         inlineResult,
-        hash);
+        origin.options().isPlanForced() ? origin.options() : null,
+        origin.context());
   }
 
   SavedQuery withReport(QueryReport newReport, List<String> newResultNodes) {
@@ -77,12 +85,15 @@ public record SavedQuery(
         newReport.state().isFinal() ? List.of() : parameterValues,
         timeoutMillis,
         newInlineResult,
-        relationsHash);
+        newReport.state().isFinal() ? null : options,
+        newReport.state().isFinal() ? null : context);
   }
 
   /** Counts the text whose length the client controls. */
   long countCharacters() {
     return report.sql().length()
+        + (options == null ? 0 : options.toString().length())
+        + (context == null ? 0 : context.countCharacters())
         + (inlineResult == null
             ? 0
             : inlineResult.encodedBatches().stream().mapToLong(batch -> batch.length).sum())

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +55,9 @@ final class TakeoverScheduler {
   private final Set<String> deliveringIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> deliveredAttempts = new ConcurrentHashMap<>();
 
+  /** Bounds the age of each unfinished query, whatever its coordinator's wall clock showed. */
+  private Map<String, Long> firstSeenNanos = Map.of();
+
   TakeoverScheduler(
       Exchange exchange, GossipMembership membership, ClusterState state, LogService log) {
     this.exchange = exchange;
@@ -65,6 +69,11 @@ final class TakeoverScheduler {
   }
 
   void scheduleTakeovers() {
+    long nowNanos = System.nanoTime();
+    firstSeenNanos =
+        state.listUnfinishedQueries().stream()
+            .map(query -> query.getReport().id())
+            .collect(Collectors.toMap(id -> id, id -> firstSeenNanos.getOrDefault(id, nowNanos)));
     if (!membership.isViewComplete(LeaderTasks.STARTUP_TIMEOUT)) {
       return;
     }
@@ -107,7 +116,11 @@ final class TakeoverScheduler {
     QueryReport report = query.getReport();
     long ageMillis =
         query.summary().isStored()
-            ? System.currentTimeMillis() - report.submittedEpochMs()
+            ? Math.max(
+                System.currentTimeMillis() - report.submittedEpochMs(),
+                TimeUnit.NANOSECONDS.toMillis(
+                    System.nanoTime()
+                        - firstSeenNanos.getOrDefault(report.id(), System.nanoTime())))
             : Integer.MAX_VALUE;
     return membership.getIncarnation(report.node()) == query.ownerIncarnation()
         && membership.isWorthWaitingFor(

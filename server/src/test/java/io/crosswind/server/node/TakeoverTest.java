@@ -79,6 +79,32 @@ class TakeoverTest {
     }
   }
 
+  @Test
+  void takeoverKeepsPlannerOptionsAndIsReportedAsASwitch() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "")) {
+      breakResultDirectory(cluster);
+      String body =
+          """
+          {"sql": "SELECT id FROM customers WHERE id < 5", "settings": {"crosswind.disabled_rewrites": "all"}}
+          """;
+      JsonNode report =
+          coordinator
+              .getPath(
+                  coordinator.waitForQuery(coordinator.sendRequest("POST", "/v1/queries", body)))
+              .parseJson();
+      assertThat(report)
+          .satisfies(
+              _ -> assertThat(report.path("attempt").asInt()).isEqualTo(2),
+              _ ->
+                  assertThat(report.path("stages").findValuesAsText("sql").getFirst())
+                      .doesNotContain("WHERE"),
+              _ ->
+                  assertThat(report.path("switches").findValuesAsText("reason"))
+                      .anyMatch(reason -> reason.startsWith("takeover")));
+    }
+  }
+
   /** Makes node 2 hand over every HTTP query. */
   private static void breakResultDirectory(TestCluster cluster) throws IOException {
     Path resultDirectory = cluster.getDataDirectory(2).resolve("results");

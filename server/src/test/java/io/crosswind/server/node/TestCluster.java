@@ -129,6 +129,25 @@ public final class TestCluster implements AutoCloseable {
     TestPostgres.waitUntil(() -> canQuerySources(nodeIndex));
   }
 
+  /** Waits until each source's gateway is the node of its region. */
+  void waitForGateways() {
+    runningNodes
+        .keySet()
+        .forEach(nodeIndex ->
+            TestPostgres.waitUntil(() ->
+                runQuery(nodeIndex, "SELECT gateway FROM crosswind.sources ORDER BY name")
+                    .equals("n0; n1")));
+  }
+
+  /** Returns the rows, separated by semicolons, or the SQLSTATE and message of the error. */
+  String runQuery(int nodeIndex, String sql) {
+    try (Connection connection = connect(nodeIndex, "root")) {
+      return String.join("; ", queryRows(connection, sql));
+    } catch (SQLException failure) {
+      return failure.getSQLState() + " " + failure.getMessage();
+    }
+  }
+
   Path getDataDirectory(int nodeIndex) {
     return directory.resolve(getNode(nodeIndex).id());
   }

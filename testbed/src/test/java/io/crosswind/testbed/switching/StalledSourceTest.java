@@ -1,8 +1,10 @@
 package io.crosswind.testbed.switching;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.crosswind.testbed.client.HttpQueryClient;
+import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.FleetSpec;
@@ -48,6 +50,11 @@ class StalledSourceTest {
   private static final String WAIT_START_SQL =
       "SELECT coalesce(min(extract(epoch FROM waitstart)), 0) FROM pg_locks WHERE locktype = 'advisory' AND objid = 77 AND NOT granted";
 
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  /** Shorter than the 10 s after which a late hedge is given up. */
+  private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(6);
+
   private static Fleet fleet;
 
   @BeforeAll
@@ -79,6 +86,17 @@ class StalledSourceTest {
             WHERE (SELECT pg_advisory_xact_lock_shared(77)::text) IS NOT NULL
             """
                 .formatted(GATED_ROW_COUNT));
+    for (SourceSpec source : sources) {
+      fleet
+          .getServer(source.name())
+          .executeSql(
+              """
+              CREATE FUNCTION wait_for_lock(key int) RETURNS boolean LANGUAGE sql SET lock_timeout = 0
+                AS 'SELECT pg_advisory_xact_lock_shared(key)::text IS NOT NULL';
+              CREATE VIEW untimed_gate AS SELECT 1 AS id WHERE (SELECT wait_for_lock(77));
+              CREATE VIEW second_gate AS SELECT 1 AS id WHERE (SELECT wait_for_lock(78))
+              """);
+    }
     var partitions =
         sources.stream().map(source -> new TablePlacement.Partition(source.name(), List.of()));
     fleet.startCluster(
@@ -172,6 +190,76 @@ class StalledSourceTest {
             .doesNotContain("recovery");
       }
     }
+  }
+
+  @Test
+  void lateHedgeContinuesUntilTheOriginalStatementFinishes() throws Exception {
+    try (var http = createHttpClient();
+        Connection primary = lockServer("gated");
+        Connection replica = lockServer("gated_r1");
+        Connection other = lockServer("fast")) {
+      String queryId =
+          startHedgedQuery(
+              http,
+              "SELECT id FROM gated.untimed_gate UNION ALL SELECT id FROM fast.untimed_gate",
+              primary,
+              replica);
+      Thread.sleep(2_000);
+      assertThat(List.of(readWaitStart(primary), readWaitStart(replica))).doesNotContain(0.0);
+      boolean isPrimaryOriginal =
+          http.readReport(queryId, Duration.ZERO)
+              .path("stages")
+              .valueStream()
+              .anyMatch(stage ->
+                  stage.path("site").asText().equals("gated")
+                      && stage.path("is_in_final_plan").asBoolean());
+      executeSql(isPrimaryOriginal ? primary : replica, "SELECT pg_advisory_unlock(77)");
+      await()
+          .atMost(CANCELLATION_TIMEOUT)
+          .until(() -> readWaitStart(primary) + readWaitStart(replica) == 0);
+      executeSql(other, "SELECT pg_advisory_unlock(77)");
+      assertThat(http.collectOutcome(queryId, TIMEOUT)).isInstanceOf(QueryOutcome.Succeeded.class);
+    }
+  }
+
+  @Test
+  void emptyInputCancelsHedgedStatementAtBothServers() throws Exception {
+    String sql =
+        """
+        WITH j AS MATERIALIZED (SELECT g.id FROM (SELECT id FROM gated.untimed_gate LIMIT 1000) g
+          JOIN (SELECT id FROM fast.untimed_gate WHERE id % 7 > 6 LIMIT 1000) e ON e.id + g.id > 0)
+        SELECT id FROM j UNION ALL SELECT -id FROM j UNION ALL SELECT id FROM fast.second_gate
+        """;
+    try (var http = createHttpClient();
+        Connection primary = lockServer("gated");
+        Connection replica = lockServer("gated_r1");
+        Connection other = lockServer("fast")) {
+      executeSql(other, "SELECT pg_advisory_lock(78)");
+      String queryId = startHedgedQuery(http, sql, primary, replica);
+      executeSql(other, "SELECT pg_advisory_unlock(77)");
+      await()
+          .atMost(CANCELLATION_TIMEOUT)
+          .until(() -> readWaitStart(primary) + readWaitStart(replica) == 0);
+      executeSql(other, "SELECT pg_advisory_unlock(78)");
+      assertThat(http.collectOutcome(queryId, TIMEOUT)).isInstanceOf(QueryOutcome.Succeeded.class);
+    }
+  }
+
+  private static HttpQueryClient createHttpClient() {
+    return new HttpQueryClient(fleet.getNodes().getFirst().getHttpUri(), TIMEOUT);
+  }
+
+  /** Returns the query's ID once its statement waits at both servers. */
+  private static String startHedgedQuery(
+      HttpQueryClient http, String sql, Connection primary, Connection replica) throws Exception {
+    String queryId = http.submitQuery(sql);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(List.of(readWaitStart(primary), readWaitStart(replica)))
+                .as(http.readReport(queryId, Duration.ZERO).toString())
+                .doesNotContain(0.0));
+    return queryId;
   }
 
   private static Connection lockServer(String server) throws SQLException {

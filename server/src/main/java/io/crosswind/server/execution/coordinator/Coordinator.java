@@ -52,12 +52,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
     services
         .queryLog()
         .onTakeover(
-            new QueryTakeover(
-                    services,
-                    this::buildRequest,
-                    (report, query, reservation, adoptable) ->
-                        startAttempt(report, true, query, reservation, adoptable))
-                ::takeOverQuery);
+            new QueryTakeover(services, this::buildRequest, this::startTakeover)::takeOverQuery);
   }
 
   /** Waits until the node accepts queries, and then exercises their path for a few seconds. */
@@ -267,19 +262,18 @@ public final class Coordinator implements QueryService, AutoCloseable {
             List.of(),
             0,
             request.origin().skippedSources());
+    var saved =
+        new SavedQuery(
+            report,
+            request.settings(),
+            isStored,
+            idempotencyKey,
+            List.of(),
+            isStored ? request.origin().parameterValues() : List.of(),
+            request.timeoutMillis());
     long saveStartNanos = System.nanoTime();
     CompletableFuture<SavedQuery> save =
-        services
-            .queryLog()
-            .saveQuery(
-                new SavedQuery(
-                    report,
-                    request.settings(),
-                    isStored,
-                    idempotencyKey,
-                    List.of(),
-                    isStored ? request.origin().parameterValues() : List.of(),
-                    request.timeoutMillis()));
+        services.queryLog().saveQuery(isStored ? saved.withOrigin(request.origin()) : saved);
     var _ =
         save.thenRun(
             () -> services.telemetry().recordCommit((System.nanoTime() - saveStartNanos) / 1e9));
@@ -295,6 +289,14 @@ public final class Coordinator implements QueryService, AutoCloseable {
               }
             });
     return new Submission(attempt, save);
+  }
+
+  /** A cancellation during the takeover's planning has found no attempt, and is only in the log. */
+  private QueryAttempt startTakeover(
+      QueryReport report, PlannedQuery query, Reservation reservation, AdoptableStages adoptable) {
+    QueryAttempt attempt = startAttempt(report, true, query, reservation, adoptable);
+    supersessionMonitor.startCheck(attempt);
+    return attempt;
   }
 
   private QueryAttempt startAttempt(

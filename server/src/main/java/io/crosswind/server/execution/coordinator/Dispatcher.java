@@ -106,7 +106,7 @@ final class Dispatcher {
             new WorkerState(
                 discardedNodes.contains(node) ? reportRouter.createAlias(executionId) : executionId,
                 services.membership().getIncarnation(node)));
-      } else if (worker.isLost) {
+      } else if (worker.isLost && graph.isNodeNeeded(node)) {
         return false;
       }
     }
@@ -273,7 +273,7 @@ final class Dispatcher {
             services.membership().getIncarnation(localNode),
             worker.incarnation,
             worker.reportedVersion > 0,
-            context,
+            discardedNodes.isEmpty() ? context : context.withLostNode(),
             worker.stages,
             worker.transfers,
             worker.sentNanos - startNanos);

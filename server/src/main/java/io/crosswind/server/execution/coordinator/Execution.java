@@ -74,14 +74,14 @@ final class Execution {
     routeChanges = new RouteChanges(runningPlan, services.telemetry());
     lateBinder = new LateBinder(graph, services.telemetry());
     reviewer = new PlanReviewer(query, graph, runningPlan, hedgeRace, services);
-    recovery = new FailureRecovery(query, graph, dispatcher, retryBudget, services);
+    recovery = new FailureRecovery(query, graph, runningPlan, dispatcher, retryBudget, services);
   }
 
-  synchronized void start(AdoptableStages adoptable) {
+  synchronized void start(AdoptableStages adoptable, int takeoverCount) {
     ReportRouter.Mailbox mailbox = reportRouter.openMailbox(id, this::applyOffer);
     try {
       reviewer.expectRemainder(query.prediction());
-      runningPlan.startPlan(query.prediction(), adoptable);
+      runningPlan.startPlan(query.prediction(), adoptable, takeoverCount);
     } finally {
       // Started last, so that it does not spin on this object's lock.
       Thread.startVirtualThread(() -> processReports(mailbox));
@@ -208,7 +208,7 @@ final class Execution {
         if (!reports.isEmpty() && !recovery.hasPendingFailure()) {
           runningPlan.releaseHeldStages();
         }
-        if (!recovery.hasPendingFailure() && !hedgeRace.isRunning()) {
+        if (!recovery.hasPendingFailure()) {
           runningPlan.cancelUnneededStages();
         }
       } else if (graph.isPlanReported()
@@ -224,6 +224,7 @@ final class Execution {
     if (isStopped
         || runningPlan.hasFixedShape()
         || hedgeRace.isRunning()
+        || recovery.hasLostNode()
         || recovery.hasPendingFailure()) {
       return;
     }
@@ -270,7 +271,15 @@ final class Execution {
     recovery.checkWorkers();
     if (recovery.hasPendingFailure()) {
       hedgeRace.cancel();
-      return recovery.planRetry(runningPlan.hasFixedShape());
+      return recovery.planRetry();
+    }
+    // Another plan could read rows that only the lost node held.
+    if (recovery.hasLostNode()) {
+      if (hedgeRace.isRunning()) {
+        hedgeRace.cancel();
+        runningPlan.dispatchStages();
+      }
+      return Optional.empty();
     }
     // The cost model has no node that is down, so a review would abandon its work.
     if (dispatcher.isAwaitingWorker()) {

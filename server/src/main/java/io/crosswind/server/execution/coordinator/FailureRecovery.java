@@ -6,12 +6,19 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.error.UnreachableSource;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.execution.worker.WorkerReport;
+import io.crosswind.server.query.AnalyzedQuery;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class FailureRecovery {
   private final PlannedQuery query;
   private final StageGraph graph;
+  private final RunningPlan runningPlan;
   private final Dispatcher dispatcher;
   private final RetryBudget retryBudget;
   private final CoordinatorServices services;
@@ -32,19 +40,28 @@ final class FailureRecovery {
   FailureRecovery(
       PlannedQuery query,
       StageGraph graph,
+      RunningPlan runningPlan,
       Dispatcher dispatcher,
       RetryBudget retryBudget,
       CoordinatorServices services) {
     this.query = query;
     this.graph = graph;
+    this.runningPlan = runningPlan;
     this.dispatcher = dispatcher;
     this.retryBudget = retryBudget;
     this.services = services;
   }
 
-  /** Returns whether the stage graph still lists rows or stages that a failure has taken. */
+  /** Returns whether the current plan cannot finish without a retry. */
   boolean hasPendingFailure() {
-    return hasLostNode || unrecoveredError != null;
+    return unrecoveredError != null;
+  }
+
+  /**
+   * Returns whether the stage graph lists rows of a lost node, which the current plan may not need.
+   */
+  boolean hasLostNode() {
+    return hasLostNode;
   }
 
   Optional<String> findChangedSource() {
@@ -78,12 +95,14 @@ final class FailureRecovery {
    * Plans again with the surviving stages. Returns empty if the current plan can finish, or if no
    * plan is possible yet.
    */
-  Optional<PlanSwitch> planRetry(boolean isPlanFinal) {
+  Optional<PlanSwitch> planRetry() {
     QueryError error = unrecoveredError;
     if (error == null) {
       return Optional.empty();
     }
-    if (isPlanFinal || retryBudget.isExhausted()) {
+    if (runningPlan.hasLostPinnedStage()
+        || (hasFailedGuard && runningPlan.hasFixedShape())
+        || retryBudget.isExhausted()) {
       throw new QueryException(error);
     }
     SwitchKind kind = hasFailedGuard ? SwitchKind.PLAN : SwitchKind.RECOVERY;
@@ -98,13 +117,19 @@ final class FailureRecovery {
     Plan newPlan;
     try {
       newPlan =
-          PlanningGate.runSearch(
-              query.request(),
-              services.config().get().limits(),
-              () -> query.planSpace().choosePlan(costModel, progress, query.random()));
+          runningPlan.hasFixedShape()
+              ? moveFailedSites(costModel, progress)
+              : PlanningGate.runSearch(
+                  query.request(),
+                  services.config().get().limits(),
+                  () -> query.planSpace().choosePlan(costModel, progress, query.random()));
     } catch (QueryException noPlan) {
       unrecoveredError = noPlan.getError().withKind(QueryError.Kind.TRANSIENT);
       return Optional.empty();
+    }
+    if (runningPlan.hasFixedShape()
+        && (runningPlan.hasLostPinnedStage() || !runningPlan.allowsMove(newPlan))) {
+      throw new QueryException(error);
     }
     unrecoveredError = null;
     return Optional.of(
@@ -116,7 +141,61 @@ final class FailureRecovery {
             0));
   }
 
+  /** Returns the current plan, with usable servers and nodes in place of those that have failed. */
+  private Plan moveFailedSites(CostModel costModel, ExecutionProgress progress) {
+    return progress.bindPlan(
+        runningPlan
+            .getPlan()
+            .mapSites(site -> {
+              if (!(site instanceof Site.Server server)) {
+                return costModel.listNodes().contains(site.node())
+                    ? site
+                    : new Site.Node(costModel.getCoordinatorNode(), 0);
+              }
+              if (progress.generations().getOrDefault(site.withGeneration(0), 0)
+                  <= site.generation()) {
+                return site;
+              }
+              return costModel.listServers(server.source()).stream()
+                  .min(
+                      Comparator.comparing(
+                          each -> progress.excludedServers().contains(each.server())))
+                  .orElseThrow(
+                      () -> new QueryException(UnreachableSource.createError(server.source())));
+            }));
+  }
+
+  /**
+   * Returns whether {@code error} is a server's first refusal to connect, and its rows exist
+   * elsewhere.
+   */
+  private boolean canAvoidServer(Site site, QueryError error) {
+    Set<String> excludedServers = graph.getProgress(System.nanoTime()).excludedServers();
+    if (!(site instanceof Site.Server server)
+        || !error.sqlState().startsWith("08")
+        || excludedServers.contains(server.server())) {
+      return false;
+    }
+    AnalyzedQuery analyzed = query.request().query();
+    Stream<String> copySources =
+        analyzed.tables().stream()
+            .flatMap(name -> Stream.ofNullable(analyzed.catalog().tables().get(name)))
+            .map(table -> table.copies().stream().map(SourceTable::source).toList())
+            .filter(sources -> sources.contains(server.source()))
+            .flatMap(List::stream);
+    CostModel costModel = services.telemetry().getCostModel();
+    return Stream.concat(Stream.of(server.source()), copySources)
+        .flatMap(source -> costModel.listServers(source).stream())
+        .anyMatch(other -> !other.server().equals(server.server()) && costModel.isReachable(other));
+  }
+
   private void handleStageError(StageEntry entry, QueryError error) {
+    boolean invalidatesPlan =
+        error.kind() == QueryError.Kind.SCHEMA_CHANGED && graph.listPlanStages().contains(entry);
+    if (!invalidatesPlan && graph.tryIgnoreFailure(entry)) {
+      excludeServer(entry, error);
+      return;
+    }
     if (entry.stage.operation() instanceof Operation.Guard guard
         && error.sqlState().equals(Operation.Guard.SQL_STATE)) {
       graph.discardStage(entry);
@@ -127,20 +206,24 @@ final class FailureRecovery {
       }
       return;
     }
-    if (error.kind() != QueryError.Kind.TRANSIENT && graph.listPlanStages().contains(entry)) {
+    if (error.kind() != QueryError.Kind.TRANSIENT && !canAvoidServer(entry.stage.site(), error)) {
       if (error.kind() == QueryError.Kind.SCHEMA_CHANGED
           && entry.stage.site() instanceof Site.Server server) {
         changedSource = server.source();
       }
       throw new QueryException(error);
     }
-    if (entry.stage.site() instanceof Site.Server server
-        && !error.sqlState().equals(WorkerReport.SNAPSHOT_RELEASED)) {
-      graph.excludeServer(server.server());
-    }
+    excludeServer(entry, error);
     graph.discardSite(entry.stage.site());
     if (!graph.isPlanIntact()) {
       unrecoveredError = error;
+    }
+  }
+
+  private void excludeServer(StageEntry entry, QueryError error) {
+    if (entry.stage.site() instanceof Site.Server server
+        && !error.sqlState().equals(WorkerReport.SNAPSHOT_RELEASED)) {
+      graph.excludeServer(server.server());
     }
   }
 

@@ -57,7 +57,9 @@ final class HedgeRace {
     CostModel costModel = services.telemetry().getCostModel();
     ExecutionProgress progress = graph.getProgress(System.nanoTime());
     Hedge.Outcome outcome =
-        runningPlan.allowsMove(plan) && addedEntries.stream().allMatch(graph::isLive)
+        graph.isSiteAwaited(current.move().origin())
+                && runningPlan.allowsMove(plan)
+                && addedEntries.stream().allMatch(graph::isLive)
             ? current.judgeRace(progress, costModel)
             : Hedge.Outcome.LOST;
     if (outcome == Hedge.Outcome.LOST) {

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class QueryAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryAttempt.class);
+  private static final long MIN_COMMIT_TIMEOUT_MILLIS = 1_000;
   private static final QueryError TIMED_OUT =
       QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
   static final QueryError CANCELLED =
@@ -51,6 +52,8 @@ final class QueryAttempt {
   private volatile Execution execution;
   private volatile ExecutionSummary abandonedWork = ExecutionSummary.EMPTY;
   private volatile long rowCount;
+  private boolean hasLostNode;
+  private volatile boolean isOutcomeCommitted;
   private volatile @Nullable Outcome outcome;
 
   private record Outcome(QueryState state, @Nullable QueryError error, long actualMillis) {}
@@ -86,7 +89,7 @@ final class QueryAttempt {
 
   synchronized void start(AdoptableStages adoptable) {
     cancellation.throwIfCancelled();
-    execution.start(adoptable);
+    execution.start(adoptable, savedReport.attempt() - 1);
     timeout =
         Timeouts.scheduleTask(
             Duration.ofMillis(Math.max(1, context.timeoutMillis() - getElapsedMillis())),
@@ -170,21 +173,37 @@ final class QueryAttempt {
               .addRestart(
                   (double) getElapsedMillis(), "restart after: " + failure.getError().message());
       reservation.updatePlan(newQuery.plan());
+      hasLostNode |= failure.getError().sqlState().equals(SqlState.CONNECTION_FAILURE);
       execution =
-          new Execution(context, newQuery, reservation, retryBudget, services, reportRouter);
-      execution.start(AdoptableStages.NONE);
+          new Execution(
+              hasLostNode ? context.withLostNode() : context,
+              newQuery,
+              reservation,
+              retryBudget,
+              services,
+              reportRouter);
+      execution.start(AdoptableStages.NONE, 0);
     }
   }
 
-  /** A client must not get a complete answer whose ID another node has failed. */
   void succeed(List<String> resultNodes) {
-
-    if (context.storedAttempt() == 0
-        && services.queryLog().isSuperseded(savedReport, query.request().receivedNanos())) {
-      discard(SupersessionMonitor.SUPERSEDED);
-    }
-
     publishOutcome(QueryState.SUCCEEDED, null, resultNodes, null);
+  }
+
+  /**
+   * Returns once the log has committed the success of a streamed query, and throws if it has
+   * another outcome. A client must not get a complete answer whose ID another node fails.
+   */
+  void commitDelivery(CancellationToken clientCancellation) {
+    succeed(List.of());
+    cancellation.throwIfCancelled();
+    clientCancellation.runWithTimeout(
+        Math.max(MIN_COMMIT_TIMEOUT_MILLIS, context.timeoutMillis() - getElapsedMillis()),
+        () -> TIMED_OUT,
+        token -> token.await(publication));
+    if (!isOutcomeCommitted) {
+      throw new QueryException(SupersessionMonitor.SUPERSEDED);
+    }
   }
 
   void succeedInline(ResultPage result) {
@@ -279,9 +298,7 @@ final class QueryAttempt {
       return;
     }
     CompletableFuture<?> lastReports = execution.finish();
-    if (state == QueryState.SUCCEEDED && context.storedAttempt() == 0) {
-      services.queryLog().announceDelivery(getReport());
-    }
+
     var _ =
         lastReports.thenRunAsync(
             () -> {
@@ -291,7 +308,10 @@ final class QueryAttempt {
                   services
                       .queryLog()
                       .finishQuery(report, resultNodes, inlineResult)
-                      .whenComplete((_, _) -> publication.complete(report));
+                      .whenComplete((isAccepted, _) -> {
+                        isOutcomeCommitted = Boolean.TRUE.equals(isAccepted);
+                        publication.complete(report);
+                      });
               execution.recordWork();
             },
             Thread::startVirtualThread);

@@ -127,6 +127,11 @@ final class QueryDirectory {
       if (result) {
         // The owner has not answered, so workers may be keeping its stages for a takeover.
         new StageOffers(id, report.attempt() + 1, services).rejectUnusedOffers(List.of());
+        // A takeover may have started its attempt during the commit.
+        var _ =
+            services
+                .exchange()
+                .call(report.node(), new CancelRequest(id), Boolean.class, OWNER_TIMEOUT);
         return;
       }
     }

@@ -11,11 +11,13 @@ import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.SavedQuery;
 import io.crosswind.server.query.ClientQuery;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.RequestBuilder;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -114,10 +116,11 @@ final class QueryTakeover {
                 List.of(),
                 saved.parameterValues(),
                 saved.settings(),
-                PlannerOptions.DEFAULT,
+                Objects.requireNonNullElse(saved.options(), PlannerOptions.DEFAULT),
                 saved.timeoutMillis(),
                 report.skippedSources(),
-                receivedNanos));
+                receivedNanos,
+                Objects.requireNonNullElse(saved.context(), QueryContext.EMPTY)));
     return PlannedQuery.planQuery(
         request, Instant.ofEpochMilli(report.submittedEpochMs()), services);
   }

@@ -84,6 +84,12 @@ final class RunningPlan {
     return keepsPinnedStages(other) && graph.findNeededCancelledStages(other).isEmpty();
   }
 
+  /** Returns whether a failure has discarded a stage whose rows may have left. */
+  boolean hasLostPinnedStage() {
+    return graph.listPlanStages().stream()
+        .anyMatch(entry -> pinnedStageIds.contains(entry.stage.id()) && !graph.isLive(entry));
+  }
+
   private boolean keepsPinnedStages(Plan other) {
     return other.result().producerIds().containsAll(pinnedStageIds);
   }
@@ -105,16 +111,21 @@ final class RunningPlan {
     return true;
   }
 
-  /** Dispatches the first plan. A takeover that adopts stages is recorded as a switch. */
-  void startPlan(Prediction prediction, AdoptableStages adoptable) {
+  /**
+   * Dispatches the first plan, and records the {@code takeoverCount} takeovers so far as switches.
+   */
+  void startPlan(Prediction prediction, AdoptableStages adoptable, int takeoverCount) {
     graph.adoptPlan(plan, prediction);
     List<Integer> adoptedNumbers = graph.adoptRuns(adoptable);
     dispatchPlan(0);
-    if (!adoptedNumbers.isEmpty()) {
+    for (int number = 1; number <= takeoverCount; number++) {
+      List<Integer> keptNumbers = number == takeoverCount ? adoptedNumbers : List.of();
       recordSwitch(
           SwitchKind.RECOVERY,
-          "takeover: adopted the stages of an earlier attempt",
-          adoptedNumbers,
+          keptNumbers.isEmpty()
+              ? "takeover: attempt %d replaced attempt %d".formatted(number + 1, number)
+              : "takeover: adopted the stages of an earlier attempt",
+          keptNumbers,
           List.of(),
           0);
     }
@@ -167,7 +178,7 @@ final class RunningPlan {
     long nowNanos = System.nanoTime();
     if (nowNanos - cancellationCheckNanos >= CANCELLATION_INTERVAL_NANOS) {
       cancellationCheckNanos = nowNanos;
-      if (graph.cancelUnneededStages(plan)) {
+      if (graph.cancelUnneededStages()) {
         dispatchStages();
       }
     }

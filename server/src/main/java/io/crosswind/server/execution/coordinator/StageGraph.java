@@ -76,20 +76,63 @@ final class StageGraph {
   }
 
   /**
-   * Cancels the unfinished stages of the current plan whose consumers have all finished, and
-   * returns whether there were any. They stay live, so that their consumers' rows do too.
+   * Cancels the unfinished stages of the current plan and its hedge whose consumers have all
+   * finished, and returns whether there were any. They stay live, so that their consumers' rows do
+   * too.
    */
-  boolean cancelUnneededStages(Plan plan) {
-    Set<Long> neededIds = findNeededStageIds(plan);
+  boolean cancelUnneededStages() {
+    Set<StageEntry> needed = findNeededStages(resultStreams, planEntries);
+    needed.addAll(findNeededStages(hedgeResultStreams, hedgeEntries));
     List<StageEntry> unneeded =
-        planEntries.stream()
-            .filter(entry ->
-                !entry.isFinished()
-                    && !entry.isCancelled()
-                    && !neededIds.contains(entry.stage.id()))
+        listActiveStages().stream()
+            .filter(entry -> !entry.isFinished() && !needed.contains(entry))
             .toList();
     unneeded.forEach(StageEntry::requestCancellation);
     return !unneeded.isEmpty();
+  }
+
+  /**
+   * Discards a failed stage of a hedge, or cancels one whose consumers have finished without it,
+   * and leaves its site intact. Returns false if the current plan needs the stage.
+   */
+  boolean tryIgnoreFailure(StageEntry entry) {
+    if (!planEntries.contains(entry)) {
+      discardStage(entry);
+      return true;
+    }
+    if (entry.isFinished() || findNeededStages(resultStreams, planEntries).contains(entry)) {
+      return false;
+    }
+    entry.requestCancellation();
+    return true;
+  }
+
+  private static Set<StageEntry> findNeededStages(
+      List<StreamEntry> results, List<StageEntry> stages) {
+    Set<StageEntry> needed = new HashSet<>();
+    results.forEach(stream -> needed.add(stream.producer));
+    for (StageEntry entry : stages.reversed()) {
+      if (needed.contains(entry) && !entry.isFinished()) {
+        needed.addAll(entry.listProducers());
+      }
+    }
+    return needed;
+  }
+
+  /**
+   * Returns whether the current plan waits for rows from {@code site}, or for finished rows to
+   * leave its node.
+   */
+  boolean isSiteAwaited(Site site) {
+    return listNeededStreams(
+            resultStreams, List.copyOf(findNeededStages(resultStreams, planEntries)))
+        .stream()
+        .filter(stream ->
+            !stream.isComplete() && stream.producer.stage.site().node().equals(site.node()))
+        .anyMatch(stream ->
+            stream.producer.isFinished()
+                ? stream.isRemote()
+                : stream.producer.stage.site().equals(site));
   }
 
   /** Returns the cancelled stages that {@code plan} would have to run again. */

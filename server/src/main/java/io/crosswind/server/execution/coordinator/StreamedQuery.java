@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Delivers an attempt's rows to a connected client. */
 final class StreamedQuery implements RunningQuery {
   private final QueryAttempt attempt;
+  private final CancellationToken cancellation;
   private final CancellationToken.Registration clientCancellation;
   private BatchSource rows;
   private boolean hasReturnedRows;
@@ -22,6 +23,7 @@ final class StreamedQuery implements RunningQuery {
 
   StreamedQuery(QueryAttempt attempt, CancellationToken cancellation) {
     this.attempt = attempt;
+    this.cancellation = cancellation;
     rows = attempt.openResult();
     clientCancellation =
         cancellation.onCancel(() ->
@@ -58,8 +60,7 @@ final class StreamedQuery implements RunningQuery {
       Batch batch = readOrRestart();
       hasReturnedRows = true;
       if (batch == null) {
-        attempt.succeed(List.of());
-        attempt.getCancellation().throwIfCancelled();
+        attempt.commitDelivery(cancellation);
         isExhausted = true;
         return null;
       }

@@ -44,12 +44,14 @@ final class SupersessionMonitor implements AutoCloseable {
     task.close();
   }
 
+  void startCheck(QueryAttempt attempt) {
+    Thread.startVirtualThread(() -> checkAttempt(attempt));
+  }
+
   private void checkAttempts() {
     boolean wasPaused = System.nanoTime() - lastTickNanos > MIN_PAUSE_NANOS;
     if (isCheckDue.getAndSet(false) || wasPaused) {
-      directory
-          .listAttempts()
-          .forEach(attempt -> Thread.startVirtualThread(() -> checkAttempt(attempt)));
+      directory.listAttempts().forEach(this::startCheck);
     }
     lastTickNanos = System.nanoTime();
   }

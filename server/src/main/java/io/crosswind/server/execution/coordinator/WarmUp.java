@@ -157,7 +157,7 @@ final class WarmUp {
               services,
               reportRouter);
       try {
-        execution.start(AdoptableStages.NONE);
+        execution.start(AdoptableStages.NONE, 0);
         new ResultReader(execution, services.worker(), true).forEachBatch(_ -> {});
       } finally {
         var _ = execution.finish();

@@ -31,6 +31,7 @@ public record Assignment(
    *
    * @param storedAttempt the attempt number of a stored query, whose stages a later attempt may
    *     adopt; 0 if the query ends with its coordinator
+   * @param hasLostNode whether a node has failed while it coordinated or ran this query
    */
   public record QueryContext(
       String queryId,
@@ -38,7 +39,31 @@ public record Assignment(
       SessionSettings settings,
       long timeoutMillis,
       int storedAttempt,
-      AssumedConditions assumedConditions) {}
+      AssumedConditions assumedConditions,
+      boolean hasLostNode) {
+    /** Every attempt after the first follows the loss of a coordinator. */
+    public QueryContext(
+        String queryId,
+        String user,
+        SessionSettings settings,
+        long timeoutMillis,
+        int storedAttempt,
+        AssumedConditions assumedConditions) {
+      this(
+          queryId,
+          user,
+          settings,
+          timeoutMillis,
+          storedAttempt,
+          assumedConditions,
+          storedAttempt > 1);
+    }
+
+    public QueryContext withLostNode() {
+      return new QueryContext(
+          queryId, user, settings, timeoutMillis, storedAttempt, assumedConditions, true);
+    }
+  }
 
   /** Identifies one run of a stage in the cluster. */
   public record RunId(long executionId, int number) {}

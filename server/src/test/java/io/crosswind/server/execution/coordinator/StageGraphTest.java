@@ -73,11 +73,11 @@ class StageGraphTest {
 
   @Test
   void cancelsStagesWhoseOnlyConsumerHasFinished() {
-    Plan plan = adoptPlan(keys, lookup, join);
-    assertThat(graph.cancelUnneededStages(plan)).isFalse();
+    adoptPlan(keys, lookup, join);
+    assertThat(graph.cancelUnneededStages()).isFalse();
     finishStage(1);
     finishStage(3);
-    assertThat(graph.cancelUnneededStages(plan)).isTrue();
+    assertThat(graph.cancelUnneededStages()).isTrue();
     assertThat(graph.listActiveStages()).extracting(entry -> entry.number).containsExactly(1, 3);
     adoptPlan(keys, lookup, join);
     assertThat(graph.listPlanStageNumbers()).containsExactly(1, 2, 3);
@@ -85,10 +85,10 @@ class StageGraphTest {
 
   @Test
   void unneededStageRunsAgainWithItsDescendantsForNewConsumer() {
-    Plan plan = adoptPlan(keys, lookup, join);
+    adoptPlan(keys, lookup, join);
     finishStage(1);
     finishStage(3);
-    graph.cancelUnneededStages(plan);
+    graph.cancelUnneededStages();
     adoptPlan(keys, lookup, join, createStage(new Site.Node("us", 0), "union", join, lookup));
     assertThat(graph.listPlanStageNumbers()).containsExactly(1, 4, 5, 6);
   }
@@ -116,6 +116,45 @@ class StageGraphTest {
                 .map(entry -> entry.stage.site())
                 .filter(Site.Server.class::isInstance))
         .containsOnly(CRM.withGeneration(1));
+  }
+
+  @Test
+  void emptyInputCancelsStalledStatementAndEndsItsHedge() {
+    Stage scan = createStage(ORDERS, "scan");
+    Stage hedgedScan = createStage(new Site.Server("orders", "replica", "eu", 0), "scan");
+    Stage hedgedJoin = createStage(new Site.Node("us", 0), "join", keys, hedgedScan);
+    adoptPlan(keys, scan, createStage(new Site.Node("us", 0), "join", keys, scan));
+    graph.addHedge(
+        new Plan(List.of(keys, hedgedScan, hedgedJoin), createInput(hedgedJoin)), PREDICTION);
+    finishStage(1);
+    assertThat(graph.cancelUnneededStages()).isFalse();
+    assertThat(graph.isSiteAwaited(ORDERS)).isTrue();
+    finishStage(3);
+    finishStage(5);
+    assertThat(graph.isSiteAwaited(ORDERS)).isFalse();
+    assertThat(graph.cancelUnneededStages()).isTrue();
+    assertThat(graph.listActiveStages()).extracting(entry -> entry.number).containsExactly(1, 3, 5);
+  }
+
+  @Test
+  void failureOfHedgeAtSharedSiteLeavesThePlanIntact() {
+    adoptPlan(keys, lookup, join);
+    Stage hedgedKeys = createStage(new Site.Server("crm", "replica", "us", 0), "keys");
+    Stage hedgedLookup = createStage(ORDERS, "lookup", hedgedKeys);
+    graph.addHedge(
+        new Plan(List.of(hedgedKeys, hedgedLookup), createInput(hedgedLookup)), PREDICTION);
+    assertThat(graph.tryIgnoreFailure(graph.getStage(5))).isTrue();
+    assertThat(graph.isLive(graph.getStage(5))).isFalse();
+    assertThat(graph.isPlanIntact()).isTrue();
+  }
+
+  @Test
+  void failureIsIgnoredOnlyOnceItsConsumersHaveFinished() {
+    adoptPlan(keys, lookup, join);
+    assertThat(graph.tryIgnoreFailure(graph.getStage(2))).isFalse();
+    finishStage(3);
+    assertThat(graph.tryIgnoreFailure(graph.getStage(2))).isTrue();
+    assertThat(graph.isPlanIntact()).isTrue();
   }
 
   @Test

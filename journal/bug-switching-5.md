@@ -1,0 +1,17 @@
+# switching-5: a query waited for a stalled server beside an idle replica
+
+**Found by** an independent test of plan switches.
+
+**Symptom.** A hedge that was 150 ms late was cancelled, and a poorly known statement was never hedged.
+
+**Cause.** Two late statements were taken as proof that the work was underestimated. Poorly known work never counted as late.
+
+**Fix.** While the original has yielded no row or chunk, a late hedge runs for 10 s. Such a statement is late at twice its
+estimate plus 10 s, however poorly it is known. If both servers stall for longer, the query still waits for the first: it hedges
+only once.
+
+**Test.** `ServerMoveTest.lateHedgeOfStalledStatementLosesOnlyAfterTenSeconds` and
+`hedgesUncertainStatementThatYieldsNothingForLong`. `hedgeWinsByFinishingAndLosesByBeingLateToo` asserted the early loss, and now
+does so for an original that yields rows.
+
+**Cost.** A lost hedge can waste 10 s of a replica. The hedge budget is charged, so later hedges wait for it. Not measured.
