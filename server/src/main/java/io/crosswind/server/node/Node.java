@@ -92,8 +92,10 @@ public final class Node implements AutoCloseable {
         new ReplicatedResultStore(
             initialConfig, dataDirectory.resolve("results"), exchange, membership);
     closer.register(resultStore::close);
+    var spoolFactory = new SpoolFactory(dataDirectory.resolve("spill"), spoolBytes, scratchBytes);
     gateway =
-        new SourceGateway(initialConfig, membership, exchange, new PostgresDriver(System::getenv));
+        new SourceGateway(
+            initialConfig, membership, exchange, new PostgresDriver(System::getenv), spoolFactory);
     closer.register(gateway::close);
     catalogService =
         new CatalogService(
@@ -103,7 +105,6 @@ public final class Node implements AutoCloseable {
         new ClusterTelemetry(() -> config, dataDirectory, exchange, membership, gateway);
     closer.register(telemetry::close);
 
-    var spoolFactory = new SpoolFactory(dataDirectory.resolve("spill"), spoolBytes, scratchBytes);
     var engine = new Engine(spoolFactory, Runtime.getRuntime().availableProcessors());
     closer.register(engine::close);
     var balancer = new ReplicaBalancer(() -> config, exchange, gateway, telemetry);

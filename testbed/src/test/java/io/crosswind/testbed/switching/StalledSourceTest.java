@@ -22,8 +22,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -55,10 +55,11 @@ class StalledSourceTest {
   /** Shorter than the 10 s after which a late hedge is given up. */
   private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(6);
 
-  private static Fleet fleet;
+  /** Each test has its own, because a lost hedge spends the node's budget for hedges. */
+  private Fleet fleet;
 
-  @BeforeAll
-  static void startFleet() {
+  @BeforeEach
+  void startFleet() {
     var sources =
         List.of(
             new SourceSpec("fast", "us-east"),
@@ -105,8 +106,8 @@ class StalledSourceTest {
             List.of(new TablePlacement.Partitioned("items", null, partitions.toList()))));
   }
 
-  @AfterAll
-  static void stopFleet() {
+  @AfterEach
+  void stopFleet() {
     fleet.close();
   }
 
@@ -245,7 +246,7 @@ class StalledSourceTest {
     }
   }
 
-  private static HttpQueryClient createHttpClient() {
+  private HttpQueryClient createHttpClient() {
     return new HttpQueryClient(fleet.getNodes().getFirst().getHttpUri(), TIMEOUT);
   }
 
@@ -262,7 +263,7 @@ class StalledSourceTest {
     return queryId;
   }
 
-  private static Connection lockServer(String server) throws SQLException {
+  private Connection lockServer(String server) throws SQLException {
     Connection connection = fleet.getServer(server).openAdminConnection();
     executeSql(connection, "SELECT pg_advisory_lock(77)");
     return connection;
