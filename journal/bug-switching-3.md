@@ -11,6 +11,6 @@ ran on after the original had finished, while another source had work left (swit
 for the first server.
 
 **Test.** `StalledSourceTest.emptyInputCancelsHedgedStatementAtBothServers` and
-`lateHedgeContinuesUntilTheOriginalStatementFinishes`.
+`hedgeEndsWithTheOriginalStatement`.
 
 **Cost.** Not measured; none is expected.

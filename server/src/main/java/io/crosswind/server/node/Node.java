@@ -93,9 +93,8 @@ public final class Node implements AutoCloseable {
             initialConfig, dataDirectory.resolve("results"), exchange, membership);
     closer.register(resultStore::close);
     var spoolFactory = new SpoolFactory(dataDirectory.resolve("spill"), spoolBytes, scratchBytes);
-    gateway =
-        new SourceGateway(
-            initialConfig, membership, exchange, new PostgresDriver(System::getenv), spoolFactory);
+    var driver = new PostgresDriver(System::getenv);
+    gateway = new SourceGateway(initialConfig, membership, exchange, driver, spoolFactory);
     closer.register(gateway::close);
     catalogService =
         new CatalogService(
@@ -170,6 +169,7 @@ public final class Node implements AutoCloseable {
 
     exchange.start();
     cluster.start();
+    cluster.setLoginCheck(server -> driver.inspectServer(server, config.security(), _ -> true));
     cluster.watchGateway(worker::getGatewayActivity);
     closer.register(
         new ServerWatchdog(

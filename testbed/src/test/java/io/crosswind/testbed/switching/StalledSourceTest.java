@@ -194,7 +194,7 @@ class StalledSourceTest {
   }
 
   @Test
-  void lateHedgeContinuesUntilTheOriginalStatementFinishes() throws Exception {
+  void hedgeEndsWithTheOriginalStatement() throws Exception {
     try (var http = createHttpClient();
         Connection primary = lockServer("gated");
         Connection replica = lockServer("gated_r1");
@@ -205,8 +205,7 @@ class StalledSourceTest {
               "SELECT id FROM gated.untimed_gate UNION ALL SELECT id FROM fast.untimed_gate",
               primary,
               replica);
-      Thread.sleep(2_000);
-      assertThat(List.of(readWaitStart(primary), readWaitStart(replica))).doesNotContain(0.0);
+
       boolean isPrimaryOriginal =
           http.readReport(queryId, Duration.ZERO)
               .path("stages")

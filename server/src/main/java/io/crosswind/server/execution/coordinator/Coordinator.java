@@ -123,7 +123,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
         toMillis(estimate.seconds()),
         toMillis(estimate.p90Seconds()),
         ExecutionSummary.create(graph, Map.of(), List.of(), request.receivedNanos(), false)
-            .stages());
+            .stages(),
+        request.submitter().access());
   }
 
   @Override
@@ -151,7 +152,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   public Optional<ResultPage> readResultPage(String id, @Nullable String cursor) {
     Optional<SavedQuery> query = services.queryLog().findQuery(id);
     if (query.isPresent() && query.get().inlineResult() != null) {
-      return StoredQuery.readInlineResult(query.get(), cursor, services.config().get().limits());
+      return StoredQuery.readInlineResult(query.get(), cursor, services);
     }
     return query
         .filter(saved -> !saved.resultNodes().isEmpty())
@@ -242,7 +243,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
       throw countRefusal(failure);
     }
     QueryEstimate estimate = estimateQuery(query, isStored);
-    services.telemetry().recordStart(estimate);
+
     QueryReport report =
         new QueryReport(
             QueryIds.createId(now),
@@ -261,7 +262,16 @@ public final class Coordinator implements QueryService, AutoCloseable {
             List.of(),
             List.of(),
             0,
-            request.origin().skippedSources());
+            request.origin().skippedSources(),
+            null,
+            request.submitter().access());
+    try {
+      request.submitter().auditor().accept(report.id());
+    } catch (QueryException refusal) {
+      reservation.close();
+      throw countRefusal(refusal);
+    }
+    services.telemetry().recordStart(estimate);
     var saved =
         new SavedQuery(
             report,

@@ -259,7 +259,8 @@ final class QueryAttempt {
         Math.round(
             summary.stages().stream().mapToDouble(StageReport::computeSourceServerMillis).sum()),
         savedReport.skippedSources(),
-        end == null ? Math.round(execution.predictRemainingSeconds() * 1e3) : null);
+        end == null ? Math.round(execution.predictRemainingSeconds() * 1e3) : null,
+        savedReport.access());
   }
 
   private Optional<PlannedQuery> planRestart(QueryError cause) {

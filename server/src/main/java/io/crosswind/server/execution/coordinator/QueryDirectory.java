@@ -66,7 +66,7 @@ final class QueryDirectory {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     // A short query of this node then needs no call to the leader.
     QueryAttempt local = attempts.get(id);
-    if (local != null && isUserVisible.test(local.getSavedReport().user())) {
+    if (local != null && isUserVisible.test(local.getSavedReport().formatOwnerKey())) {
       awaitPublication(local, Math.min(waitMillis, MAX_OWNER_WAIT_MILLIS));
     }
     boolean hasOwnerAnswered = true;
@@ -76,7 +76,7 @@ final class QueryDirectory {
               .queryLog()
               .findQuery(id)
               .map(SavedQuery::report)
-              .filter(report -> isUserVisible.test(report.user()));
+              .filter(report -> isUserVisible.test(report.formatOwnerKey()));
       long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
       if (saved.isEmpty()
           || saved.get().state().isFinal()
@@ -156,7 +156,9 @@ final class QueryDirectory {
         List.of(),
         List.of(),
         0,
-        saved.skippedSources());
+        saved.skippedSources(),
+        null,
+        saved.access());
   }
 
   private <R> Optional<R> callOwner(

@@ -19,7 +19,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,10 +103,8 @@ final class QueryTakeover {
 
   private PlannedQuery planQuery(SavedQuery saved) {
     QueryReport report = saved.report();
-    long receivedNanos =
-        System.nanoTime()
-            - TimeUnit.MILLISECONDS.toNanos(
-                Math.max(0, System.currentTimeMillis() - report.submittedEpochMs()));
+    long ageNanos = services.queryLog().measureAge(report).toNanos();
+    long receivedNanos = System.nanoTime() - ageNanos;
     QueryRequest request =
         requestBuilder.buildRequest(
             new ClientQuery(

@@ -7,16 +7,13 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.cluster.SavedQuery;
-import io.crosswind.server.config.LimitsConfig;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.results.ResultStore;
 import io.crosswind.server.results.ResultWriter;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -66,18 +63,15 @@ final class StoredQuery {
 
   /** Returns empty once the result has expired; the log keeps its entry somewhat longer. */
   static Optional<ResultPage> readInlineResult(
-      SavedQuery query, @Nullable String cursor, LimitsConfig limits) {
+      SavedQuery query, @Nullable String cursor, CoordinatorServices services) {
     if (cursor != null && !cursor.equals("0")) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE, "cursor must be a next_cursor of this result");
     }
-    QueryReport report = query.report();
-    Instant expiry =
-        Instant.ofEpochMilli(
-                report.submittedEpochMs() + Objects.requireNonNullElse(report.actualMs(), 0L))
-            .plusSeconds(limits.resultRetentionSeconds())
-            .plus(EXPIRY_MARGIN);
-    return Optional.ofNullable(query.inlineResult()).filter(_ -> Instant.now().isBefore(expiry));
+    Duration maxAge =
+        EXPIRY_MARGIN.plusSeconds(services.config().get().limits().resultRetentionSeconds());
+    return Optional.ofNullable(query.inlineResult())
+        .filter(_ -> services.queryLog().measureAge(query.report()).compareTo(maxAge) < 0);
   }
 
   private static void deliverResult(
