@@ -94,7 +94,14 @@ public final class Node implements AutoCloseable {
     closer.register(resultStore::close);
     var spoolFactory = new SpoolFactory(dataDirectory.resolve("spill"), spoolBytes, scratchBytes);
     var driver = new PostgresDriver(System::getenv);
-    gateway = new SourceGateway(initialConfig, membership, exchange, driver, spoolFactory);
+    gateway =
+        new SourceGateway(
+            initialConfig,
+            membership,
+            exchange,
+            driver,
+            spoolFactory,
+            dataDirectory.resolve("lag-proofs.json"));
     closer.register(gateway::close);
     catalogService =
         new CatalogService(

@@ -357,7 +357,8 @@ class CatalogServiceTest {
             membership,
             exchange,
             new PostgresDriver(_ -> null),
-            new SpoolFactory(directory.resolve("spill"), 1 << 20, 1L << 30));
+            new SpoolFactory(directory.resolve(node + "-spill"), 1 << 20, 1 << 20),
+            directory.resolve(node + "-lag-proofs.json"));
     var service =
         new CatalogService(config, membership, exchange, gateway, directory.resolve(node));
     resources.addAll(List.of(exchange, gateway, service));

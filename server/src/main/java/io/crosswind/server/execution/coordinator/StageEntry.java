@@ -23,6 +23,10 @@ final class StageEntry {
 
   final int number;
   final Stage stage;
+
+  /** When the stage was planned, just before it was sent to its node. */
+  final long createdNanos = System.nanoTime();
+
   final List<List<StreamEntry>> inputs;
   final List<StreamEntry> outputs = new ArrayList<>();
   final Prediction.@Nullable StagePrediction prediction;
