@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.crosswind.planner.cost.LinkState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultSamplerTest {
   private static final double ROUND_TRIP_SECONDS = 0.1;
@@ -67,11 +68,23 @@ class ResultSamplerTest {
 
   @Test
   void forgetsALowRateThatPacedProbesCanNeitherSupportNorRefute() {
+    checkLowRateIsForgotten(1.5e6, 40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a low rate starts to decay within 4 s",
+      withExceptions = AssertionError.class)
+  void keepsALowRateForFourSecondsAndForgetsItInTenMore() {
+    checkLowRateIsForgotten(1.1e6, 10);
+  }
+
+  private void checkLowRateIsForgotten(double maxEarlyBytesPerSecond, double forgetSeconds) {
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
     runProbes(4, PACED_BYTES_PER_SECOND);
-    assertThat(getState().bytesPerSecond()).isLessThan(1.5e6);
-    runProbes(40, PACED_BYTES_PER_SECOND);
+    assertThat(getState().bytesPerSecond()).isLessThan(maxEarlyBytesPerSecond);
+    runProbes(forgetSeconds, PACED_BYTES_PER_SECOND);
     assertThat(getState().bytesPerSecond()).isGreaterThan(8e6);
     runProbes(20, PACED_BYTES_PER_SECOND);
     assertThat(runProbes(60, PACED_BYTES_PER_SECOND)).isZero();

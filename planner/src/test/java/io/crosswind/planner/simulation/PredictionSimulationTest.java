@@ -10,14 +10,14 @@ import org.junit.jupiter.api.Test;
 
 /** Compares estimates with simulated times. Each source has a replica. */
 class PredictionSimulationTest {
-  private static final double TEST_SECONDS = 400;
+  private static final double TEST_SECONDS = 600;
 
   @Test
   void predictsSteadyWorkload() {
     List<Outcome> outcomes = simulate(Adaptivity.REPLANNING, false, TEST_SECONDS);
     assertThat(computePercentile(outcomes, 50, Outcome::computeErrorRatio)).isLessThan(1.15);
     assertThat(computePercentile(outcomes, 95, Outcome::computeErrorRatio)).isLessThan(2);
-    assertThat(computeCoverage(outcomes)).isBetween(0.85, 0.97);
+    assertThat(computeCoverage(outcomes)).isBetween(0.85, 0.95);
   }
 
   @Test
@@ -28,6 +28,15 @@ class PredictionSimulationTest {
     assertThat(computePercentile(live, 95, Outcome::computeErrorRatio))
         .isLessThan(3)
         .isLessThan(computePercentile(fixed, 95, Outcome::computeErrorRatio));
+  }
+
+  @Test
+  void beatsStaticCostsWhileConditionsShift() {
+    List<Outcome> live = simulate(Adaptivity.REPLANNING, true, TEST_SECONDS);
+    List<Outcome> fixed = simulate(Adaptivity.STATIC, true, TEST_SECONDS);
+    assertThat(live).anyMatch(outcome -> outcome.switchCount() > 0);
+    assertThat(computePercentile(live, 95, Outcome::actualSeconds))
+        .isLessThan(computePercentile(fixed, 95, Outcome::actualSeconds));
   }
 
   @Test

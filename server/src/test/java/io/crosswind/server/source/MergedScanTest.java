@@ -10,6 +10,7 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -98,6 +99,34 @@ class MergedScanTest {
     expected.set(20, "cancelled");
     assertThat(results).extracting(CompletableFuture::join).isEqualTo(expected);
     waitUntil(() -> countSleepingSessions(false) == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergesABurstThatWaitsBehindALock(boolean isChunked) {
+    shapeCount++;
+    double mergedCount = countMergedStatements();
+    List<CompletableFuture<String>> results = new ArrayList<>();
+    try (PostgresConnection locker = server.openConnection("postgres")) {
+      locker.executeScript("BEGIN; LOCK t");
+      for (int key = 0; key < STATEMENT_COUNT; key++) {
+        SourceStatement statement = createStatement(key, "key", isChunked);
+        results.add(TestGateway.startTask(() -> sumRows(statement, new CancellationToken())));
+        int startedCount = key + 1;
+        // After a second, the scheduler grants a further slot, whose members leave the queue.
+        waitUntil(() ->
+            countStatements(isChunked) + (isChunked ? 0 : countRunningStatements()) == startedCount
+                || server.queryLong(
+                        "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ 'MATERIALIZED'")
+                    > 0);
+      }
+    }
+    assertThat(results).extracting(CompletableFuture::join).isEqualTo(listExpectedSums());
+    assertThat(countMergedStatements() - mergedCount).isGreaterThan(STATEMENT_COUNT / 2.0);
+  }
+
+  private static int countRunningStatements() {
+    return gateway.gateway.listOwnedServers().getFirst().runningCount();
   }
 
   /** Other statements hold every connection until the burst is queued. */
