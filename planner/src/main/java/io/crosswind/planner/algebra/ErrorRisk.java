@@ -25,10 +25,15 @@ enum ErrorRisk {
                   + " jsonb_object_field_text jsonb_array_element jsonb_array_element_text"
                   + " jsonb_extract_path jsonb_extract_path_text jsonb_contains jsonb_contained"
                   + " jsonb_exists jsonb_typeof cardinality array_length array_to_string"
-                  + " translate ascii to_json to_jsonb num_nulls num_nonnulls arrayoverlap arraycontains"
-                  + " arraycontained jsonb_exists_any jsonb_exists_all network_sub network_subeq network_sup"
+                  + " translate ascii to_json to_jsonb num_nulls num_nonnulls"
+                  + " jsonb_exists_any jsonb_exists_all network_sub network_subeq network_sup"
                   + " network_supeq range_contains_elem elem_contained_by_range range_overlaps overlaps")
               .split(" "));
+
+  /** They fail if the type of the elements has no equality. */
+  private static final Set<String> ARRAY_SEARCHES =
+      Set.of("arrayoverlap", "arraycontains", "arraycontained");
+
   private static final Set<String> OVERFLOWING_NAMES =
       Set.of(
           ("+ - * || abs round trunc date date_trunc date_part extract to_char age timezone replace lpad rpad date_bin"
@@ -84,6 +89,8 @@ enum ErrorRisk {
     }
     String name = routine.name();
     if (TOTAL_FUNCTIONS.contains(routine.implementation())
+        || (ARRAY_SEARCHES.contains(routine.implementation())
+            && Types.isOrderedScalar(Types.getElementType(arguments.getFirst().type())))
         || (PATTERN_OPERATORS.contains(name)
             && arguments.getLast() instanceof Constant(String pattern, var _)
             && pattern != null

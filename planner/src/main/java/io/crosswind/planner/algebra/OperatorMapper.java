@@ -61,8 +61,7 @@ record OperatorMapper(UnaryOperator<Scalar> scalarMapper, UnaryOperator<Variable
               input,
               mapVariables(keys),
               mapOrder(order),
-              new WindowFrame(
-                  frame.unit(), mapBound(frame.start()), mapBound(frame.end()), frame.exclusion()),
+              mapFrame(frame),
               Scalars.mapList(calls, this::mapWindowCall));
       case DistinctOn(var input, var keys, var order) ->
           new DistinctOn(input, mapVariables(keys), mapOrder(order));
@@ -103,7 +102,13 @@ record OperatorMapper(UnaryOperator<Scalar> scalarMapper, UnaryOperator<Variable
         variableMapper.apply(old.variable()),
         old.routine(),
         mapScalars(old.arguments()),
-        mapOptional(old.filter()));
+        mapOptional(old.filter()),
+        old.frame() == null ? null : mapFrame(old.frame()));
+  }
+
+  private WindowFrame mapFrame(WindowFrame frame) {
+    return new WindowFrame(
+        frame.unit(), mapBound(frame.start()), mapBound(frame.end()), frame.exclusion());
   }
 
   private Bound mapBound(Bound bound) {

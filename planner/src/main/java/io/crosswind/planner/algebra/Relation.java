@@ -152,7 +152,9 @@ public sealed interface Relation {
     public static final Constant NO_OFFSET = Constant.ofBigint(0);
     public static final Constant NO_COUNT = new Constant(null, Types.BIGINT);
 
-    /** Returns {@code OFFSET 0}. No expression that can fail may move below it. */
+    /**
+     * Returns {@code OFFSET 0}. Only {@link Leakproofness leakproof} expressions may move below it.
+     */
     public static Limit createBarrier(Relation input) {
       return new Limit(input, List.of(), NO_OFFSET, NO_COUNT, false);
     }
@@ -197,7 +199,12 @@ public sealed interface Relation {
     LEFT,
     FULL,
     SEMI,
-    ANTI
+    ANTI;
+
+    /** See {@link Relations#isMonotonic}. */
+    public boolean isMonotonic(int inputIndex) {
+      return this == INNER || this == SEMI || (this != FULL && inputIndex == 0);
+    }
   }
 
   /** All but {@code UNION_ALL} have two inputs. */

@@ -206,8 +206,10 @@ public final class Relations {
       }
       case Window window -> {
         List<Scalar> scalars = new ArrayList<>();
-        addIfPresent(scalars, window.frame().start().offset());
-        addIfPresent(scalars, window.frame().end().offset());
+        for (WindowFrame frame : window.listFrames()) {
+          addIfPresent(scalars, frame.start().offset());
+          addIfPresent(scalars, frame.end().offset());
+        }
         for (WindowCall call : window.calls()) {
           scalars.addAll(call.arguments());
           addIfPresent(scalars, call.filter());
@@ -313,6 +315,28 @@ public final class Relations {
   public static boolean isDependent(Join join) {
     Set<Variable> free = listFreeVariables(join.right());
     return !free.isEmpty() && join.left().columns().stream().anyMatch(free::contains);
+  }
+
+  public static boolean isBarrier(Relation operator) {
+    return operator instanceof Limit limit && limit.isBarrier();
+  }
+
+  /** Returns whether removing rows from the input at {@code inputIndex} only removes rows. */
+  public static boolean isMonotonic(Relation operator, int inputIndex) {
+    return switch (operator) {
+      case Filter _, Project _, Sort _ -> true;
+      case Limit limit -> limit.isBarrier();
+      case With _ -> inputIndex == 1;
+      case Aggregate(var _, var keys, var sets, var calls) ->
+          !keys.isEmpty() && sets.isEmpty() && calls.isEmpty();
+      case Join join -> join.kind().isMonotonic(inputIndex);
+      case SetOperation operation ->
+          switch (operation.operator()) {
+            case UNION_ALL, INTERSECT, INTERSECT_ALL -> true;
+            case EXCEPT, EXCEPT_ALL -> inputIndex == 0;
+          };
+      default -> false;
+    };
   }
 
   /** Replaces free variables in the subtree. */

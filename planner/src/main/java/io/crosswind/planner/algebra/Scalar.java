@@ -39,6 +39,12 @@ public sealed interface Scalar {
     public static Constant ofBigint(long value) {
       return new Constant(Long.toString(value), ValueType.of("bigint"));
     }
+
+    /** Is different for unequal constants, because the ID of a stage is a hash of it. */
+    @Override
+    public String toString() {
+      return "Constant[" + (text == null ? "NULL" : text.length() + ":" + text) + ", " + type + "]";
+    }
   }
 
   /** {@code $number} of a query template. Parameters become constants before planning. */
@@ -83,7 +89,14 @@ public sealed interface Scalar {
    * @param routines the functions that the texts call
    */
   record Template(List<String> texts, List<Scalar> operands, List<Routine> routines, ValueType type)
-      implements Scalar {}
+      implements Scalar {
+    /** See {@link Constant#toString}. */
+    @Override
+    public String toString() {
+      return "Template"
+          + List.of(texts.stream().map(String::length).toList(), texts, operands, routines, type);
+    }
+  }
 
   /**
    * A subquery, which may use the variables that are visible to the expression.

@@ -306,11 +306,63 @@ public final class Scalars {
   }
 
   /**
-   * Like {@link #canFail}, but ignores operations on constants, which fail for all rows or none.
+   * Like {@link #canFail}, but ignores the operations on constants that every row reaches, which
+   * fail for all rows or none.
    */
   public static boolean canFailOnRow(Scalar scalar) {
+    if (!readsRows(scalar)) {
+      return false;
+    }
+    return switch (scalar) {
+      case And _, Or _, Case _, Coalesce _, Template _ -> canFailWhenReached(scalar);
+      default ->
+          ErrorRisk.assessNode(scalar) != ErrorRisk.NONE
+              || listOperands(scalar).stream().anyMatch(Scalars::canFailOnRow);
+    };
+  }
+
+  private static boolean canFailWhenReached(Scalar scalar) {
+    return ErrorRisk.assessNode(scalar) == ErrorRisk.NONE
+        ? listOperands(scalar).stream().anyMatch(Scalars::canFailWhenReached)
+        : !Leakproofness.isLeakproof(scalar);
+  }
+
+  /** Returns whether {@code scalar} can fail if all of {@code variables} are NULL. */
+  public static boolean canFailOnNulls(Scalar scalar, Set<Variable> variables) {
     return contains(
-        scalar, node -> ErrorRisk.assessNode(node) != ErrorRisk.NONE && readsRows(node));
+        scalar,
+        node ->
+            ErrorRisk.assessNode(node) != ErrorRisk.NONE
+                && readsRows(node)
+                && !isStrictIn(node, variables));
+  }
+
+  /**
+   * Returns whether {@code scalar} may be evaluated for rows that a join will remove.
+   *
+   * @param allowsEarlyErrors whether the query would be retried after an overflow
+   */
+  public static boolean canEvaluateEarly(Scalar scalar, boolean allowsEarlyErrors) {
+    return allowsEarlyErrors ? !needsGuard(scalar) : !canFailOnRow(scalar);
+  }
+
+  /**
+   * Returns whether an earlier operand of {@code parent} can prevent the evaluation of {@code
+   * operand}.
+   */
+  public static boolean isGuardedOperand(Scalar parent, Scalar operand) {
+    boolean isConditional =
+        parent instanceof Case
+            || parent instanceof Coalesce
+            || parent instanceof Or
+            || parent instanceof And
+            || parent instanceof Template;
+    return isConditional
+        && !isSame(
+            operand,
+            parent instanceof Case choice
+                ? choice.conditions().getFirst()
+                : listOperands(parent).getFirst());
   }
 
   private static boolean readsRows(Scalar scalar) {

@@ -127,6 +127,11 @@ public final class Types {
     return IDENTITY_EQUALITY_TYPES.contains(base) || OTHER_ORDERED_TYPES.contains(base);
   }
 
+  /** Returns whether the type has an equality but no order. */
+  public static boolean isOnlyHashable(ValueType type) {
+    return Set.of("xid", "cid", "aclitem").contains(getElementType(type).name());
+  }
+
   /** Returns whether no expression can tell two equal values apart, as it can 1.0 and 1.00. */
   public static boolean hasIdentityEquality(ValueType type) {
     String name = type.name();

@@ -31,11 +31,11 @@ import java.util.List;
 import java.util.Set;
 
 /** Finds how a fragment's relation uses its feeds. */
-final class FeedAnalysis {
+public final class FeedAnalysis {
   private FeedAnalysis() {}
 
   /** Returns the feeds without whose rows {@code relation} has none. */
-  static Set<Integer> listRequiredFeeds(Relation relation) {
+  public static Set<Integer> listRequiredFeeds(Relation relation) {
     Set<Integer> required = new HashSet<>();
     switch (relation) {
       case Relation.Input input -> required.add(input.index());

@@ -134,6 +134,8 @@ final class StatementDivider {
                   && !column.type().equals(Types.TIMESTAMPTZ)) {
                 fragment.feeds().stream()
                     .filter(feed -> feed.id() == keys.inputIndex())
+                    .filter(
+                        feed -> hasOneTextPerValue(feed.columns().getFirst().type(), column.type()))
                     .forEach(feeds::add);
               }
             }
@@ -142,5 +144,10 @@ final class StatementDivider {
     return fragment.estimate().cost().reads().stream().anyMatch(Cost.TableRead::isFullScan)
         ? Optional.empty()
         : feeds.stream().max(comparingDouble(Feed::countRows));
+  }
+
+  /** Keys are assigned to statements by their text, so no two texts may match one stored value. */
+  private static boolean hasOneTextPerValue(ValueType keyType, ValueType columnType) {
+    return Types.hasIdentityEquality(keyType) && Types.hasSameEquality(keyType, columnType);
   }
 }

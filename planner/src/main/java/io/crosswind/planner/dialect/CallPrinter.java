@@ -36,7 +36,7 @@ record CallPrinter(ScalarPrinter scalars) {
     if (!window.order().isEmpty()) {
       clauses.add(printOrder(window.order()));
     }
-    WindowFrame frame = window.frame();
+    WindowFrame frame = window.getFrame(call);
     if (!frame.equals(WindowFrame.DEFAULT)) {
       clauses.add(
           "%s BETWEEN %s AND %s EXCLUDE %s"

@@ -134,8 +134,9 @@ final class Portability {
         window
             .calls()
             .forEach(call -> addRoutine(call.routine(), call.arguments(), call.variable().type()));
-        if (window.frame().unit() == WindowFrame.Unit.RANGE
-            && !window.frame().equals(WindowFrame.DEFAULT)
+        if (window.listFrames().stream()
+                .anyMatch(frame ->
+                    frame.unit() == WindowFrame.Unit.RANGE && !frame.equals(WindowFrame.DEFAULT))
             && window.order().stream().anyMatch(key -> hasTimeZone(key.variable().type()))) {
           addSessionZone();
         }
@@ -162,6 +163,9 @@ final class Portability {
 
   Set<Requirement> addParameter(ValueType type) {
     addTypeName(type);
+    if (!VersionIndependence.includesAllValues(type.name())) {
+      requirements.add(Feature.SAME_VERSION);
+    }
     if (!Types.isTransportable(type)) {
       requirements.add(Feature.PRIVATE_SERVER);
     }
@@ -290,12 +294,14 @@ final class Portability {
       String extension = routine.extension();
       requirements.add(extension == null ? Feature.PRIVATE_SERVER : new Extension(extension));
     }
-    if (!isPortable(routine, arguments)) {
+    // Inside a record, an aclitem would print the names of the source's roles.
+    if (!isPortable(routine, arguments) || resultType.name().startsWith("aclitem")) {
       requirements.add(Feature.PRIVATE_SERVER);
     }
+    List<String> typeNames = Lists.transform(arguments, each -> Types.getBaseName(each.type()));
     if (!(routine.syntax() == Syntax.OPERATOR
-        ? VersionIndependence.includesOperator(name)
-        : VersionIndependence.includesFunction(name))) {
+        ? VersionIndependence.includesOperator(name, typeNames)
+        : VersionIndependence.includesFunction(name, typeNames))) {
       requirements.add(Feature.SAME_VERSION);
     }
     if (!ENCODING_INDEPENDENT_FUNCTIONS.contains(name)) {
@@ -357,6 +363,11 @@ final class Portability {
     }
     boolean isFromString = Types.isString(sourceElement);
     boolean isToString = Types.isString(targetElement);
+    if (!isFromString
+        && !isToString
+        && !VersionIndependence.includesCast(sourceElement.name(), targetElement.name())) {
+      requirements.add(Feature.SAME_VERSION);
+    }
     if (isFromString && !isToString) {
       addTextForm(target);
       if (!VersionIndependence.includesCastFromString(Types.getBaseName(targetElement))) {
@@ -372,6 +383,9 @@ final class Portability {
         || target.name().startsWith("time(")
         || target.name().startsWith("time ")) {
       addSessionZone();
+    }
+    if (mayHoldText(source) && Set.of("bytea", "\"char\"").contains(targetElement.name())) {
+      requirements.add(Feature.UTF8);
     }
     // A length limit counts characters. The cast of char(n) to text only trims spaces.
     if (mayHoldText(source) && mayHoldText(target) && !targetElement.name().equals("text")) {

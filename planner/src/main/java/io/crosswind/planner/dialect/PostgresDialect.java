@@ -75,6 +75,9 @@ public final class PostgresDialect implements Dialect {
     if (target.hasUnknownSearchPath()) {
       // The second pass qualifies the names that were printed before the view was reached.
       sql = new RelationPrinter(target).printStatement(relation);
+      if (!settings.equals(settings.toPortable())) {
+        sql = OutputSettings.wrapStatement(sql, settings);
+      }
     }
     lastStatement = new Statement(relation, inputColumnCounts, target, sql);
     return sql;
@@ -105,7 +108,15 @@ public final class PostgresDialect implements Dialect {
 
   @Override
   public boolean canSendValues(ValueType type, String source) {
-    return meetsAll(new Portability(settings).addParameter(type), source);
+    // The source would check a domain's constraints, which the NULL of an outer join need not
+    // satisfy.
+    return !isDomain(type) && meetsAll(new Portability(settings).addParameter(type), source);
+  }
+
+  private boolean isDomain(ValueType type) {
+    return SourceTarget.findUserType(catalog, type)
+        .filter(each -> each.definition().startsWith("CREATE DOMAIN"))
+        .isPresent();
   }
 
   private boolean meetsAll(Set<Requirement> required, String source) {

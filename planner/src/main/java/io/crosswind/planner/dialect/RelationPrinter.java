@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Leakproofness;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
@@ -182,10 +183,11 @@ final class RelationPrinter {
         project.assignments().stream().filter(each -> !each.isIdentity()).toList();
     List<Scalar> values = Lists.transform(computed, Assignment::value);
     SelectBlock block = printRelation(project.input());
-    // PostgreSQL evaluates a select list before DISTINCT and LIMIT.
+    // PostgreSQL evaluates a select list before DISTINCT and LIMIT, and for each row of a set.
     if (block.returnsSets
         || (block.removesRowsLate()
-            && (project.returnsSets() || values.stream().anyMatch(Scalars::canFail)))
+            && (project.returnsSets() || !values.stream().allMatch(Leakproofness::isLeakproof)))
+        || (project.returnsSets() && !bindings.canInline(block, Relations.listScalars(project)))
         || !bindings.canInline(block, values)) {
       bindings.preventMerge(block, values);
       block = nestBlock(block, project.input());
@@ -275,6 +277,10 @@ final class RelationPrinter {
                 .map(set -> "(" + scalars.printList(set, ", ") + ")")
                 .collect(joining(", ", "GROUPING SETS (", ")"))
             : scalars.printList(keys, ", ");
+    // Only the grouped text of a key is valid in a direct argument, and above the aggregate.
+    keys.forEach(key ->
+        bindings.bindVariable(
+            key, bindings.getBinding(key).sql(), bindings.getBinding(key).kind()));
     for (AggregateCall call : aggregate.calls()) {
       Aggregate alone = new Aggregate(aggregate.input(), List.of(), List.of(), List.of(call));
       String sql = calls.printAggregate(call, needsAnchor(alone) ? addAnchor(block) : null);
@@ -285,9 +291,6 @@ final class RelationPrinter {
       block.aggregateCalls.add(sql);
       bindings.bindVariable(call.variable(), sql, isRepeatable ? Kind.EXPRESSION : Kind.SINGLE_USE);
     }
-    keys.forEach(key ->
-        bindings.bindVariable(
-            key, bindings.getBinding(key).sql(), bindings.getBinding(key).kind()));
     return block;
   }
 

@@ -183,7 +183,12 @@ final class ScalarPrinter {
     if (type.equals(Types.UNKNOWN)) {
       return literal;
     }
-    String typed = literal + "::" + target.formatType(type);
+    // A cast would check the constraints of a domain, which the NULL of an outer join need not
+    // satisfy.
+    String typed =
+        text == null && Types.isUserDefined(type) && !Types.isArray(type)
+            ? "(NULL::" + target.formatType(Types.arrayOf(type)) + ")[1]"
+            : literal + "::" + target.formatType(type);
     return type.collation() == null || type.name().equals("name")
         ? typed
         : "(" + typed + " COLLATE " + type.collation() + ")";

@@ -14,6 +14,7 @@ import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableMapping;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -45,12 +46,17 @@ final class SourceTarget implements SqlTarget {
     this.inputColumnCounts = inputColumnCounts;
   }
 
-  /** Returns the name at {@code source} of a user-defined type or of an array of one. */
-  static Optional<String> findTypeName(Catalog catalog, String source, ValueType type) {
+  /** Returns the user-defined type that is {@code type} or its element type. */
+  static Optional<UserType> findUserType(Catalog catalog, ValueType type) {
     String elementName = Types.getElementType(type).name().replace("\"", "");
     return catalog.userTypes().stream()
         .filter(each -> each.name().replace("\"", "").equals(elementName))
-        .findFirst()
+        .findFirst();
+  }
+
+  /** Returns the name at {@code source} of a user-defined type or of an array of one. */
+  static Optional<String> findTypeName(Catalog catalog, String source, ValueType type) {
+    return findUserType(catalog, type)
         .map(each -> each.sourceNames().get(source))
         .map(name -> Types.isArray(type) ? name + "[]" : name);
   }

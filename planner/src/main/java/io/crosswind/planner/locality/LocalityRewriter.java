@@ -18,6 +18,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.RelationEstimator;
+import io.crosswind.planner.rules.Decorrelator;
 import io.crosswind.planner.transfer.JoinGraph;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -173,7 +174,7 @@ public final class LocalityRewriter {
     if (!isChain && locator.isLocal(moved)) {
       return Optional.of(moved);
     }
-    if (isStatement(left) || Relations.isVolatile(moved)) {
+    if (isStatement(left) || Relations.isVolatile(moved) || needsGuard(join)) {
       return Optional.empty();
     }
     Set<Variable> used = new HashSet<>(Scalars.listVariables(join.condition()));
@@ -199,6 +200,15 @@ public final class LocalityRewriter {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether {@code join} may fail for a left row that an earlier operator removes. */
+  private boolean needsGuard(Join join) {
+    Relation matches =
+        new Filter(
+            Relations.isDependent(join) ? join.right() : Relation.Values.SINGLE_ROW,
+            join.condition());
+    return Decorrelator.needsGuard(matches, subqueryValues.allowsEarlyErrors());
   }
 
   /** Returns a chain of joins with all conditions at the top, over clusters and other members. */

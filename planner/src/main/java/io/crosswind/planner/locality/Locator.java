@@ -26,6 +26,7 @@ import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.SubqueryKind;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.dataflow.Orderings;
@@ -113,10 +114,20 @@ public final class Locator {
 
   /** Returns the scans whose rows a local subtree processes one at a time, or partially. */
   public List<Scan> listDivisibleScans(Relation relation) {
+    // Each part of a divided statement evaluates the subqueries again.
+    if (!Relations.listScalars(relation).stream()
+        .flatMap(scalar -> Scalars.listSubqueries(scalar).stream())
+        .allMatch(subquery ->
+            subquery.kind() != SubqueryKind.ARRAY
+                && Determinism.isDeterministic(subquery.relation()))) {
+      return List.of();
+    }
     return switch (relation) {
       case Scan scan -> scan.isVolatile() || scan.sample() != null ? List.of() : List.of(scan);
       case Filter filter -> listDivisibleScans(filter.input());
       case Project project -> listDivisibleScans(project.input());
+      case Limit limit when limit.isBarrier() && limit.order().isEmpty() ->
+          listDivisibleScans(limit.input());
       case Aggregate aggregate when isPartial(aggregate) -> listDivisibleScans(aggregate.input());
       case Join join when join.kind() != JoinKind.FULL -> {
         List<Scan> scans = new ArrayList<>();

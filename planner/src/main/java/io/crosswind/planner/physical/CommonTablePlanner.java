@@ -15,15 +15,18 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
+import io.crosswind.planner.dataflow.FeedAnalysis;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.CommonTables;
 import io.crosswind.planner.transfer.Renaming;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Plans WITH queries: shared, copied into their readers, or unrolled if they are recursive. */
 final class CommonTablePlanner {
@@ -50,6 +53,7 @@ final class CommonTablePlanner {
   private final LogicalQuery query;
   private final Dataflow dataflow;
   private final Map<Integer, Dataset> tables = new HashMap<>();
+  private final Set<Dataset> scannedTables = new HashSet<>();
 
   CommonTablePlanner(PlanBuilder builder) {
     this.builder = builder;
@@ -89,10 +93,15 @@ final class CommonTablePlanner {
 
   Dataset planScan(CommonTableScan scan) {
     Dataset table = requireNonNull(tables.get(scan.tableId()));
-    return table.columns().equals(scan.columns())
-        ? table
-        : builder.applyRowwise(
-            table, Renaming.renameColumns(Dataflow.createPlaceholder(table), scan.columns()));
+    boolean isFirstScan = scannedTables.add(table);
+    if (table.columns().equals(scan.columns())) {
+      return table;
+    }
+    Relation renaming = Renaming.renameColumns(Dataflow.createPlaceholder(table), scan.columns());
+    // Filters by one dataset are combined row by row, so only one scan's keys may be traced to it.
+    return isFirstScan
+        ? builder.applyRowwise(table, renaming)
+        : dataflow.applyRowwise(table, renaming);
   }
 
   /**
@@ -111,6 +120,7 @@ final class CommonTablePlanner {
         iterationCount <= MAX_ITERATION_COUNT
             && query.isEnabled(Rewrite.SEMI_JOIN_REDUCTION)
             && !Relations.isVolatile(recursion.step())
+            && requiresWorkingTable(recursion)
             && Relations.contains(recursion.step(), Scan.class::isInstance)
             && !Relations.contains(
                 recursion.step(), each -> each instanceof Limit || each instanceof Recursion);
@@ -139,6 +149,18 @@ final class CommonTablePlanner {
     }
     Dataset all = uniteIterations(iterations, recursion.columns());
     return builder.guards.requireEmpty(guardId, all, iterations.getLast());
+  }
+
+  /** Returns whether all iterations after an empty one are empty too. */
+  private static boolean requiresWorkingTable(Recursion recursion) {
+    Relation step =
+        Relations.rewrite(
+            recursion.step(),
+            operator ->
+                operator instanceof CommonTableScan(int id, var columns)
+                    ? new Relation.Input(id, columns)
+                    : operator);
+    return FeedAnalysis.listRequiredFeeds(step).contains(recursion.tableId());
   }
 
   /** The coordinator holds each iteration, so that an empty one ends all later ones at once. */

@@ -113,7 +113,7 @@ record EagerAggregation(Project result, Aggregate partial) {
         scalar -> {
           Scalar value = Scalars.substitute(scalar, values);
           return columns.containsAll(Scalars.listVariables(value))
-              && !Scalars.needsGuard(value)
+              && query.canEvaluateEarly(value)
               && (!isNullable || value instanceof Variable);
         };
     var sums = new LinearSums(query.allocator, columns, values);
@@ -147,7 +147,7 @@ record EagerAggregation(Project result, Aggregate partial) {
       if (!isNullable
           && !(value instanceof Variable)
           && KeyFilter.isExpressionOf(value, columns)
-          && !Scalars.needsGuard(value)) {
+          && query.canEvaluateEarly(value)) {
         below.add(new Assignment(variable, value));
         above.add(new Assignment(variable, variable));
         keys.add(variable);

@@ -27,7 +27,6 @@ import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilter;
-import io.crosswind.planner.transfer.KeyFilterPushdown;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -173,7 +172,7 @@ final class JoinPlacer {
     }
     Fragment statement = left.getFragments().getFirst();
     // A join above an aggregate spares it no row, as the same keys in a filter below it would.
-    if (hasGroups(statement) && statement.feeds().isEmpty()) {
+    if (blocksJoinKeys(statement) && statement.feeds().isEmpty()) {
       return null;
     }
     if (!right.columns().stream()
@@ -198,7 +197,7 @@ final class JoinPlacer {
    */
   private static Fragment removeKeysOf(Fragment statement, Dataset shipped) {
     var task = (Task.Evaluation) statement.task();
-    if (hasGroups(statement)
+    if (blocksJoinKeys(statement)
         || statement.estimate().cost().reads().stream().anyMatch(Cost.TableRead::isLongScan)) {
       return statement;
     }
@@ -239,8 +238,8 @@ final class JoinPlacer {
     keys.removeIf(each ->
         !each.isEquality()
             || each.keepsNulls()
-            || Scalars.needsGuard(each.target())
-            || Scalars.needsGuard(each.key())
+            || !query.canEvaluateEarly(each.target())
+            || !query.canEvaluateEarly(each.key())
             || !query.javaSupport.canHashAlike(each.target().type(), each.key().type()));
     if (keys.isEmpty()) {
       return null;
@@ -270,9 +269,7 @@ final class JoinPlacer {
                 Dataflow.createPlaceholder(dataset), List.of(new Assignment(column, value))));
   }
 
-  private static boolean hasGroups(Fragment statement) {
-    return Relations.contains(
-        ((Task.Evaluation) statement.task()).relation(),
-        each -> !KeyFilterPushdown.listGroupKeys(each).isEmpty());
+  private static boolean blocksJoinKeys(Fragment statement) {
+    return KeyPredicates.blocksJoinKeys(((Task.Evaluation) statement.task()).relation());
   }
 }

@@ -3,6 +3,8 @@ package io.crosswind.planner.physical;
 import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.FallibleVariables;
+import io.crosswind.planner.algebra.Leakproofness;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Filter;
@@ -85,6 +87,13 @@ final class KeyPredicates {
         copy, new Aggregate(Dataflow.createPlaceholder(copy), List.of(), List.of(), calls));
   }
 
+  /** Returns whether PostgreSQL cannot use a join's keys at the scans of {@code relation}. */
+  static boolean blocksJoinKeys(Relation relation) {
+    return Relations.contains(
+        relation,
+        each -> Relations.isBarrier(each) || !KeyFilterPushdown.listGroupKeys(each).isEmpty());
+  }
+
   List<Feed> listFeeds() {
     return feeds;
   }
@@ -110,24 +119,31 @@ final class KeyPredicates {
   }
 
   /**
-   * PostgreSQL moves no join key below an aggregate or window. Returns the join with that input
-   * evaluated for each row of the other, or null if that is not cheaper.
+   * PostgreSQL moves no join key below an aggregate, window or barrier. Returns the join with that
+   * input evaluated for each row of the other, or null if that is not cheaper.
    */
   private @Nullable Relation correlateJoin(Join join, List<KeyFilter> filters) {
     JoinGraph graph = JoinGraph.ofPair(join);
     for (int index : JoinGraph.isReorderable(join) ? List.of(1, 0) : List.of(1)) {
       Relation inner = graph.members().get(index);
       Relation outer = graph.members().get(1 - index);
-      if (!graph.isReducible(index)
-          || !Relations.contains(inner, each -> !KeyFilterPushdown.listGroupKeys(each).isEmpty())
-          || Relations.isVolatile(inner)) {
+      if (!graph.isReducible(index) || !blocksJoinKeys(inner) || Relations.isVolatile(inner)) {
         continue;
       }
       List<KeyFilter> outerFilters = graph.listDirectFilters(1 - index, filters);
       Estimate outerRows = builder.estimator.estimateRows(outer, outerFilters);
       List<KeyFilter> keys = graph.deriveFilters(index, outerRows, true);
-      keys.removeIf(
-          each -> !each.isEquality() || each.keepsNulls() || Scalars.needsGuard(each.target()));
+      keys.removeIf(each ->
+          !each.isEquality()
+              || each.keepsNulls()
+              || !builder.query.canEvaluateEarly(each.target()));
+      if (Relations.contains(inner, Relations::isBarrier)) {
+        // Unlike a dataset's keys, these are evaluated where their filter is.
+        Set<Variable> leakproofVariables = FallibleVariables.listLeakproofVariables(outer);
+        keys.removeIf(each ->
+            !Leakproofness.isLeakproof(each.key())
+                || !leakproofVariables.containsAll(Scalars.listVariables(each.key())));
+      }
       if (keys.isEmpty()) {
         continue;
       }
@@ -160,7 +176,7 @@ final class KeyPredicates {
       var comparison = new Comparison(filter.comparator(), filter.target(), filter.key());
       if (!(filter.source() instanceof Dataset)) {
         conjuncts.add(comparison);
-      } else if (!Scalars.needsGuard(filter.target())) {
+      } else if (builder.query.canEvaluateEarly(filter.target())) {
         filtersBySource.computeIfAbsent(filter.source(), _ -> new ArrayList<>()).add(filter);
       }
     }

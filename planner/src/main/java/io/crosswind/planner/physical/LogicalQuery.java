@@ -9,7 +9,9 @@ import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.RelationEstimator;
@@ -102,6 +104,11 @@ public final class LogicalQuery implements Capabilities {
   boolean allowsEarlyErrors() {
     return Collections.disjoint(
         request.options().disabledRewrites(), List.of(Normalizer.FALLIBLE_PUSHDOWN, Rewrite.ALL));
+  }
+
+  /** Returns whether {@code scalar} may be evaluated for rows that a join will remove. */
+  boolean canEvaluateEarly(Scalar scalar) {
+    return Scalars.canEvaluateEarly(scalar, allowsEarlyErrors());
   }
 
   boolean isEnabled(Rewrite rewrite) {

@@ -19,6 +19,7 @@ import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.Renaming;
@@ -124,7 +125,18 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
             Scalars.listConjuncts(condition).stream()
                 .flatMap(each -> findRankBound(window, each).stream())
                 .toList();
-        Relation firstRows = new Filter(window, Scalars.conjoin(bounds));
+        // A rank within a part is another value, which must not supply keys for the final rank.
+        WindowCall call = window.calls().getFirst();
+        Variable partialRank = query.allocator.createVariable(call.variable().type());
+        Relation firstRows =
+            new Filter(
+                new Window(
+                    window.input(),
+                    window.partitionKeys(),
+                    window.order(),
+                    window.frame(),
+                    List.of(new WindowCall(partialRank, call.routine(), List.of(), null))),
+                Scalars.substitute(Scalars.conjoin(bounds), Map.of(call.variable(), partialRank)));
         yield Optional.of(
             new PartialSteps(
                 Renaming.renameColumns(
@@ -162,13 +174,17 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
             call -> !call.isDistinct() && !call.routine().equals(Routine.GROUPING))
         .flatMap(calls -> {
           Set<Variable> keys = new LinkedHashSet<>(aggregate.keys());
-          for (Variable variable : calls.listKeptVariables()) {
-            if (aggregate.input().columns().contains(variable)
-                && keys.add(variable)
-                && !Types.hasIdentityEquality(variable.type())
-                && !calls.isPlainArgument(variable)) {
-              return Optional.empty();
-            }
+          calls.listKeptVariables().stream()
+              .filter(aggregate.input().columns()::contains)
+              .forEach(keys::add);
+          if (keys.stream().anyMatch(calls::distinguishesEqualValues)
+              || keys.stream()
+                  .anyMatch(
+                      key -> !aggregate.keys().contains(key) && !Types.isOrderedScalar(key.type()))
+              // One step can neither sort nor hash a key of each kind.
+              || (!aggregate.groupingSets().isEmpty()
+                  && keys.stream().map(Variable::type).anyMatch(Types::isOnlyHashable))) {
+            return Optional.empty();
           }
           // Without keys, an empty part yields a row, which a kept call would aggregate.
           if (keys.isEmpty() && !calls.keptCalls().isEmpty()) {
@@ -234,16 +250,16 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
           new Aggregate(Values.SINGLE_ROW, List.of(), List.of(), keptCalls));
     }
 
-    /** Returns whether the kept calls use {@code variable} only as a whole argument of DISTINCT. */
-    boolean isPlainArgument(Variable variable) {
-      return Types.isOrderedScalar(variable.type())
+    /** Returns whether a kept call may tell equal values of {@code variable} apart. */
+    boolean distinguishesEqualValues(Variable variable) {
+      Predicate<Scalar> readsVariable = each -> Scalars.listVariables(each).contains(variable);
+      return !Types.hasIdentityEquality(variable.type())
           && keptCalls.stream()
-              .allMatch(call ->
-                  call.filter() == null
-                      && call.arguments().stream()
-                          .allMatch(each ->
-                              each instanceof Variable
-                                  || !Scalars.listVariables(each).contains(variable)));
+              .anyMatch(call ->
+                  (call.filter() != null && readsVariable.test(call.filter()))
+                      || call.arguments().stream()
+                          .filter(each -> !each.equals(variable))
+                          .anyMatch(readsVariable));
     }
 
     Aggregate createMerge(Aggregate original, Relation input) {

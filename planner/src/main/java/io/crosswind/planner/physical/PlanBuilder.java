@@ -146,12 +146,13 @@ public final class PlanBuilder {
 
   /**
    * Returns a dataset whose columns are exactly those of {@code relation}, named {@code columns}.
+   * It records no lineage, because a branch lacks values that the columns of its union have.
    */
   Dataset planRenamed(Relation relation, Demand demand, List<Variable> columns) {
     Dataset dataset = planRelation(relation, demand);
     return dataset.columns().equals(columns) && relation.columns().equals(columns)
         ? dataset
-        : applyRowwise(dataset, Renaming.renameColumns(relation, columns));
+        : dataflow.applyRowwise(dataset, Renaming.renameColumns(relation, columns));
   }
 
   Dataset applyRowwise(Dataset input, Relation operator) {

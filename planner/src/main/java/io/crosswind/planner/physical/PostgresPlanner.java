@@ -32,6 +32,7 @@ import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Timeline;
 import io.crosswind.planner.rules.ArrayJoins;
+import io.crosswind.planner.rules.Decorrelator;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -64,6 +65,11 @@ final class PostgresPlanner {
 
   private final IdentityHashMap<Relation, Dataset> datasets = new IdentityHashMap<>();
   private boolean isBelowLimit;
+
+  /**
+   * Whether a condition, such as that of a CASE, keeps some outer rows from the current subtree.
+   */
+  private boolean isGuarded;
 
   PostgresPlanner(PlanBuilder builder) {
     this.builder = builder;
@@ -101,11 +107,15 @@ final class PostgresPlanner {
     }
     double rowCount = estimate.rowCount() + inputs.stream().mapToDouble(Dataset::rowCount).sum();
     double seconds = WorkFormulas.estimateJoinSeconds(rowCount, rowCount, estimate.rowCount());
-    return builder.dataflow.evaluateAtCoordinator(
-        rewritten,
-        feeds,
-        estimate.withCost(Cost.ZERO.addSeconds(seconds)),
-        query.getKey(original, "local"));
+    Dataset result =
+        builder.dataflow.evaluateAtCoordinator(
+            rewritten,
+            feeds,
+            estimate.withCost(Cost.ZERO.addSeconds(seconds)),
+            query.getKey(original, "local"));
+    return Relations.contains(rewritten, Relations::isBarrier)
+        ? builder.dataflow.forgetOrigins(result)
+        : result;
   }
 
   private Relation rewriteSubtree(Relation relation, List<KeyFilter> filters) {
@@ -121,7 +131,8 @@ final class PostgresPlanner {
   private boolean isInput(Relation relation) {
     if (!query.listFreeVariables(relation).isEmpty()
         || !isTransportable(relation)
-        || isProduct(relation)) {
+        || isProduct(relation)
+        || (isBelowLimit && streamsRecursion(relation))) {
       return false;
     }
     if (query.locator.isLocal(relation)) {
@@ -130,7 +141,6 @@ final class PostgresPlanner {
 
     return query.allowsNodeStages()
         && query.locator.listFreeTables(relation).stream().allMatch(builder::hasCommonTable)
-        && !(isBelowLimit && Relations.contains(relation, Recursion.class::isInstance))
         && !(relation instanceof Values values && values.columns().isEmpty());
   }
 
@@ -144,6 +154,7 @@ final class PostgresPlanner {
 
   private Relation rewriteOperator(Relation operator, List<KeyFilter> filters) {
     isBelowLimit |= operator instanceof Limit limit && mayStopRecursion(limit);
+    int outerInputCount = inputs.size();
     List<Relation> rewritten = new ArrayList<>(Relations.listInputs(operator));
     boolean isReversed = operator instanceof Join join && startsFromRight(join, filters);
     for (int step = 0; step < rewritten.size(); step++) {
@@ -175,6 +186,10 @@ final class PostgresPlanner {
     Relation result =
         Relations.mapScalars(Relations.withInputs(operator, rewritten), this::rewriteSubqueries);
     Relations.listInputs(operator).stream().map(datasets::get).forEach(exactInputs::remove);
+    // The rows that a barrier hides supply no keys or values to the expressions outside it.
+    while (Relations.isBarrier(operator) && inputs.size() > outerInputCount) {
+      inputs.removeFirst();
+    }
     return result;
   }
 
@@ -198,7 +213,16 @@ final class PostgresPlanner {
 
   private Scalar rewriteSubqueries(Scalar scalar) {
     if (!(scalar instanceof Subquery(var kind, var relation, var test, var type))) {
-      return Scalars.mapOperands(scalar, this::rewriteSubqueries);
+      boolean wasGuarded = isGuarded;
+      Scalar rewritten =
+          Scalars.mapOperands(
+              scalar,
+              operand -> {
+                isGuarded = wasGuarded || Scalars.isGuardedOperand(scalar, operand);
+                return rewriteSubqueries(operand);
+              });
+      isGuarded = wasGuarded;
+      return rewritten;
     }
     List<KeyFilter> filters = new ArrayList<>();
     if (kind == SubqueryKind.ANY
@@ -222,6 +246,7 @@ final class PostgresPlanner {
       filters.addAll(
           KeyFilter.deriveFilters(conjuncts, target.columns(), input, exactInputs.contains(input)));
     }
+    filters.removeIf(filter -> isGuarded && Scalars.canFailOnRow(filter.key()));
     for (Scalar conjunct : conjuncts) {
       if (ArrayJoins.isMembershipTest(conjunct)
           && conjunct instanceof ArrayComparison(var _, var _, var key, var array)
@@ -263,6 +288,7 @@ final class PostgresPlanner {
         || outerVariables.isEmpty()
         || !query.allowsNodeStages()
         || !query.allowsEarlyErrors()
+        || (isGuarded && canFail(subtree))
         || !isTransportable(subtree)
         || !Determinism.isDeterministic(subtree)
         || Relations.contains(
@@ -302,6 +328,10 @@ final class PostgresPlanner {
     Timeline timeline = builder.dataflow.getTimeline();
     List<Dataset> outers = new ArrayList<>(inputs);
     outers.removeIf(outer -> !outer.columns().containsAll(query.listFreeVariables(inner)));
+    if (canFail(inner)) {
+      outers.removeIf(
+          outer -> isGuarded || !query.allowsEarlyErrors() || !exactInputs.contains(outer));
+    }
     outers.sort(
         comparingDouble(outer ->
             timeline.predictDeliverySeconds(outer)
@@ -334,6 +364,10 @@ final class PostgresPlanner {
     return null;
   }
 
+  private static boolean canFail(Relation subtree) {
+    return Decorrelator.needsGuard(subtree, /* allowsEarlyErrors= */ false);
+  }
+
   /** Its condition is above it, where only PostgreSQL's planner can make it a join's. */
   static boolean isProduct(Relation relation) {
     return relation instanceof Join join
@@ -342,7 +376,20 @@ final class PostgresPlanner {
   }
 
   private static boolean mayStopRecursion(Limit limit) {
-    return limit.order().isEmpty() && Relations.contains(limit, Recursion.class::isInstance);
+    return limit.order().isEmpty()
+        && !limit.isBarrier()
+        && Relations.contains(limit, Recursion.class::isInstance);
+  }
+
+  /** Returns whether the subtree has a recursion that may end only because its reader stops. */
+  private static boolean streamsRecursion(Relation relation) {
+    return switch (relation) {
+      case Recursion _ -> true;
+      case Aggregate _, Relation.Sort _ -> false;
+      case Limit limit when !limit.count().equals(Limit.NO_COUNT) -> false;
+      default ->
+          Relations.listChildren(relation).stream().anyMatch(PostgresPlanner::streamsRecursion);
+    };
   }
 
   static boolean isTransportable(Relation relation) {

@@ -63,7 +63,7 @@ final class RowGoalDrivers {
     List<Scalar> keys =
         parent.keys().stream()
             .takeWhile(key ->
-                KeyFilter.isExpressionOf(key, relation.columns()) && !Scalars.needsGuard(key))
+                KeyFilter.isExpressionOf(key, relation.columns()) && query.canEvaluateEarly(key))
             .toList();
     if (keys.isEmpty() && !limit.order().isEmpty()) {
       return;

@@ -10,7 +10,6 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.Variable;
-import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cost.WorkFormulas;
@@ -203,7 +202,10 @@ final class SourcePlanner {
       if (!query.isEnabled(Rewrite.SEMI_JOIN_REDUCTION) || !canSend(filter, sources)) {
         continue;
       }
-      boolean hasRange = query.allowsNodeStages() && KeyPredicates.hasExtremes(filter.key().type());
+      boolean hasRange =
+          query.allowsNodeStages()
+              && KeyPredicates.hasExtremes(filter.key().type())
+              && keepsKeyOrder(filter);
       ValueCounts keys = filter.source().countValues(filter.key());
       if (!filter.isEquality()) {
         if (hasRange) {
@@ -228,12 +230,18 @@ final class SourcePlanner {
     return reductions;
   }
 
+  /** Local times change their order as instants, in the hour that daylight saving time skips. */
+  private static boolean keepsKeyOrder(KeyFilter filter) {
+    return !(Types.hasSameBase(filter.key().type(), Types.TIMESTAMP)
+        && Types.hasSameBase(filter.target().type(), Types.TIMESTAMPTZ));
+  }
+
   private boolean canSend(KeyFilter filter, List<String> sources) {
     Scalar key = filter.key();
     var condition =
         new Comparison(filter.comparator(), filter.target(), new Variable(-1, key.type()));
-    return (key instanceof Variable || (query.allowsNodeStages() && !Scalars.needsGuard(key)))
-        && !Scalars.needsGuard(filter.target())
+    return (key instanceof Variable || (query.allowsNodeStages() && query.canEvaluateEarly(key)))
+        && query.canEvaluateEarly(filter.target())
         && !Types.isArray(key.type())
         && query.canSendValues(key.type(), sources)
         && sources.stream().allMatch(source -> query.dialect.canEvaluate(condition, source));

@@ -85,7 +85,8 @@ final class SubqueryGuard {
   }
 
   /**
-   * Returns the seconds without and with the guard. After a data error, only the guard is valid.
+   * Returns the seconds without and with the guard. Only the guard is valid after a data error, and
+   * for a subquery that could take far longer than the rest of the query.
    */
   private double[] listCosts(Use use, Relation input, Demand demand) {
     if (!query.allowsEarlyErrors()) {
@@ -98,7 +99,11 @@ final class SubqueryGuard {
             .estimator
             .estimateRows(input, demand.pushThrough(operator, 0).filters())
             .estimateFetchSeconds();
-    return new double[] {UNUSED_PROBABILITY * subquerySeconds, inputSeconds + REPLANNING_SECONDS};
+    double unguardedSeconds = UNUSED_PROBABILITY * subquerySeconds;
+    double guardedSeconds = inputSeconds + REPLANNING_SECONDS;
+    return new double[] {
+      unguardedSeconds > guardedSeconds ? Chooser.INVALID : unguardedSeconds, guardedSeconds
+    };
   }
 
   private List<Alternative> listAlternatives(Relation input) {

@@ -65,9 +65,16 @@ record WindowSplit(
    */
   static Optional<WindowSplit> split(
       Window window, @Nullable Variable range, VariableAllocator allocator) {
-    WindowFrame frame = window.frame();
+    List<WindowFrame> frames =
+        window.calls().stream()
+            .filter(call -> !isRankCall(call))
+            .map(window::getFrame)
+            .distinct()
+            .toList();
+    WindowFrame frame = frames.isEmpty() ? window.frame() : frames.getFirst();
     boolean isCumulative =
-        frame.start().equals(WindowFrame.DEFAULT.start())
+        frames.size() == 1
+            && frame.start().equals(WindowFrame.DEFAULT.start())
             && frame.end().equals(WindowFrame.DEFAULT.end())
             && frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS
             && (range != null || frame.unit() != WindowFrame.Unit.ROWS);
@@ -75,7 +82,12 @@ record WindowSplit(
         window.calls().stream()
             .allMatch(call -> isRankCall(call) ? range != null : isCumulative && isMergeable(call));
     return isSplittable && Relations.listScalars(window).stream().noneMatch(Scalars::isVolatile)
-        ? new Splitter(window, range, allocator).splitCalls()
+        ? new Splitter(
+                new Window(
+                    window.input(), window.partitionKeys(), window.order(), frame, window.calls()),
+                range,
+                allocator)
+            .splitCalls()
         : Optional.empty();
   }
 

@@ -50,7 +50,9 @@ public record Stage(
     for (Input input : inputs) {
       hasher.putInt(input.producerIds().size());
       input.producerIds().forEach(hasher::putLong);
-      hasher.putString(input.projection().toString(), UTF_8);
+      hasher
+          .putString(input.projection().toString(), UTF_8)
+          .putString(input.types().toString(), UTF_8);
     }
     return new Stage(hasher.hash().asLong(), site, operation, inputs, columnCount, work, List.of());
   }

@@ -52,17 +52,12 @@ import java.util.TreeSet;
  */
 final class ColumnPruner {
 
-  private final Constraints constraints;
   private final Set<Variable> used = new HashSet<>();
 
   /** By table ID, for each {@link With} that has a scan. */
   private final Map<Integer, Set<Integer>> usedPositions = new HashMap<>();
 
   private final Set<Integer> prunedTableIds = new HashSet<>();
-
-  ColumnPruner(Constraints constraints) {
-    this.constraints = constraints;
-  }
 
   Relation pruneColumns(Relation root) {
     Relation pruned = pruneTo(root, root.columns(), true);
@@ -183,7 +178,7 @@ final class ColumnPruner {
     return new Join(join.kind(), pruneSubtree(join.left(), false), right, condition);
   }
 
-  private boolean matchesAtMostOnce(Join join) {
+  private static boolean matchesAtMostOnce(Join join) {
     Set<Variable> rightColumns = new HashSet<>(join.right().columns());
     Set<Variable> leftColumns = new HashSet<>(join.left().columns());
     Set<Variable> equatedColumns = new HashSet<>();
@@ -196,7 +191,7 @@ final class ColumnPruner {
         equatedColumns.add(column);
       }
     }
-    return constraints.isUnique(join.right(), equatedColumns);
+    return Constraints.isUnique(join.right(), equatedColumns);
   }
 
   /** Records the variables that {@code operator} uses, and prunes its subqueries. */

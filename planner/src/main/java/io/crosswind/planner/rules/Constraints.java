@@ -38,16 +38,12 @@ record Constraints(Catalog catalog) {
     };
   }
 
-  /** Returns whether no two rows have equal, non-null values in all of {@code columns}. */
-  boolean isUnique(Relation relation, Set<Variable> columns) {
+  /**
+   * Returns whether no two rows have equal, non-null values in all of {@code columns}. A primary
+   * key is no proof, because nothing verifies the definition of a table that a plan does not read.
+   */
+  static boolean isUnique(Relation relation, Set<Variable> columns) {
     return switch (relation) {
-      case Scan scan -> {
-        List<String> key = getTable(scan).primaryKey();
-        yield !key.isEmpty()
-            && key.stream()
-                .map(scan.columnNames()::indexOf)
-                .allMatch(index -> index >= 0 && columns.contains(scan.columns().get(index)));
-      }
       case Aggregate aggregate ->
           aggregate.groupingSets().isEmpty() && columns.containsAll(aggregate.keys());
       case DistinctOn distinct -> columns.containsAll(distinct.keys());

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  * <p>These are the cases of Neumann and Kemper's <i>Unnesting Arbitrary Queries</i> that need no
  * join with the distinct outer values. Physical planning adds that join for the others.
  */
-final class Decorrelator {
+public final class Decorrelator {
   private static final Set<String> COUNTS = Set.of("count", "regr_count");
   private static final Set<String> HYPOTHETICAL_AGGREGATES =
       Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
@@ -76,15 +76,19 @@ final class Decorrelator {
     outerColumns = new HashSet<>(join.left().columns());
   }
 
-  /** Returns whether the subtree may fail for a row that a correlated condition would remove. */
-  static boolean needsGuard(Relation relation) {
+  /**
+   * Returns whether the subtree may fail for a row that a correlated condition would remove. See
+   * {@link Scalars#canEvaluateEarly}.
+   */
+  public static boolean needsGuard(Relation relation, boolean allowsEarlyErrors) {
     return Relations.contains(
         relation,
         operator ->
-            Relations.listScalars(operator).stream().anyMatch(Decorrelator::hasGuardedOperation));
+            Relations.listScalars(operator).stream()
+                .anyMatch(scalar -> hasGuardedOperation(scalar, allowsEarlyErrors)));
   }
 
-  private static boolean hasGuardedOperation(Scalar scalar) {
+  private static boolean hasGuardedOperation(Scalar scalar, boolean allowsEarlyErrors) {
     return Scalars.contains(
         scalar,
         node ->
@@ -92,13 +96,13 @@ final class Decorrelator {
                 ? subquery.kind() == SubqueryKind.ROW
                     || (subquery.kind() == SubqueryKind.SCALAR
                         && !Constraints.hasOneRow(subquery.relation()))
-                : !Scalars.hasSubquery(node) && Scalars.needsGuard(node));
+                : !Scalars.hasSubquery(node) && !Scalars.canEvaluateEarly(node, allowsEarlyErrors));
   }
 
   /** Returns a relation with the join's columns, or empty if a correlation cannot move. */
-  Optional<Relation> decorrelateJoin() {
+  Optional<Relation> decorrelateJoin(boolean allowsEarlyErrors) {
     Relation right = join.right();
-    if (Relations.isVolatile(right) || needsGuard(right)) {
+    if (Relations.isVolatile(right) || needsGuard(right, allowsEarlyErrors)) {
       return Optional.empty();
     }
     List<Scalar> conditions = new ArrayList<>(Scalars.listConjuncts(join.condition()));

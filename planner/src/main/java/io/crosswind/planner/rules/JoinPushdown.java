@@ -201,6 +201,17 @@ final class JoinPushdown {
         };
     Relation left = pushdown.pushConjuncts(join.left(), toLeft, leftNonNull);
     Relation right = pushdown.pushConjuncts(join.right(), toRight, rightNonNull);
-    return PredicatePushdown.addFilter(new Join(kind, left, right, condition), above);
+    return PredicatePushdown.addFilter(
+        new Join(kind, protectJoins(left), protectJoins(right), condition), above);
+  }
+
+  /**
+   * Keeps this join from being reordered with the joins in {@code input}, if they may guard its
+   * condition.
+   */
+  private Relation protectJoins(Relation input) {
+    return unmovable.size() > matching.size() && Relations.contains(input, Join.class::isInstance)
+        ? pushdown.protectInput(input, unmovable)
+        : input;
   }
 }

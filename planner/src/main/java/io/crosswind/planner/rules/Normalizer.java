@@ -1,10 +1,12 @@
 package io.crosswind.planner.rules;
 
+import io.crosswind.planner.algebra.FallibleVariables;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.error.PlanningCancellation;
 import io.crosswind.planner.request.PlanningRequest;
@@ -57,13 +59,12 @@ public final class Normalizer {
    * materialized.
    */
   public static Relation flatten(Relation query, Catalog catalog, VariableAllocator allocator) {
-    return CommonTables.inlineCheapTables(
-        new ColumnPruner(new Constraints(catalog)).pruneColumns(query), allocator);
+    return CommonTables.inlineCheapTables(new ColumnPruner().pruneColumns(query), allocator);
   }
 
   private Relation applyRules() {
     var constraints = new Constraints(request.catalog());
-    applyRule(new ColumnPruner(constraints)::pruneColumns);
+    applyRule(new ColumnPruner()::pruneColumns);
     applyRule(ExpressionSimplifier::simplifyExpressions);
     boolean isFlattening = isEnabled(Rewrite.SUBQUERY_FLATTENING);
     if (isFlattening && hasOperator(With.class::isInstance)) {
@@ -71,20 +72,22 @@ public final class Normalizer {
     }
     simplifyOperators();
     pushPredicates(false);
+    if (!isEnabled(Rewrite.ALL)) {
+      applyRule(each -> Relations.rewrite(each, LateConditions::addBarrier));
+    }
     if (isFlattening && hasOperator(Normalizer::isNested)) {
-      applyRule(new ColumnPruner(constraints)::pruneColumns);
-      applyRule(new SubqueryUnnester(constraints, allocator)::unnestSubqueries);
+      applyRule(new ColumnPruner()::pruneColumns);
+      applyRule(
+          new SubqueryUnnester(constraints, allocator, isEnabled(FALLIBLE_PUSHDOWN))
+              ::unnestSubqueries);
       simplifyOperators();
       pushPredicates(true);
     }
     if (isEnabled(Rewrite.PARTITION_PRUNING)) {
       applyRule(new PartitionPruner(request.catalog())::prunePartitions);
     }
-    if (isFlattening && isEnabled(FALLIBLE_PUSHDOWN)) {
-      applyRule(Barriers::removeUnneeded);
-    }
     simplifyOperators();
-    applyRule(new ColumnPruner(constraints)::pruneColumns);
+    applyRule(new ColumnPruner()::pruneColumns);
     simplifyOperators();
     if (isEnabled(Rewrite.TOP_N_PUSHDOWN) && hasOperator(Window.class::isInstance)) {
       applyRule(WindowLimits::limitWindows);
@@ -107,13 +110,20 @@ public final class Normalizer {
                     OperatorSimplifier::simplifyOperator)));
   }
 
-  /** Copies of a correlated condition would hinder decorrelation, so they come after it. */
+  /**
+   * A correlated condition hinders decorrelation if it is copied or enters a barrier, so both come
+   * after it.
+   */
   private void pushPredicates(boolean copiesCorrelations) {
     if (isEnabled(Rewrite.FILTER_PUSHDOWN)) {
       var inference =
           new PredicateInference(isEnabled(Rewrite.FILTER_PROPAGATION), copiesCorrelations);
+      Set<Variable> outerVariables =
+          copiesCorrelations && hasOperator(Relations::isBarrier)
+              ? FallibleVariables.listLeakproofVariables(relation)
+              : Set.of();
       applyRule(
-          new PredicatePushdown(inference, allocator, isEnabled(FALLIBLE_PUSHDOWN))
+          new PredicatePushdown(inference, allocator, isEnabled(FALLIBLE_PUSHDOWN), outerVariables)
               ::pushPredicates);
       simplifyOperators();
     }

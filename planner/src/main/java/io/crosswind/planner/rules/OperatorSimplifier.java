@@ -42,6 +42,9 @@ final class OperatorSimplifier {
       case Filter(var _, var condition) when Conditions.isNeverTrue(condition) ->
           createEmpty(operator);
       case Limit limit when limit.count().equals(Constant.ofBigint(0)) -> createEmpty(operator);
+      case Limit limit when limit.isBarrier() && isEmpty(limit.input()) -> createEmpty(operator);
+      case Limit limit when limit.isBarrier() && !limit.order().isEmpty() ->
+          Limit.createBarrier(new Sort(limit.input(), limit.order()));
       case Filter _, Project _, Sort _, Window _, DistinctOn _ ->
           isEmpty(Relations.listInputs(operator).getFirst()) ? createEmpty(operator) : operator;
       case Aggregate aggregate -> simplifyAggregate(aggregate);

@@ -1,6 +1,7 @@
 package io.crosswind.planner.rules;
 
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.FallibleVariables;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
@@ -46,11 +47,18 @@ final class PredicatePushdown {
   private final VariableAllocator allocator;
   private final boolean movesFallibleConditions;
 
+  /** The variables of outer queries that a condition may take into a barrier. */
+  private final Set<Variable> leakproofVariables;
+
   /** By table ID, the filter over each scan that has been reached. */
   private final Map<Integer, List<Filter>> tableFilters = new HashMap<>();
 
   PredicatePushdown(
-      PredicateInference inference, VariableAllocator allocator, boolean movesFallibleConditions) {
+      PredicateInference inference,
+      VariableAllocator allocator,
+      boolean movesFallibleConditions,
+      Set<Variable> leakproofVariables) {
+    this.leakproofVariables = leakproofVariables;
     this.inference = inference;
     this.allocator = allocator;
     this.movesFallibleConditions = movesFallibleConditions;
@@ -82,7 +90,7 @@ final class PredicatePushdown {
               limit,
               conjuncts,
               Set.of(),
-              each -> limit.isBarrier() && Barriers.canPass(each, limit));
+              each -> limit.isBarrier() && Barriers.canPass(each, limit, leakproofVariables));
       case Aggregate(var _, var keys, var sets, var _) -> {
         List<Variable> commonKeys = new ArrayList<>(keys);
         sets.forEach(commonKeys::retainAll);
@@ -133,11 +141,18 @@ final class PredicatePushdown {
         .forEach(each -> (isMovable(each) ? moved : kept).add(each));
     moved.addAll(conjuncts);
     Relation input = pushConjuncts(filter.input(), moved, nonNull);
-    boolean needsBarrier =
-        !movesFallibleConditions
-            && kept.stream().anyMatch(PredicatePushdown::isFallible)
-            && !(input instanceof Limit);
-    return Relations.filter(needsBarrier ? Limit.createBarrier(input) : input, kept);
+    return Relations.filter(protectInput(input, kept), kept);
+  }
+
+  /**
+   * Returns {@code input} in a barrier if one of {@code conjuncts} must see only its final rows.
+   */
+  Relation protectInput(Relation input, List<Scalar> conjuncts) {
+    return !movesFallibleConditions
+            && !(input instanceof Limit)
+            && conjuncts.stream().anyMatch(PredicatePushdown::isFallible)
+        ? Limit.createBarrier(input)
+        : input;
   }
 
   private Relation pushProject(Project project, List<Scalar> conjuncts, Set<Variable> nonNull) {
@@ -219,7 +234,7 @@ final class PredicatePushdown {
           operation.operator() == SetOperator.UNION_ALL
               ? !Scalars.hasSubquery(conjunct)
               : Conditions.respectsEquality(conjunct, operation.columns()::contains)
-                  && Barriers.canPass(conjunct, operation);
+                  && isCopyableInto(conjunct, operation);
       (canPass ? moved : kept).add(conjunct);
     }
     return addFilter(
@@ -239,7 +254,7 @@ final class PredicatePushdown {
               .filter(Conditions::isCopyable)
               .toList();
       List<Scalar> renamed = new ArrayList<>(renameColumns(conjuncts, filter, definition));
-      renamed.removeIf(each -> !Barriers.canPass(each, definition));
+      renamed.removeIf(each -> !isCopyableInto(each, definition));
       if (renamed.isEmpty() || !inference.isEnabled()) {
         return List.of();
       }
@@ -251,6 +266,12 @@ final class PredicatePushdown {
         !(combined instanceof Or)
             || ProjectionMerger.measureSize(combined) <= ProjectionMerger.MAX_MERGED_SIZE;
     return isBounded ? Conditions.listFactors(combined) : List.of();
+  }
+
+  /** Returns whether {@code conjunct} cannot fail, also after its variables become their values. */
+  private static boolean isCopyableInto(Scalar conjunct, Relation relation) {
+    return Conditions.isCopyable(conjunct)
+        && !Conditions.readsAny(conjunct, FallibleVariables.listVariables(relation));
   }
 
   private static List<Scalar> renameColumns(List<Scalar> conjuncts, Relation from, Relation to) {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -142,8 +143,9 @@ final class ProjectionMerger {
   }
 
   private static boolean isNullForNullRow(Assignment assignment, Relation project) {
-    return Scalars.isStrictIn(
-        assignment.value(), new HashSet<>(((Project) project).input().columns()));
+    Set<Variable> columns = new HashSet<>(((Project) project).input().columns());
+    return Scalars.isStrictIn(assignment.value(), columns)
+        && !Scalars.canFailOnNulls(assignment.value(), columns);
   }
 
   private static boolean canPass(Assignment assignment, Relation operator) {

@@ -41,7 +41,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Turns subqueries into joins, from the innermost outward, and decorrelates the joins. */
-record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
+record SubqueryUnnester(
+    Constraints constraints, VariableAllocator allocator, boolean allowsEarlyErrors) {
   Relation unnestSubqueries(Relation relation) {
     return Relations.rewrite(relation, this::unnestOperator);
   }
@@ -69,7 +70,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
     Relation result =
         operator instanceof Filter filter
             ? joins.unnestConjuncts(filter.condition())
-            : Relations.mapScalars(operator, each -> joins.unnestScalars(each, false));
+            : Relations.mapScalars(operator, each -> joins.unnestScalars(each, false, false));
     if (!joins.hasJoined) {
       return operator;
     }
@@ -92,7 +93,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
 
   private Optional<Relation> decorrelateJoin(Join join) {
     return Relations.isDependent(join)
-        ? new Decorrelator(join, constraints, allocator).decorrelateJoin()
+        ? new Decorrelator(join, constraints, allocator).decorrelateJoin(allowsEarlyErrors)
         : Optional.empty();
   }
 
@@ -118,7 +119,7 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
           remaining.add(conjunct);
         }
       }
-      remaining.replaceAll(conjunct -> unnestScalars(conjunct, true));
+      remaining.replaceAll(conjunct -> unnestScalars(conjunct, true, false));
       relation = Relations.filter(relation, remaining);
       return relation;
     }
@@ -183,14 +184,22 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
     }
 
     /** Replaces each subquery that is one aggregation with the columns of a join. */
-    Scalar unnestScalars(Scalar scalar, boolean joinsUncorrelated) {
+    Scalar unnestScalars(Scalar scalar, boolean joinsUncorrelated, boolean isGuarded) {
       if (!(scalar instanceof Subquery subquery)) {
         boolean isConditional =
             scalar instanceof Or || scalar instanceof Case || scalar instanceof Coalesce;
         return Scalars.mapOperands(
-            scalar, each -> unnestScalars(each, joinsUncorrelated && !isConditional));
+            scalar,
+            each ->
+                unnestScalars(
+                    each,
+                    joinsUncorrelated && !isConditional,
+                    isGuarded || Scalars.isGuardedOperand(scalar, each)));
       }
       Relation right = subquery.relation();
+      if (isGuarded && Decorrelator.needsGuard(right, /* allowsEarlyErrors= */ false)) {
+        return scalar;
+      }
       if (!Constraints.hasOneRow(right)
           && !Relations.listFreeVariables(right).isEmpty()
           && constraints.joinsSources(right)) {
@@ -211,7 +220,9 @@ record SubqueryUnnester(Constraints constraints, VariableAllocator allocator) {
           Relations.isDependent(join)
               ? decorrelateJoin(join)
               : Optional.<Relation>of(join)
-                  .filter(_ -> joinsUncorrelated && !Decorrelator.needsGuard(join.right()));
+                  .filter(_ ->
+                      joinsUncorrelated
+                          && !Decorrelator.needsGuard(join.right(), allowsEarlyErrors));
       if (joined.isEmpty() || !(right instanceof Aggregate)) {
         return scalar;
       }

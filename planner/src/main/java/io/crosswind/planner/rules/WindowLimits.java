@@ -1,5 +1,7 @@
 package io.crosswind.planner.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Limit;
@@ -11,6 +13,7 @@ import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.algebra.WindowFrame;
 import java.util.ArrayDeque;
@@ -94,7 +97,8 @@ final class WindowLimits {
         prefix.stream().map(SortKey::variable).allMatch(window.partitionKeys()::contains);
     return prefix.isEmpty()
             || !(keepsPartitions
-                || window.calls().stream().allMatch(call -> readsNoLaterRow(call, window.frame())))
+                || window.calls().stream()
+                    .allMatch(call -> readsNoLaterRow(call, window.getFrame(call))))
         ? window
         : Relations.withInputs(
             window,
@@ -145,7 +149,14 @@ final class WindowLimits {
         || (call.routine().schema() == null
             && !isBuiltIn(call, FRAMELESS_FUNCTIONS)
             && (frame.end().kind() == WindowFrame.BoundKind.CURRENT_ROW
-                || frame.end().kind() == WindowFrame.BoundKind.PRECEDING));
+                || (frame.end().kind() == WindowFrame.BoundKind.PRECEDING
+                    && !mayHaveMixedSigns(requireNonNull(frame.end().offset())))));
+  }
+
+  /** The direction of an interval such as {@code 1 month -30 days} depends on the date. */
+  private static boolean mayHaveMixedSigns(Scalar offset) {
+    return Types.hasSameBase(offset.type(), Types.INTERVAL)
+        && !(offset instanceof Constant(String text, var _) && text != null && !text.contains("-"));
   }
 
   private static boolean isBuiltIn(WindowCall call, Set<String> names) {

@@ -1,5 +1,6 @@
 package io.crosswind.planner.schema;
 
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -33,13 +34,45 @@ public final class VersionIndependence {
 
   private VersionIndependence() {}
 
-  /** {@code name} is the unquoted name of a built-in function, aggregate or window function. */
-  public static boolean includesFunction(String name) {
-    return FUNCTIONS.contains(name);
+  /**
+   * Returns whether it includes one overload of a function.
+   *
+   * @param name the unquoted name of a built-in function, aggregate or window function
+   * @param typeNames the types of the arguments, without modifiers
+   */
+  public static boolean includesFunction(String name, List<String> typeNames) {
+    return switch (name) {
+      case "extract", "date_part" -> !typeNames.contains("interval");
+      case "min", "max", "reverse" ->
+          typeNames.stream()
+              .noneMatch(
+                  type -> type.equals("bytea") || type.equals("record") || type.contains("."));
+      case "timezone" -> typeNames.size() == 2;
+      case "generate_series" -> typeNames.size() < 4;
+      default -> FUNCTIONS.contains(name);
+    };
   }
 
-  public static boolean includesOperator(String symbol) {
-    return OPERATORS.contains(symbol);
+  /** Before version 17, the difference of infinite timestamps is an error. */
+  public static boolean includesOperator(String symbol, List<String> typeNames) {
+    return OPERATORS.contains(symbol)
+        && !(symbol.equals("-")
+            && typeNames.stream().allMatch(type -> type.startsWith("timestamp")));
+  }
+
+  /**
+   * Version 18 added the casts of {@code bytea}, and casts a JSON null to NULL. Neither type is a
+   * string.
+   */
+  public static boolean includesCast(String sourceName, String targetName) {
+    return !sourceName.equals("jsonb")
+        && !sourceName.equals("bytea")
+        && !targetName.equals("bytea");
+  }
+
+  /** Before version 17, no interval is infinite. */
+  public static boolean includesAllValues(String typeName) {
+    return !typeName.startsWith("interval");
   }
 
   /**
@@ -51,7 +84,7 @@ public final class VersionIndependence {
 
   /** Returns whether it includes a constant with the output text {@code text}. */
   public static boolean includesConstant(String typeName, String text) {
-    return !(typeName.startsWith("interval") && text.contains("infinity"));
+    return includesAllValues(typeName) || !text.contains("infinity");
   }
 
   private static Set<String> splitWords(String words) {

@@ -98,7 +98,7 @@ public final class JoinGraph {
   public List<KeyFilter> listDirectFilters(int memberIndex, List<KeyFilter> filters) {
     List<KeyFilter> direct = new ArrayList<>();
     for (KeyFilter filter : filters) {
-      for (Scalar target : listPassableTargets(filter)) {
+      for (Scalar target : listPassableTargets(filter, memberIndex)) {
         if (KeyFilter.isExpressionOf(target, memberColumns.get(memberIndex))) {
           direct.add(filter.withTarget(target));
         }
@@ -112,7 +112,7 @@ public final class JoinGraph {
     List<Variable> columns = memberColumns.get(memberIndex);
     List<KeyFilter> inherited = listDirectFilters(memberIndex, filters);
     for (KeyFilter filter : filters) {
-      for (Scalar target : listPassableTargets(filter)) {
+      for (Scalar target : listPassableTargets(filter, memberIndex)) {
         if (!KeyFilter.isExpressionOf(target, columns)) {
           findEquivalenceClass(target).stream()
               .filter(other -> KeyFilter.isExpressionOf(other, columns))
@@ -195,8 +195,12 @@ public final class JoinGraph {
   /**
    * Returns the expressions that may be filtered below the join in place of the filter's target.
    * Removing rows from a nullable side only turns them into NULLs, which must fail the filter too.
+   * No such row may leave a barrier.
    */
-  private List<Scalar> listPassableTargets(KeyFilter filter) {
+  private List<Scalar> listPassableTargets(KeyFilter filter, int memberIndex) {
+    if (filter.isInsideBarrier() && !kind.isMonotonic(memberIndex)) {
+      return List.of();
+    }
     Scalar target = filter.target();
     if (kind != JoinKind.FULL
         && (kind != JoinKind.LEFT || KeyFilter.isExpressionOf(target, memberColumns.getFirst()))) {

@@ -15,11 +15,27 @@ import java.util.Set;
  * The condition that {@code target comparator key} holds for some row of {@code source}.
  *
  * @param keepsNulls whether a row also passes if its target is NULL or if any key is
+ * @param isInsideBarrier whether the filter has passed a barrier, to whose output it must add no
+ *     row
  */
 public record KeyFilter(
-    Scalar target, Comparator comparator, Scalar key, KeySource source, boolean keepsNulls) {
+    Scalar target,
+    Comparator comparator,
+    Scalar key,
+    KeySource source,
+    boolean keepsNulls,
+    boolean isInsideBarrier) {
+  public KeyFilter(
+      Scalar target, Comparator comparator, Scalar key, KeySource source, boolean keepsNulls) {
+    this(target, comparator, key, source, keepsNulls, false);
+  }
+
   public KeyFilter withTarget(Scalar newTarget) {
-    return new KeyFilter(newTarget, comparator, key, source, keepsNulls);
+    return new KeyFilter(newTarget, comparator, key, source, keepsNulls, isInsideBarrier);
+  }
+
+  KeyFilter enterBarrier() {
+    return new KeyFilter(target, comparator, key, source, keepsNulls, true);
   }
 
   public boolean isEquality() {

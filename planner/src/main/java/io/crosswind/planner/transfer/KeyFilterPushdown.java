@@ -1,6 +1,8 @@
 package io.crosswind.planner.transfer;
 
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.FallibleVariables;
+import io.crosswind.planner.algebra.Leakproofness;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
@@ -18,13 +20,17 @@ import io.crosswind.planner.algebra.Relation.TableFunction;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** States which key filters may pass each operator but a join, for which see {@link JoinGraph}. */
 public final class KeyFilterPushdown {
@@ -32,10 +38,14 @@ public final class KeyFilterPushdown {
 
   /** Returns the filters on the input at {@code inputIndex} that {@code filters} allow. */
   public static List<KeyFilter> pushFilters(
-      Relation operator, int inputIndex, List<KeyFilter> filters) {
-    if (filters.isEmpty()) {
-      return filters;
+      Relation operator, int inputIndex, List<KeyFilter> allFilters) {
+    if (allFilters.isEmpty()) {
+      return allFilters;
     }
+    List<KeyFilter> filters =
+        allFilters.stream()
+            .filter(each -> !each.isInsideBarrier() || addsNoRow(operator, inputIndex))
+            .toList();
     return switch (operator) {
       case Filter _, Sort _ -> filters;
       case With _ -> inputIndex == 1 ? filters : List.of();
@@ -46,8 +56,7 @@ public final class KeyFilterPushdown {
               .toList();
       case Aggregate _, Window _, DistinctOn _ ->
           keepGroupFilters(filters, listGroupKeys(operator));
-      case Limit limit when limit.isBarrier() ->
-          filters.stream().filter(each -> !Scalars.canFail(each.target())).toList();
+      case Limit limit when limit.isBarrier() -> passBarrier(limit, filters);
       case SetOperation operation ->
           substituteTargets(
               operation.operator() == SetOperator.UNION_ALL
@@ -58,6 +67,29 @@ public final class KeyFilterPushdown {
       case Limit _, Recursion _, Scan _, Values _, TableFunction _ -> List.of();
       case CommonTableScan _, Relation.Input _ -> List.of();
     };
+  }
+
+  /** The keys are computed outside, so only their type matters. */
+  private static List<KeyFilter> passBarrier(Limit barrier, List<KeyFilter> filters) {
+    Set<Variable> fallibleVariables = FallibleVariables.listVariables(barrier);
+    return filters.stream()
+        .filter(each ->
+            Leakproofness.isLeakproof(
+                new Comparison(
+                    each.comparator(), each.target(), new Variable(-1, each.key().type()))))
+        .filter(each -> Collections.disjoint(fallibleVariables, each.listTargetVariables()))
+        .map(KeyFilter::enterBarrier)
+        .toList();
+  }
+
+  /**
+   * Returns whether a filter on one input only removes rows of {@code operator}. A plan may filter
+   * just some branches of a union, which leaves partial groups.
+   */
+  private static boolean addsNoRow(Relation operator, int inputIndex) {
+    return Relations.isMonotonic(operator, inputIndex)
+        || (!listGroupKeys(operator).isEmpty()
+            && !Relations.contains(operator, SetOperation.class::isInstance));
   }
 
   /** Returns the columns such that an operator treats rows that differ in one of them apart. */

@@ -19,10 +19,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bounds the rows that plans fetch from the sources. The cases are in the {@code .plan} files. */
 class FetchedRowsTest {
@@ -64,6 +66,7 @@ class FetchedRowsTest {
   void fetchesBoundedRows(String sql, Map<String, String> directives) {
     double maxRowCount = Double.parseDouble(directives.getOrDefault("max_rows", "Infinity"));
     double minRowCount = Double.parseDouble(directives.getOrDefault("min_rows", "0"));
+
     assertThat(estimateFetchedRows(sql, Set.of()))
         .as(sql)
         .isBetween(minRowCount - 1, maxRowCount + 1);
@@ -74,6 +77,26 @@ class FetchedRowsTest {
           .as("without %s: %s", directives.get("rewrite"), sql)
           .isGreaterThan(maxRowCount + 1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fetching all rows is predicted to be faster than the window at the sources",
+      withExceptions = AssertionError.class)
+  void evaluatesAWindowOverWholePartitionsAtTheSources() {
+    fetchesBoundedRows(
+        "SELECT max(gap) FROM (SELECT id - lag(id) OVER (PARTITION BY shop, item ORDER BY id) gap FROM sales) t",
+        Map.of("max_rows", "10", "rewrite", "subtree_pushdown"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fetching all rows is predicted to be faster than groups that exceed work_mem",
+      withExceptions = AssertionError.class)
+  void splitsSumsOnAJoinKeyWithManyValues() {
+    fetchesBoundedRows(
+        "SELECT tier, sum(price * team), count(*) FILTER (WHERE home = 'x' AND item > 3), sum(CASE WHEN team = 1 THEN price ELSE 0 END) FROM sales JOIN users u ON u.id = user_id GROUP BY 1",
+        Map.of("max_rows", "400000", "rewrite", "partial_aggregation"));
   }
 
   private static double estimateFetchedRows(String sql, Set<String> disabledRewrites) {

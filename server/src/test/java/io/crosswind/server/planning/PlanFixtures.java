@@ -96,6 +96,7 @@ final class PlanFixtures {
                 shops,
                 50_000_000,
                 "key bigint 50000000, shop text 1, visitor integer 1000000, page integer 9, day_id integer 3, zone_id integer 3, entry_id bigint 50000000, hash_id bigint 50000000"),
+            createTable("tariffs", List.of("crm"), 1_000_000, "code_id numeric(10,2) 1000000"),
             createTable(
                 "bills",
                 List.of("billing"),
