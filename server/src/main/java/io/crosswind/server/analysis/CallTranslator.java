@@ -90,6 +90,8 @@ record CallTranslator(TreeTranslator translator, Scope scope) {
       order.add(createSortKey(key, clause));
       values.set(index, key);
     }
+    // Direct arguments are evaluated for each group.
+    owner.isInAggregateCall = false;
     return new AggregateCall(
         translator.allocator.createVariable(expressions.readType(node, "aggtype", "", "aggcollid")),
         expressions.getFunction(node.getOid("aggfnoid")),

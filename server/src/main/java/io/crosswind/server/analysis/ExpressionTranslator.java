@@ -31,7 +31,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -59,14 +58,8 @@ final class ExpressionTranslator {
   }
 
   Scalar translate(TreeNode node, Scope scope) {
-    if (!scope.isInAggregateCall) {
-      for (Map.Entry<TreeNode, Variable> key : scope.keysWithSubqueries.entrySet()) {
-        if (key.getKey().equals(node)) {
-          return key.getValue();
-        }
-      }
-    }
-    return translator.descend(() -> translateNode(node, scope));
+    Variable key = scope.keyMatcher.findKey(node);
+    return key != null ? key : translator.descend(() -> translateNode(node, scope));
   }
 
   List<Scalar> translateAll(List<TreeNode> nodes, Scope scope) {
@@ -113,7 +106,7 @@ final class ExpressionTranslator {
       case "SCALARARRAYOPEXPR" -> translateArrayOperator(node, scope);
       case "ROWCOMPAREEXPR" -> translateRowComparison(node, scope);
       case "BOOLEXPR" -> {
-        List<Scalar> operands = translateAll(node.getNodes("args"), scope);
+        List<Scalar> operands = translateAll(listBooleanOperands(node, scope), scope);
         yield switch (node.getString("boolop")) {
           case "and" -> new And(operands);
           case "or" -> new Or(operands);
@@ -167,6 +160,18 @@ final class ExpressionTranslator {
           new JsonTranslator(translator, scope).translateExpression(node);
       default -> throw TreeTranslator.refuseFeature("the expression node " + node.tag());
     };
+  }
+
+  /** An IN list of rows nests one OR for each row, too deeply for a recursive translation. */
+  private static List<TreeNode> listBooleanOperands(TreeNode node, Scope scope) {
+    String operator = node.getString("boolop");
+    Deque<TreeNode> operands = new ArrayDeque<>(node.getNodes("args"));
+    while (!operator.equals("not")
+        && operator.equals(operands.getFirst().findString("boolop"))
+        && scope.keyMatcher.findKey(operands.getFirst()) == null) {
+      operands.removeFirst().getNodes("args").reversed().forEach(operands::addFirst);
+    }
+    return List.copyOf(operands);
   }
 
   /** An absent field means that there is no modifier or no collation. */

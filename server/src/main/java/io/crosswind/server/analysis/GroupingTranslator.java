@@ -14,17 +14,13 @@ import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Parameter;
-import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -46,13 +42,12 @@ final class GroupingTranslator {
 
   private final TreeTranslator translator;
   private final Scope scope;
-  private final Map<Scalar, Variable> keysByValue = new HashMap<>();
 
   /** The columns that a grouped primary key determines, with their values above the grouping. */
   private final Map<Variable, Scalar> dependentColumns = new LinkedHashMap<>();
 
-  /** The text of each dependent column that is no key, where the primary key is not proven. */
-  private final List<Variable> textKeys = new ArrayList<>();
+  /** The keys that are expressions of dependent columns which cannot be keys themselves. */
+  private final List<Variable> computedKeys = new ArrayList<>();
 
   private Relation input = Values.SINGLE_ROW;
   private Set<Variable> ungroupedColumns = Set.of();
@@ -64,7 +59,7 @@ final class GroupingTranslator {
 
   /** Each clause has its own key, because grouping sets tell equal expressions apart. */
   void translateKeys() {
-    Map<TreeNode, Variable> keysWithSubqueries = new LinkedHashMap<>();
+    List<Map.Entry<TreeNode, Variable>> expressions = new ArrayList<>();
     for (TreeNode clause : scope.query.getNodes("groupClause")) {
       int reference = clause.getInt("tleSortGroupRef");
       TreeNode node =
@@ -80,13 +75,12 @@ final class GroupingTranslator {
         key = scope.aggregateInputs.getLast().variable();
       }
       scope.groupKeys.put(reference, key);
-      if (Scalars.hasSubquery(value)) {
-        keysWithSubqueries.putIfAbsent(node, key);
-      } else if (!(value instanceof Constant || value instanceof Parameter)) {
-        keysByValue.putIfAbsent(value, key);
+      // From version 18 on, a VAR stands for each use of a key, also of a constant one.
+      if (node.hasTag("VAR") || !(value instanceof Constant || value instanceof Parameter)) {
+        expressions.add(Map.entry(node, key));
       }
     }
-    scope.keysWithSubqueries.putAll(keysWithSubqueries);
+    expressions.forEach(each -> scope.keyMatcher.addKey(each.getKey(), each.getValue()));
   }
 
   void setInput(Relation relation) {
@@ -97,37 +91,48 @@ final class GroupingTranslator {
 
   /** Returns {@code scalar} over the columns of the aggregation. */
   Scalar resolveKeys(Scalar scalar) {
-    Scalar resolved = replaceKeys(scalar);
-    for (Variable column : Scalars.listVariables(resolved)) {
-      if (ungroupedColumns.contains(column)) {
-        dependentColumns.computeIfAbsent(column, this::carryDependentColumn);
-      }
+    for (Variable column : listUngroupedColumns(scalar)) {
+      dependentColumns.computeIfAbsent(column, this::carryDependentColumn);
     }
-    return Scalars.substitute(resolved, dependentColumns);
+    return Scalars.substitute(scalar, dependentColumns);
   }
 
-  private Scalar replaceKeys(Scalar scalar) {
-    Variable key = keysByValue.get(scalar);
-    if (key != null) {
-      return key;
+  private List<Variable> listUngroupedColumns(Scalar scalar) {
+    List<Variable> columns =
+        Scalars.listVariables(scalar).stream().filter(ungroupedColumns::contains).toList();
+    if (!columns.isEmpty() && !scope.query.hasField("constraintDeps")) {
+      throw TreeTranslator.refuseFeature("this use of a GROUP BY expression");
     }
-    if (scalar instanceof Subquery(var kind, var relation, var test, var type) && test != null) {
-      return new Subquery(kind, relation, replaceKeys(test), type);
+    return columns;
+  }
+
+  /** A direct argument of WITHIN GROUP is evaluated for each group, but can read only its keys. */
+  private Scalar resolveDirectArgument(Scalar argument) {
+    if (listUngroupedColumns(argument).stream().allMatch(GroupingTranslator::isGroupable)) {
+      return resolveKeys(argument);
     }
-    return Scalars.mapOperands(scalar, this::replaceKeys);
+    return addComputedKey(argument);
+  }
+
+  private Variable addComputedKey(Scalar value) {
+    scope.aggregateInputs.add(translator.createAssignment(value));
+    computedKeys.add(scope.aggregateInputs.getLast().variable());
+    return computedKeys.getLast();
+  }
+
+  private static boolean isGroupable(Variable column) {
+    return Types.isOrderedScalar(Types.getElementType(column.type()));
   }
 
   /** The column becomes a key, or an aggregate if its type may have no equality. */
   private Scalar carryDependentColumn(Variable column) {
     ValueType type = column.type();
-    if (Types.isOrderedScalar(Types.getElementType(type))) {
+    if (isGroupable(column)) {
       return column;
     }
     if (PartitionKeyCheck.findUnprovenTable(translator, scope, input, List.of(column))
         .isPresent()) {
-      scope.aggregateInputs.add(
-          translator.createAssignment(Scalars.createCast(column, ValueType.of("text"))));
-      textKeys.add(scope.aggregateInputs.getLast().variable());
+      addComputedKey(Scalars.createCast(column, Types.TEXT));
     }
     // array_agg refuses empty and NULL arrays, so an array is wrapped in a record.
     Scalar element =
@@ -145,11 +150,22 @@ final class GroupingTranslator {
   }
 
   Relation createAggregate() {
+    scope.aggregateCalls.replaceAll(call ->
+        call.isWithinGroup()
+            ? new AggregateCall(
+                call.variable(),
+                call.routine(),
+                call.arguments().stream().map(this::resolveDirectArgument).toList(),
+                call.isDistinct(),
+                call.order(),
+                true,
+                call.filter())
+            : call);
     List<Variable> dependentKeys =
         Stream.concat(
                 dependentColumns.keySet().stream()
                     .filter(column -> column.equals(dependentColumns.get(column))),
-                textKeys.stream())
+                computedKeys.stream())
             .toList();
     Collection<Set<Variable>> sets = List.of(Set.of());
     for (TreeNode node : scope.query.getNodes("groupingSets")) {
@@ -166,17 +182,13 @@ final class GroupingTranslator {
         PartitionKeyCheck.findUnprovenTable(translator, scope, input, dependentKeys);
     List<Variable> checkedKeys = new ArrayList<>(scope.groupKeys.values());
     if (unprovenTable.isPresent() && hasSets) {
-      if (Set.copyOf(sets).size() < sets.size()
-          || checkedKeys.size() > MAX_GROUPING_ARGUMENT_COUNT) {
-        throw new QueryException(
-            SqlState.GROUPING_ERROR,
-            "the primary key of %s is unique only within each partition; add the other columns to GROUP BY"
-                .formatted(unprovenTable.get().name()));
+      for (List<Variable> keys :
+          Iterables.partition(scope.groupKeys.values(), MAX_GROUPING_ARGUMENT_COUNT)) {
+        Variable setId = translator.allocator.createVariable(Types.INTEGER);
+        scope.aggregateCalls.add(
+            AggregateCall.of(setId, Routine.GROUPING, keys.toArray(Scalar[]::new)));
+        checkedKeys.add(setId);
       }
-      Variable setId = translator.allocator.createVariable(ValueType.of("integer"));
-      scope.aggregateCalls.add(
-          AggregateCall.of(setId, Routine.GROUPING, checkedKeys.toArray(Scalar[]::new)));
-      checkedKeys.add(setId);
     }
     Relation groups =
         new Aggregate(
@@ -189,8 +201,11 @@ final class GroupingTranslator {
                     .toList()
                 : List.of(),
             scope.aggregateCalls);
+    List<Variable> comparedColumns =
+        Set.copyOf(sets).size() < sets.size() ? dependentKeys : List.of();
     return unprovenTable
-        .map(table -> PartitionKeyCheck.checkGroups(translator, groups, checkedKeys, table))
+        .map(table ->
+            PartitionKeyCheck.checkGroups(translator, groups, checkedKeys, comparedColumns, table))
         .orElse(groups);
   }
 

@@ -6,6 +6,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.SortKey;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.algebra.WindowFrame;
 import io.crosswind.planner.error.RaisedError;
@@ -53,11 +54,25 @@ final class PartitionKeyCheck {
         .findFirst();
   }
 
-  /** Returns the rows of {@code groups}, or fails if two of them have the same {@code keys}. */
+  /**
+   * Returns the rows of {@code groups}, or fails if two of them have the same {@code keys}.
+   *
+   * @param comparedColumns if not empty, two such rows are allowed if they agree in these columns,
+   *     as those of a repeated grouping set do
+   */
   static Relation checkGroups(
-      TreeTranslator translator, Relation groups, List<Variable> keys, TableName table) {
+      TreeTranslator translator,
+      Relation groups,
+      List<Variable> keys,
+      List<Variable> comparedColumns,
+      TableName table) {
     Variable groupCount = translator.allocator.createVariable(ValueType.of("bigint"));
-    var count = new WindowCall(groupCount, Routine.ofFunction("count"), List.of(), null);
+    var count =
+        new WindowCall(
+            groupCount,
+            Routine.ofFunction(comparedColumns.isEmpty() ? "count" : "rank"),
+            List.of(),
+            null);
     String error =
         RaisedError.encodeError(
             SqlState.GROUPING_ERROR,
@@ -72,7 +87,12 @@ final class PartitionKeyCheck {
             .addRoutine(TreeTranslator.PRIVATE_SYNTAX)
             .build(ValueType.of("boolean"));
     return Relations.filter(
-        new Window(groups, keys, List.of(), WindowFrame.DEFAULT, List.of(count)),
+        new Window(
+            groups,
+            keys,
+            comparedColumns.stream().map(column -> new SortKey(column, false, false)).toList(),
+            WindowFrame.DEFAULT,
+            List.of(count)),
         List.of(condition));
   }
 }

@@ -13,25 +13,39 @@ import io.crosswind.planner.algebra.Relation.Sort;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.algebra.WindowCall;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Translates one {@code QUERY}, clause by clause in the order of evaluation. */
 final class QueryTranslator {
   private static final int WITH_TIES = 1;
+  private static final Routine VOLATILE_NULL_COUNT =
+      new Routine(
+          Routine.Syntax.FUNCTION,
+          "num_nulls",
+          "pg_num_nulls",
+          List.of(),
+          Volatility.VOLATILE,
+          false);
 
   private final TreeTranslator translator;
   private final Scope scope;
@@ -62,6 +76,7 @@ final class QueryTranslator {
                   : new FromTranslator(translator, scope)
                       .translateJoinTree(query.getNode("jointree"));
           translateTargets();
+          preserveCorrelation();
           addWindows();
           return addOrderAndLimit();
         });
@@ -83,20 +98,44 @@ final class QueryTranslator {
       return;
     }
     grouping.setInput(relation);
-    values.replaceAll(grouping::resolveKeys);
-    for (List<WindowCall> windowCalls : scope.windowCalls.values()) {
-      windowCalls.replaceAll(call ->
-          new WindowCall(
-              call.variable(),
-              call.routine(),
-              call.arguments().stream().map(grouping::resolveKeys).toList(),
-              call.filter() == null ? null : grouping.resolveKeys(call.filter())));
-    }
+    mapOutputs(grouping::resolveKeys);
     List<Scalar> conditions =
         having == null ? List.of() : Scalars.listConjuncts(grouping.resolveKeys(having));
     relation = Relations.filter(grouping.createAggregate(), conditions);
   }
 
+  /**
+   * The volatile values of a correlated query are computed for each outer row. A condition that is
+   * always true, and that no rule moves, keeps the query correlated whatever becomes of its other
+   * expressions.
+   */
+  private void preserveCorrelation() {
+    if (values.stream().noneMatch(Scalars::isVolatile)
+        && !(relation instanceof Values && Relations.isVolatile(relation))) {
+      return;
+    }
+    Set<Variable> outerVariables = Relations.listFreeVariables(relation);
+    values.forEach(value -> Scalars.collectVariables(value, outerVariables));
+    relation.columns().forEach(outerVariables::remove);
+    Iterables.concat(scope.windowCalls.values())
+        .forEach(call -> outerVariables.remove(call.variable()));
+    relation =
+        Relations.filter(
+            relation,
+            outerVariables.stream()
+                .map(variable ->
+                    new TemplateBuilder("(pg_catalog.num_nulls(")
+                        .addOperand(variable)
+                        .addText(") IS NOT NULL)")
+                        .addRoutine(VOLATILE_NULL_COUNT)
+                        .build(Scalar.BOOLEAN))
+                .toList());
+  }
+
+  /**
+   * PostgreSQL guarantees windows with the same keys one order of peers, so they become one
+   * operator.
+   */
   private void addWindows() {
     List<TreeNode> clauses =
         query.getNodes("windowClause").stream()
@@ -108,16 +147,35 @@ final class QueryTranslator {
             .flatMap(List::stream)
             .map(this::findTargetIndex)
             .toList());
+    Map<List<List<?>>, Window> windows = new LinkedHashMap<>();
+    Map<List<TreeNode>, List<SortKey>> orders = new HashMap<>();
     for (TreeNode clause : clauses) {
-      List<SortKey> order = translateOrder(clause.getNodes("orderClause"));
-      relation =
+      List<Variable> keys = listKeys(clause.getNodes("partitionClause"));
+      List<SortKey> order =
+          orders.computeIfAbsent(clause.getNodes("orderClause"), this::translateOrder);
+      windows.merge(
+          List.of(keys, order),
           new Window(
               relation,
-              listKeys(clause.getNodes("partitionClause")),
+              keys,
               order,
               calls.translateFrame(clause),
-              requireNonNull(scope.windowCalls.get(clause.getInt("winref"))));
+              requireNonNull(scope.windowCalls.get(clause.getInt("winref")))),
+          QueryTranslator::mergeWindows);
     }
+    for (Window window : windows.values()) {
+      relation = Relations.withInputs(window, List.of(relation));
+    }
+  }
+
+  private static Window mergeWindows(Window first, Window second) {
+    List<WindowCall> merged = new ArrayList<>(first.calls());
+    for (WindowCall call : second.calls()) {
+      merged.add(
+          new WindowCall(
+              call.variable(), call.routine(), call.arguments(), call.filter(), second.frame()));
+    }
+    return new Window(first.input(), first.partitionKeys(), first.order(), first.frame(), merged);
   }
 
   /** Outputs that are not keys are computed last, so that rows beyond LIMIT raise no error. */
@@ -193,6 +251,31 @@ final class QueryTranslator {
       }
     }
     relation = Relations.extend(relation, additions);
+    // PostgreSQL reads a computed target wherever a later expression repeats it.
+    for (Assignment addition : additions) {
+      if (Scalars.isVolatile(addition.value()) || Scalars.returnsSet(addition.value())) {
+        mapOutputs(value -> replaceValue(value, addition));
+      }
+    }
+  }
+
+  private static Scalar replaceValue(Scalar scalar, Assignment assignment) {
+    return scalar.equals(assignment.value())
+        ? assignment.variable()
+        : Scalars.mapOperands(scalar, operand -> replaceValue(operand, assignment));
+  }
+
+  /** Maps the targets and the operands of the window calls. */
+  private void mapOutputs(UnaryOperator<Scalar> mapper) {
+    values.replaceAll(mapper);
+    for (List<WindowCall> windowCalls : scope.windowCalls.values()) {
+      windowCalls.replaceAll(call ->
+          new WindowCall(
+              call.variable(),
+              call.routine(),
+              call.arguments().stream().map(mapper).toList(),
+              call.filter() == null ? null : mapper.apply(call.filter())));
+    }
   }
 
   private List<Variable> listKeys(List<TreeNode> clauses) {

@@ -38,8 +38,7 @@ final class Scope {
   /** By {@code ressortgroupref}. */
   final Map<Integer, Variable> groupKeys = new LinkedHashMap<>();
 
-  /** Two translations of a subquery are not equal, so these keys are recognized in the tree. */
-  final Map<TreeNode, Variable> keysWithSubqueries = new LinkedHashMap<>();
+  final GroupKeyMatcher keyMatcher = new GroupKeyMatcher(this);
 
   /** By {@code winref}. */
   final Map<Integer, List<WindowCall>> windowCalls = new TreeMap<>();

@@ -113,14 +113,6 @@ final class TreeReader {
       node.fields().put(CONSTANT_TEXT_FIELD, constantText);
     } else if (node.hasTag("VAR")) {
       hasWholeRow |= node.getString("varattno").equals("0");
-    } else if (node.hasTag("BOOLEXPR") && !node.getString("boolop").equals("not")) {
-      // An IN list of rows nests one OR for each row.
-      List<TreeNode> operands = node.getNodes("args");
-      TreeNode first = operands.getFirst();
-      if (first.hasTag("BOOLEXPR") && first.getString("boolop").equals(node.getString("boolop"))) {
-        first.getNodes("args").addAll(operands.subList(1, operands.size()));
-        return first;
-      }
     }
     // An immutable map takes a third of the memory.
     return new TreeNode(node.tag(), Map.copyOf(node.fields()));
