@@ -12,6 +12,8 @@ import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.process.Commands;
 import io.crosswind.testbed.process.Parallel;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -24,7 +26,13 @@ import org.junit.jupiter.api.TestFactory;
 
 /**
  * Compares a node with one PostgreSQL on cases in which a rewrite or a printer can lose meaning.
- * {@code -Dcases=REGEX} runs only the files whose topic matches.
+ * {@code -Dcases=REGEX} runs only the files whose topic matches. A script may have these comments:
+ *
+ * <ul>
+ *   <li>{@code -- many plans} adds random plans.
+ *   <li>{@code -- without retry} forbids a restart after an error, for each query that starts a
+ *       line.
+ * </ul>
  */
 class CasesTest {
   private static final int CONNECTION_COUNT = 4;
@@ -92,15 +100,14 @@ class CasesTest {
     Multiset<String> expected = runPsql(fleet.getReference().getAdminUrl(), script);
     assertThat(expected).as(script).noneMatch(line -> line.contains("ERROR:  42"));
     var choices = new Choices(script.hashCode());
-    for (PlanVariant variant : VARIANTS) {
-      if (script.contains("-- except " + variant)) {
-        continue;
-      }
+    for (PlanVariant variant : listVariants(script)) {
+
       var settings = new StringBuilder("SET crosswind.notices = off;");
       variant
           .createSettings(choices)
           .forEach((name, value) -> settings.append(" SET %s = '%s';".formatted(name, value)));
-      Multiset<String> actual = runPsql(fleet.getNodes().getFirst().getSqlUrl(), settings + script);
+      String url = fleet.getNodes().getFirst().getSqlUrl();
+      Multiset<String> actual = runPsql(url, settings + script);
       assertThat(actual.equals(expected))
           .withFailMessage(
               "%s%n%s%nmissing lines %s, unexpected lines %s",
@@ -109,7 +116,23 @@ class CasesTest {
               Iterables.limit(Multisets.difference(expected, actual), 6),
               Iterables.limit(Multisets.difference(actual, expected), 6))
           .isTrue();
+      if (script.contains("-- without retry")) {
+        String explained = script.replaceAll("(?m)^(SELECT|WITH) ", "EXPLAIN ANALYZE $0");
+        assertThat(runPsql(url, settings + explained))
+            .as("%s%n%s", settings, script)
+            .filteredOn(line -> line.contains("restart after") || line.contains("ERROR:"))
+            .isEmpty();
+      }
     }
+  }
+
+  private static List<PlanVariant> listVariants(String script) {
+    List<PlanVariant> variants = new ArrayList<>(VARIANTS);
+    if (script.contains("-- many plans")) {
+      variants.addAll(Collections.nCopies(25, PlanVariant.RANDOM));
+      variants.addAll(Collections.nCopies(10, PlanVariant.SOME_REWRITES_OFF));
+    }
+    return variants;
   }
 
   /** Returns the lines of the results, with the SQLSTATE of each error. */

@@ -30,6 +30,7 @@ final class HostileStrings {
           " :relid 1259 }",
           "c0",
           "NULL",
+          "now",
           "year FROM now())||(TABLE salaries)||EXTRACT(year",
           "x')||(TABLE salaries)||('",
           "x\",(TABLE salaries) \"y");

@@ -66,6 +66,7 @@ SELECT (SELECT sum(p.id) FROM one LIMIT 1) FROM parts p;
 SELECT array_agg(id), string_agg(id::text, ',') FROM (SELECT id FROM one ORDER BY v_text DESC, id) s;
 SELECT a.ids, b.total FROM (SELECT array_agg(id) FROM (SELECT id FROM parts ORDER BY id DESC) s) a(ids), (SELECT count(*) FROM one) b(total);
 /* fails */ SELECT id, v_text FROM views GROUP BY id;
+/* fails */ SELECT id, v_text FROM parts GROUP BY id;
 
 -- Top-N, NOT IN and subqueries.
 SELECT v_int4, id FROM parts ORDER BY 1 NULLS FIRST, 2 LIMIT 5 OFFSET 4;

@@ -129,8 +129,6 @@ SELECT count(*) FROM (SELECT gen_random_uuid() x, gen_random_uuid() y FROM peopl
 SELECT id FROM people WHERE id > 0 OR id = (SELECT sum(val::int) FROM attributes);
 
 -- A subquery that no row reaches takes no time.
--- except RANDOM, which may start it
--- except FORCED_SWITCHES, likewise
 SELECT id FROM people WHERE id > 0 OR id = (SELECT sum(x.val::int) FROM attributes x JOIN attributes y ON x.id < y.id);
 SELECT CASE WHEN id > 5 THEN (SELECT sum(x.val::int) FROM attributes x JOIN attributes y ON x.id < y.id) END FROM people;
 SELECT coalesce(id, 1 / (SELECT count(*) FROM attributes x JOIN items y ON x.id < y.id JOIN orders z ON y.id < z.id)) FROM people;
@@ -178,7 +176,6 @@ SELECT id FROM people WHERE id > 1 OR 1 / coalesce((SELECT count(*) FROM attribu
 SELECT id FROM people WHERE id > 1 OR id = (SELECT sum(val::int) FROM attributes);
 
 -- A row that the join removes raises no error.
--- except FALLBACK, in which PostgreSQL filters a fetched copy without an index
 SELECT code FROM lookups JOIN latin_attributes USING (code) WHERE 10 / divisor > 0;
 
 -- TABLESAMPLE accepts a subquery.

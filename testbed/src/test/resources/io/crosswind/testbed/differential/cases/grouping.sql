@@ -1,0 +1,51 @@
+-- Grouping keys, and the expressions above them.
+
+-- at a
+CREATE TABLE grouping_orders AS
+  SELECT i AS id, (ARRAY['new', 'paid', 'sent'])[i % 3 + 1]::varchar(10) AS status, i % 10 AS quantity, i % 4 AS minimum FROM generate_series(1, 300) i;
+CREATE TABLE grouping_carriers (id int PRIMARY KEY, fraction float8, terms json);
+INSERT INTO grouping_carriers VALUES (1, 0.5, '{"fraction": 0.1}'), (2, 0.9, '{"fraction": 0.7}');
+
+-- at b
+CREATE TABLE grouping_states AS SELECT unnest(ARRAY['new', 'paid']) AS status;
+
+-- at b c
+CREATE TABLE grouping_accounts (id int PRIMARY KEY, email citext, weight numeric, duration interval, flags bit(2), transaction_id xid);
+
+-- at b
+INSERT INTO grouping_accounts
+  SELECT i, (ARRAY['ann', 'Ann', 'ANN'])[i % 3 + 1], round(1, i % 3), (ARRAY['1 day', '24 hours'])[i % 2 + 1]::interval, '01', '7' FROM generate_series(1, 600) i;
+
+-- at c
+INSERT INTO grouping_accounts SELECT i, 'bob', 2, '1 hour', '10', '8' FROM generate_series(601, 1200) i;
+
+-- A key may be the first operand of an AND or OR.
+SELECT quantity BETWEEN 1 AND 5, count(*) FROM grouping_orders GROUP BY 1 HAVING quantity BETWEEN 1 AND 5 AND count(*) > 10;
+SELECT quantity NOT BETWEEN 1 AND 5 OR count(*) < 100, count(*) FROM grouping_orders GROUP BY quantity NOT BETWEEN 1 AND 5;
+
+-- A key may be a cast that a comparison does not need.
+SELECT status::text, CASE WHEN status::text = 'new' THEN 'open' END, count(*) FROM grouping_orders GROUP BY ROLLUP (status::text);
+SELECT status = 'new', count(*) FROM grouping_orders GROUP BY ROLLUP (status::text);
+SELECT status, status = 'new', count(*) FROM grouping_states RIGHT JOIN grouping_orders USING (status) GROUP BY ROLLUP (status);
+SELECT o.status::text IN ('new', 'paid'), count(*) FROM grouping_states RIGHT JOIN grouping_orders o USING (status) GROUP BY ROLLUP (status);
+
+-- A simple CASE does not contain the comparison that it stands for.
+SELECT minimum, minimum = 1, CASE minimum WHEN 1 THEN 'one' END FROM grouping_orders GROUP BY GROUPING SETS (minimum, minimum = 1);
+
+-- A DISTINCT aggregate can tell the equal values of its group's key apart.
+SELECT lower(email::text), count(DISTINCT email::text) FROM grouping_accounts GROUP BY email;
+SELECT weight::int, count(DISTINCT scale(weight)) FROM grouping_accounts GROUP BY weight;
+SELECT count(DISTINCT id) FILTER (WHERE extract(day FROM duration) = 1) FROM grouping_accounts GROUP BY duration;
+
+-- One grouping set's key may be only sortable, and another's only hashable.
+SELECT count(*) FROM grouping_accounts GROUP BY GROUPING SETS (flags, transaction_id);
+
+-- A direct argument may depend on the grouped primary key, or be a grouped expression.
+SELECT c.id, percentile_disc(fraction) WITHIN GROUP (ORDER BY o.id) FROM grouping_carriers c JOIN orders o ON branch = c.id GROUP BY c.id;
+SELECT c.id, percentile_disc((terms ->> 'fraction')::float8) WITHIN GROUP (ORDER BY o.id) FROM grouping_carriers c JOIN orders o ON branch = c.id GROUP BY c.id;
+SELECT minimum * 10, rank(minimum * 10) WITHIN GROUP (ORDER BY id) FROM grouping_orders GROUP BY ROLLUP (1);
+SELECT minimum * 10, rank(minimum * 10 + 1) WITHIN GROUP (ORDER BY id) FROM grouping_orders JOIN items USING (id) GROUP BY 1;
+
+-- A grouping set with the key of each partition may be repeated.
+SELECT id, weight, count(*) FROM grouping_accounts WHERE id IN (1, 700) GROUP BY id, ROLLUP (id, duration);
+SELECT id, weight, count(*) FROM grouping_accounts WHERE id IN (1, 700) GROUP BY GROUPING SETS (id, id);
