@@ -1,4 +1,4 @@
-# clients-7: each write replayed a temporary table's DDL
+# clients-7, exactness-4: each write replayed a temporary table's DDL
 
 An independent test of the SQL clients found it. Identity columns restarted, deferred keys were never checked,
 and defaults changed with the time zone. So did `DEFAULT 'now'` with time and a CHECK with `DateStyle`;

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The translation of one statement, and the state that its queries share. */
 public final class TreeTranslator {
   /** Marks a template that no source can evaluate. */
-  static final Routine PRIVATE_SYNTAX =
+  public static final Routine PRIVATE_SYNTAX =
       new Routine(Routine.Syntax.FUNCTION, "pg_syntax", "", List.of(), Volatility.STABLE, false);
 
   /** Stands for the client's name until the caller replaces it. */

@@ -153,7 +153,8 @@ final class AnalysisCache {
       return Optional.empty();
     }
     for (int index = 0; index < types.size(); index++) {
-      if (QueryBinder.isClockParameter(shape.literals().get(index), types.get(index))) {
+      if (QueryBinder.isClockParameter(shape.literals().get(index), types.get(index))
+          || LiteralConverter.mayContainNow(shape.literals().get(index), types.get(index))) {
         return Optional.empty();
       }
     }

@@ -1,5 +1,6 @@
 package io.crosswind.server.local;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.crosswind.planner.rules.QueryBinder;
 import io.crosswind.planner.schema.SessionSettings;
@@ -8,9 +9,13 @@ import io.crosswind.server.analysis.SystemCatalog;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import java.time.Instant;
 import java.time.YearMonth;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,11 +61,37 @@ final class LiteralConverter {
     for (List<Integer> part : Lists.partition(indexes, MAX_VALUES_PER_STATEMENT)) {
       CommandResult.Row row =
           printValues(
-              Lists.transform(part, values::get), Lists.transform(part, typeOids::get), settings);
+              Lists.transform(part, values::get),
+              Lists.transform(part, typeOids::get),
+              "",
+              settings);
       IntStream.range(0, part.size())
           .forEach(column -> results.set(part.get(column), row.getString(column)));
     }
     return results;
+  }
+
+  static boolean mayContainNow(String text, ValueType type) {
+    return ClockLiterals.mayContainTime(type) && Ascii.toLowerCase(text).contains("now");
+  }
+
+  /**
+   * Normalizes a range, array or composite value, in which the word "now" stands for {@code now}.
+   */
+  String normalizeAtTime(String value, int typeOid, SessionSettings settings, Instant now) {
+    String times =
+        ClockLiterals.TYPES.stream()
+            .map(type -> "'%s'::pg_catalog.timestamptz::%s, ".formatted(now, type))
+            .collect(Collectors.joining());
+    CommandResult.Row row =
+        printValues(
+            List.of(value), List.of(typeOid), ClockLiterals.SELECT_LIST + ", " + times, settings);
+    int typeCount = ClockLiterals.TYPES.size();
+    Map<String, String> replacements = new HashMap<>();
+    IntStream.rangeClosed(1, typeCount)
+        .forEach(
+            column -> replacements.put(row.getString(column), row.getString(column + typeCount)));
+    return ClockLiterals.replaceTimes(row.getString(0), replacements);
   }
 
   /** Returns true only if {@code text} is valid, and PostgreSQL would print it unchanged. */
@@ -87,11 +118,11 @@ final class LiteralConverter {
   }
 
   private CommandResult.Row printValues(
-      List<String> values, List<Integer> typeOids, SessionSettings settings) {
+      List<String> values, List<Integer> typeOids, String extraItems, SessionSettings settings) {
     String select =
         IntStream.rangeClosed(1, values.size())
             .mapToObj(number -> "$" + number + ", ")
-            .collect(Collectors.joining("", "SELECT ", CANONICAL_OUTPUT_CALLS));
+            .collect(Collectors.joining("", "SELECT ", extraItems + CANONICAL_OUTPUT_CALLS));
     List<Command> commands =
         List.of(
             LocalSettings.createCommand(LocalSettings.toParameters(settings)),

@@ -30,6 +30,7 @@ import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.ViewDefinition;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +63,12 @@ public final class LocalDatabase implements AutoCloseable {
    * Below the timeout of the analyses that wait for the views that a catalog query has replaced.
    */
   private static final Duration MAX_VIEW_LOCK_TIME = Duration.ofSeconds(5);
+
+  private static final QueryError VIEW_LOCK_TIMEOUT =
+      QueryError.of(
+          SqlState.QUERY_CANCELED,
+          "a catalog query is limited to %d ms while its transaction has uncommitted views"
+              .formatted(MAX_VIEW_LOCK_TIME.toMillis()));
 
   private final Options options;
   private final ByteBudget tableBudget;
@@ -280,6 +287,26 @@ public final class LocalDatabase implements AutoCloseable {
   }
 
   /**
+   * Like the other overload, and replaces "now" inside a range, array or composite value with
+   * {@code now}.
+   */
+  public List<@Nullable String> normalizeParameters(
+      AnalyzedQuery query, List<@Nullable String> values, SessionSettings settings, Instant now) {
+    List<@Nullable String> texts = normalizeParameters(query, values, settings);
+    for (int index = 0; index < values.size(); index++) {
+      String value = values.get(index);
+      if (value != null
+          && LiteralConverter.mayContainNow(value, query.parameterTypes().get(index))) {
+        texts.set(
+            index,
+            new LiteralConverter(getInstance().server)
+                .normalizeAtTime(value, query.parameterTypeOids().get(index), settings, now));
+      }
+    }
+    return texts;
+  }
+
+  /**
    * Waits for a slot, calls {@code onStart} and runs a stage. {@code output} must not block.
    *
    * @param finishedInputs for each input, the spools that it concatenates
@@ -327,19 +354,20 @@ public final class LocalDatabase implements AutoCloseable {
       QueryContext context,
       String user,
       CancellationToken cancellation) {
-    Map<String, String> parameters = new HashMap<>(settings);
-    parameters.put("role", getReaderRole(user));
+
     List<Command> commands = new ArrayList<>();
     if (!tableDefinitions.isEmpty()) {
       commands.add(
           LocalSettings.createCommand(Map.of("search_path", LocalSettings.DEFINITION_SEARCH_PATH)));
       tableDefinitions.forEach(definition -> commands.add(Command.of(definition)));
     }
-    commands.addAll(LocalSettings.createReadOnlyPipeline(parameters, command));
-    try {
+    try (ReaderRoles.Lease lease = leaseRole(grants.apply(user))) {
+      Map<String, String> parameters = new HashMap<>(settings);
+      parameters.put("role", lease.role);
+      commands.addAll(LocalSettings.createReadOnlyPipeline(parameters, command));
       return SchemaOverlay.listChangedViews(getInstance().schema, context).isEmpty()
           ? executeAndRollBack(commands, cancellation).getLast()
-          : runAndRollBack(context, user, cancellation, pipeline -> pipeline.apply(commands))
+          : runAsUser(context, user, cancellation, pipeline -> pipeline.executePipeline(commands))
               .getLast();
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
@@ -351,47 +379,56 @@ public final class LocalDatabase implements AutoCloseable {
     return executeDirect(command, settings, List.of(), QueryContext.EMPTY, user, cancellation);
   }
 
-  /** Returns the role of the private PostgreSQL that has the grants of {@code user}. */
-  public String getReaderRole(String user) {
-    // Looking up the grants may install views, so it must precede the read lock.
-    Predicate<NamedRelation> isReadable = grants.apply(user);
-    return readSchema(current -> current.readerRoles.getRole(current.schema, isReadable));
+  /** Looking up the grants may install views, so it must precede this method's read lock. */
+  private ReaderRoles.Lease leaseRole(Predicate<NamedRelation> isReadable) {
+    return readSchema(current -> current.readerRoles.leaseRole(current.schema, isReadable));
   }
 
   /**
-   * Lets {@code action} run pipelines in one transaction, which has the views of {@code context}
-   * and a login that can read no table, and undoes all their effects.
+   * Lets {@code action} run pipelines in one transaction under a login that can read no table, and
+   * undoes all their effects.
    */
   public <T> T runAndRollBack(
+      CancellationToken cancellation, Function<PipelineExecutor, T> action) {
+    return getInstance()
+        .server
+        .readerPool
+        .useConnection(
+            cancellation,
+            connection -> {
+              connection.execute("BEGIN");
+              return action.apply(commands -> connection.executePipeline(commands, cancellation));
+            });
+  }
+
+  /**
+   * Like {@link #runAndRollBack}, with the views of {@code context} and the grants of {@code user}.
+   */
+  public <T> T runAsUser(
       QueryContext context,
       String user,
       CancellationToken cancellation,
-      Function<Function<List<Command>, List<CommandResult>>, T> action) {
+      Function<PipelineExecutor, T> action) {
     Predicate<NamedRelation> isReadable = grants.apply(user);
-    Instance current = getInstance();
-    Set<TableName> changedViews = SchemaOverlay.listChangedViews(current.schema, context);
-    return current.server.readerPool.useConnection(
-        cancellation,
-        connection -> {
-          Function<CancellationToken, T> execution =
-              token -> action.apply(commands -> connection.executePipeline(commands, token));
-          if (changedViews.isEmpty()) {
-            connection.execute("BEGIN");
-            return execution.apply(cancellation);
-          }
-          beginOverlay(current, connection, context)
-              .grantViews(name ->
-                  changedViews.contains(name)
-                      || isReadable.test(current.schema.describeRelation(name)));
-          return cancellation.runWithTimeout(
-              MAX_VIEW_LOCK_TIME.toMillis(),
-              () ->
-                  QueryError.of(
-                      SqlState.QUERY_CANCELED,
-                      "a catalog query is limited to %d ms while its transaction has uncommitted views"
-                          .formatted(MAX_VIEW_LOCK_TIME.toMillis())),
-              execution);
-        });
+    try (ReaderRoles.Lease lease = leaseRole(isReadable)) {
+      Instance current = getInstance();
+      Set<TableName> changedViews = SchemaOverlay.listChangedViews(current.schema, context);
+      return current.server.readerPool.useConnection(
+          cancellation,
+          connection -> {
+            beginOverlay(current, connection, context)
+                .grantViews(name ->
+                    changedViews.contains(name)
+                        || isReadable.test(current.schema.describeRelation(name)));
+            connection.execute("SET LOCAL ROLE " + lease.role);
+            Function<CancellationToken, T> execution =
+                token -> action.apply(commands -> connection.executePipeline(commands, token));
+            return changedViews.isEmpty()
+                ? execution.apply(cancellation)
+                : cancellation.runWithTimeout(
+                    MAX_VIEW_LOCK_TIME.toMillis(), () -> VIEW_LOCK_TIMEOUT, execution);
+          });
+    }
   }
 
   /** Runs commands under a login that can read no table, and undoes all their effects. */

@@ -1,6 +1,5 @@
 package io.crosswind.server.local;
 
-import com.google.common.base.Ascii;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
@@ -67,16 +66,5 @@ public final class LocalSettings {
           Command.of("SELECT pg_catalog.set_config('search_path', $1, true)", path));
     }
     return List.of(createCommand(readOnlyParameters), statement);
-  }
-
-  /** Returns the command that prepares a transaction for running printed SQL. */
-  static Command createReadOnlyCommand(Map<String, String> parameters) {
-    Map<String, String> readOnlyParameters = new HashMap<>(parameters);
-    // Built-in names are unqualified in printed SQL, so pg_catalog has to stay first.
-    readOnlyParameters.computeIfPresent(
-        "search_path",
-        (_, path) -> Ascii.toLowerCase(path).contains("pg_catalog") ? "pg_catalog, " + path : path);
-    readOnlyParameters.put("transaction_read_only", "on");
-    return createCommand(readOnlyParameters);
   }
 }

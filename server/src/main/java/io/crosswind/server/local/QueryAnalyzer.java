@@ -1,5 +1,6 @@
 package io.crosswind.server.local;
 
+import com.google.common.base.Ascii;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -121,7 +122,9 @@ final class QueryAnalyzer {
             .toList();
     return new AnalyzedQuery(
         statement.sql(),
-        algebra.relation(),
+        Ascii.toLowerCase(statement.sql()).contains("now")
+            ? ClockLiterals.rewriteConstants(algebra.relation(), tree.clockLiterals())
+            : algebra.relation(),
         algebra.nextVariableId(),
         columns,
         statement.parameterTypeOids(),

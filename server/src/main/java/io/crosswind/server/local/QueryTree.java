@@ -30,8 +30,7 @@ import java.util.stream.Stream;
  */
 record QueryTree(String nodeText, Set<Constant> clockLiterals) {
   private static final String CLOCK_SQL =
-      "SELECT CURRENT_TIMESTAMP, LOCALTIMESTAMP, CURRENT_TIME, LOCALTIME, "
-          + SystemCatalog.CANONICAL_OUTPUT_CALLS;
+      "SELECT " + ClockLiterals.SELECT_LIST + ", " + SystemCatalog.CANONICAL_OUTPUT_CALLS;
   private static final Pattern TYPE_FIELD =
       Pattern.compile(" :\\w*[tT]ype(?:id|s)? (?:\\d+|\\(o[ \\d]*\\))");
   private static final Pattern TARGET_ENTRY =
@@ -41,12 +40,6 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
       Pattern.compile(
           " :eref \\{ALIAS :aliasname (?:\\\\.|\\S)++ :colnames (\\((?:\\\\.|[^)])*+\\))",
           Pattern.DOTALL);
-  private static final List<String> CLOCK_TYPES =
-      List.of(
-          "timestamp with time zone",
-          "timestamp without time zone",
-          "time with time zone",
-          "time without time zone");
 
   /**
    * Analyzes one statement as the body of a function that is rolled back. Nothing is executed.
@@ -106,9 +99,9 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
         needsMarkers
             ? ParameterMarkers.restoreTree(row.getString(0), results.get(definitionIndex - 1))
             : row.getString(0),
-        IntStream.range(0, CLOCK_TYPES.size())
-            .mapToObj(
-                index -> new Constant(clock.getString(index), ValueType.of(CLOCK_TYPES.get(index))))
+        IntStream.range(0, ClockLiterals.TYPES.size())
+            .mapToObj(index ->
+                new Constant(clock.getString(index), ValueType.of(ClockLiterals.TYPES.get(index))))
             .collect(Collectors.toSet()));
   }
 

@@ -4,6 +4,7 @@ import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.Timeouts;
+import io.crosswind.server.postgres.MessageWriter;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -13,6 +14,7 @@ import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class ClientSocket {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Socket tcpSocket;
+  private final ReentrantLock outputLock = new ReentrantLock();
   private Socket socket;
   private DataInputStream input;
   private byte @Nullable [] certificateHash;
@@ -48,7 +51,10 @@ final class ClientSocket {
     return input;
   }
 
-  /** Returns a stream that follows a later switch to TLS, and whose writes have a deadline. */
+  /**
+   * Returns a stream that follows a later switch to TLS, and whose writes have a deadline. Each
+   * write must hold whole messages.
+   */
   OutputStream createOutput() {
     return new OutputStream() {
       @Override
@@ -58,11 +64,30 @@ final class ClientSocket {
 
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
+        outputLock.lock();
         try (var _ = scheduleAbort(READ_STALL_TIMEOUT)) {
           socket.getOutputStream().write(bytes, offset, length);
+        } finally {
+          outputLock.unlock();
         }
       }
     };
+  }
+
+  /**
+   * Reports a parameter that never changes, which a client accepts at any time. If the client has
+   * gone, the next call throws. Thread-safe.
+   */
+  void sendProbe() throws IOException {
+    if (outputLock.tryLock()) {
+      try {
+        var probe = new MessageWriter(createOutput());
+        probe.startMessage('S').writeString("server_encoding").writeString("UTF8").finishMessage();
+        probe.flush();
+      } finally {
+        outputLock.unlock();
+      }
+    }
   }
 
   /** Performs the handshake if the client opens with one ({@code sslnegotiation=direct}). */

@@ -45,7 +45,7 @@ final class DataRowWriter implements RowSink {
     int[] skippedRowCounts = new int[columnCount];
     for (int index = 0; index < columnCount; index++) {
       ColumnVector column = batch.vectors().get(index);
-      ResultColumn definition = portal.getColumns().get(index);
+      ResultColumn definition = portal.getBatchColumn(index);
       if (portal.isBinary(index) && !BinaryFormat.isText(definition.typeOid())) {
         columns[index] =
             binaryFormat.encodeColumn(definition, column, startRow, endRow, portal.getSettings());

@@ -31,6 +31,8 @@ final class MessageQueue implements AutoCloseable {
   /** How long a client may pause within a message, which holds memory. */
   private static final Duration MESSAGE_STALL_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
   private final BlockingQueue<Optional<FrontendMessage>> messages = new LinkedBlockingQueue<>();
   private final Semaphore freeBytes = new Semaphore(READ_AHEAD_BYTE_COUNT);
   private final MemoryAccount memory;
@@ -53,7 +55,11 @@ final class MessageQueue implements AutoCloseable {
         int length =
             FrontendMessage.readLength(
                 input, MAX_MESSAGE_BYTE_COUNT, SqlState.PROGRAM_LIMIT_EXCEEDED);
-        freeBytes.acquireUninterruptibly(getChargedByteCount(length));
+        // While the queue is full, only a write can reveal a disconnect.
+        while (!Uninterruptibles.tryAcquireUninterruptibly(
+            freeBytes, getChargedByteCount(length), PROBE_INTERVAL)) {
+          socket.sendProbe();
+        }
         socket.setReadTimeout(MESSAGE_STALL_TIMEOUT);
         byte[] body = memory.readBytes(input, length);
         if (body.length < length) {

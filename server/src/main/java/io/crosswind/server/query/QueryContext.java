@@ -13,15 +13,18 @@ import java.util.StringJoiner;
  * @param isInsert whether the text is an INSERT into one of {@code temporaryTables}; the query
  *     returns the rows to insert
  * @param parameters the session's values for {@code current_setting}, by lower-case name
+ * @param binaryColumns the indexes of the result columns that the query returns as the {@code
+ *     bytea} of their binary format
  */
 public record QueryContext(
     List<ViewDefinition> views,
     List<String> droppedViews,
     List<TableDefinition> temporaryTables,
     boolean isInsert,
-    Map<String, String> parameters) {
+    Map<String, String> parameters,
+    List<Integer> binaryColumns) {
   public static final QueryContext EMPTY =
-      new QueryContext(List.of(), List.of(), List.of(), false, Map.of());
+      new QueryContext(List.of(), List.of(), List.of(), false, Map.of(), List.of());
 
   /** A temporary table. Each of {@code types} includes its COLLATE clause. */
   public record TableDefinition(
@@ -44,7 +47,12 @@ public record QueryContext(
   }
 
   public QueryContext withParameters(Map<String, String> newParameters) {
-    return new QueryContext(views, droppedViews, temporaryTables, isInsert, newParameters);
+    return new QueryContext(
+        views, droppedViews, temporaryTables, isInsert, newParameters, binaryColumns);
+  }
+
+  public QueryContext withBinaryColumns(List<Integer> indexes) {
+    return new QueryContext(views, droppedViews, temporaryTables, isInsert, parameters, indexes);
   }
 
   /** Counts the text of {@code views} and {@code parameters}. */

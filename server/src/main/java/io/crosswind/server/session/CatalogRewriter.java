@@ -16,6 +16,7 @@ import io.crosswind.server.security.User;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -30,17 +31,49 @@ final class CatalogRewriter {
   private static final String HIDDEN_TABLES =
       "SELECT oid FROM pg_catalog.pg_class WHERE relkind IN ('r', 'v') AND NOT has_table_privilege(oid, 'SELECT')";
 
+  private static final String HIDDEN_RELATIONS =
+      "%1$s UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid IN (%1$s)"
+          .formatted(HIDDEN_TABLES);
+
+  /** The types that the columns of the readable tables consist of. */
+  private static final String VISIBLE_TYPES =
+      """
+      WITH RECURSIVE used (id) AS (
+        SELECT reltype FROM pg_catalog.pg_class WHERE relkind IN ('r', 'v') AND has_table_privilege(oid, 'SELECT')
+        UNION SELECT unnest(ARRAY[typelem, typbasetype]
+            || ARRAY(SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = typrelid)
+            || ARRAY(SELECT rngsubtype FROM pg_catalog.pg_range WHERE id IN (rngtypid, rngmultitypid)))
+          FROM used JOIN pg_catalog.pg_type ON oid = id)
+      SELECT id FROM used\
+      """;
+
+  private static final Pattern TABLE_STATISTICS =
+      Pattern.compile("pg_catalog\\.pg_stat(io|_xact)?_(all|user)_(tables|indexes)");
+  private static final Set<String> COMMENT_FUNCTIONS = Set.of("obj_description", "col_description");
+
   /** By catalog relation, the OID of the table or index that a row describes. */
   private static final Map<String, String> RELATION_OIDS =
       Map.of(
-          "pg_catalog.pg_class", "oid",
-          "pg_catalog.pg_attribute", "attrelid",
-          "pg_catalog.pg_constraint", "conrelid",
-          "pg_catalog.pg_index", "indrelid",
-          "pg_catalog.pg_type", "typrelid",
-          "pg_catalog.pg_tables", "to_regclass(format('%I.%I', schemaname, tablename))",
-          "pg_catalog.pg_indexes", "to_regclass(format('%I.%I', schemaname, tablename))",
-          "pg_catalog.pg_views", "to_regclass(format('%I.%I', schemaname, viewname))");
+          "pg_catalog.pg_class",
+          "oid",
+          "pg_catalog.pg_attribute",
+          "attrelid",
+          "pg_catalog.pg_constraint",
+          "conrelid",
+          "pg_catalog.pg_index",
+          "indrelid",
+          "pg_catalog.pg_description",
+          "objoid",
+          "pg_catalog.pg_depend",
+          "refobjid",
+          "pg_catalog.pg_type",
+          "typrelid",
+          "pg_catalog.pg_tables",
+          "to_regclass(format('%I.%I', schemaname, tablename))",
+          "pg_catalog.pg_indexes",
+          "to_regclass(format('%I.%I', schemaname, tablename))",
+          "pg_catalog.pg_views",
+          "to_regclass(format('%I.%I', schemaname, viewname))");
 
   private final User user;
   private final SystemTables systemTables;
@@ -69,6 +102,7 @@ final class CatalogRewriter {
     return (name.startsWith("pg_")
             && !name.startsWith("pg_sleep")
             && !routine.implementation().isEmpty())
+        || COMMENT_FUNCTIONS.contains(name)
         || (name.startsWith("has_") && PRIVILEGE_FUNCTION.matcher(name).matches());
   }
 
@@ -95,6 +129,16 @@ final class CatalogRewriter {
                   .equals(new Constant(user.name(), TreeTranslator.CURRENT_USER.type()));
       return namesUser ? new Call(routine, arguments.subList(1, arguments.size()), type) : node;
     }
+    if (node instanceof Call(var routine, var arguments, var type)
+        && COMMENT_FUNCTIONS.contains(routine.name())
+        && !user.canReadAllTables()) {
+      dependsOnRole = true;
+      return new Template(
+          List.of("CASE WHEN ", " NOT IN (" + HIDDEN_RELATIONS + ") THEN ", " END"),
+          List.of(arguments.getFirst(), node),
+          List.of(),
+          type);
+    }
     return SystemRelations.findName(node).map(name -> rewriteReference(node, name)).orElse(node);
   }
 
@@ -111,15 +155,19 @@ final class CatalogRewriter {
     if (name.equals("pg_catalog.pg_database")) {
       return createTemplate("", reference, " WHERE datname = current_database()");
     }
-    if (!RELATION_OIDS.containsKey(name) || user.canReadAllTables()) {
+    boolean isEnumLabels = name.equals("pg_catalog.pg_enum");
+    String relationOid =
+        TABLE_STATISTICS.matcher(name).matches() ? "relid" : RELATION_OIDS.get(name);
+    if ((relationOid == null && !isEnumLabels) || user.canReadAllTables()) {
       return reference;
     }
     dependsOnRole = true;
     return createTemplate(
         "",
         reference,
-        " WHERE %s NOT IN (%s UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid IN (%s))"
-            .formatted(RELATION_OIDS.get(name), HIDDEN_TABLES, HIDDEN_TABLES));
+        isEnumLabels
+            ? " WHERE enumtypid IN (%s)".formatted(VISIBLE_TYPES)
+            : " WHERE %s NOT IN (%s)".formatted(relationOid, HIDDEN_RELATIONS));
   }
 
   private static Scalar createTemplate(String prefix, Scalar operand, String suffix) {

@@ -2,17 +2,22 @@ package io.crosswind.server.session;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlFragment;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.session.CopyOptions.Format;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Parses {@code COPY}. {@code TO STDOUT} takes an option list or the older keyword options. */
 final class CopyParser {
@@ -46,19 +51,18 @@ final class CopyParser {
   /** Parses the tokens after COPY. */
   Statement parseCopy() {
     SqlFragment query;
-    SqlFragment parentQuery = null;
+    String tableName = null;
+    List<String> columns = List.of();
     if (tokens.isAt("(")) {
       query = tokens.readParenthesized();
     } else {
       List<String> table = tokens.readIdentifiers(".");
-      List<String> columns = tokens.isAt("(") ? readColumnList() : List.of();
+      columns = tokens.isAt("(") ? readColumnList() : List.of();
       if (tokens.acceptTokens("from")) {
         return new WriteParser(text, tokens, "copy").parseCopyFrom(table, columns.size());
       }
-      String select =
-          "SELECT %s FROM ".formatted(columns.isEmpty() ? "*" : joinQuoted(columns, ", "));
-      query = new SqlFragment(select + joinQuoted(table, "."), 0);
-      parentQuery = new SqlFragment(select + "ONLY " + joinQuoted(table, "."), 0);
+      tableName = joinQuoted(table, ".");
+      query = formatSelect(tableName, columns);
     }
     tokens.expectTokens("to");
     if (!tokens.acceptTokens("stdout")) {
@@ -77,7 +81,45 @@ final class CopyParser {
     while (!tokens.isAtEnd()) {
       parseKeywordOption();
     }
-    return new Statement.Copy(query, parentQuery, createOptions());
+    return new Statement.Copy(query, tableName, columns, createOptions());
+  }
+
+  /**
+   * Returns the query of {@code copy}, given the analysis of {@code copy.query()}. COPY of a table
+   * omits its inheritance children and, without a column list, its generated columns.
+   */
+  static SqlFragment resolveQuery(
+      Statement.Copy copy, AnalyzedQuery query, TemporaryTables temporaryTables) {
+    if (copy.table() == null) {
+      return copy.query();
+    }
+    Set<String> generatedNames = new HashSet<>();
+    query
+        .temporaryTables()
+        .forEach(table ->
+            generatedNames.addAll(
+                Objects.requireNonNull(temporaryTables.tablesByName().get(table.name()))
+                    .schema()
+                    .generatedColumns()));
+    query.relations().stream()
+        .flatMap(relation -> Stream.ofNullable(query.catalog().tables().get(relation.name())))
+        .flatMap(table -> table.columns().stream())
+        .filter(Column::isGenerated)
+        .forEach(column -> generatedNames.add(column.name()));
+    List<String> columns =
+        copy.columns().isEmpty() && !generatedNames.isEmpty()
+            ? query.columns().stream()
+                .map(ResultColumn::name)
+                .filter(name -> !generatedNames.contains(name))
+                .toList()
+            : copy.columns();
+    return formatSelect((query.readsInheritanceParent() ? "ONLY " : "") + copy.table(), columns);
+  }
+
+  private static SqlFragment formatSelect(String table, List<String> columns) {
+    return new SqlFragment(
+        "SELECT %s FROM %s".formatted(columns.isEmpty() ? "*" : joinQuoted(columns, ", "), table),
+        0);
   }
 
   private List<String> readColumnList() {

@@ -2,10 +2,13 @@ package io.crosswind.server.session;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
@@ -14,6 +17,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.LocalSettings;
+import io.crosswind.server.local.PipelineExecutor;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -21,12 +25,14 @@ import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Has the private PostgreSQL evaluate what needs no source: queries, parameters and formats. */
 public final class LocalEvaluator {
@@ -34,6 +40,12 @@ public final class LocalEvaluator {
   private static final long MAX_CATALOG_BYTE_COUNT = 8L << 20;
   private static final long CATALOG_TIMEOUT_MILLIS = 30_000;
   private static final long WRITE_TIMEOUT_MILLIS = 15_000;
+  private static final QueryError STATEMENT_TIMEOUT =
+      QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+  private static final QueryError WRITE_TIMEOUT =
+      QueryError.of(
+          SqlState.QUERY_CANCELED,
+          "a write of a temporary table is limited to %d ms".formatted(WRITE_TIMEOUT_MILLIS));
   private static final int MAX_CACHED_SETTING_COUNT = 1000;
   private static final int MAX_COLUMN_COUNT = 1600;
   private static final int MAX_SETTING_LENGTH = 1024;
@@ -45,6 +57,8 @@ public final class LocalEvaluator {
 
   /** The column count, type OID and length that precede the value in record_send's output. */
   private static final int RECORD_HEADER_BYTE_COUNT = 12;
+
+  private static final int BINARY_PART_BYTE_COUNT = 8 << 20;
 
   private record Assignment(String name, String value, SessionSettings settings) {}
 
@@ -63,7 +77,7 @@ public final class LocalEvaluator {
   RowStream startQuery(
       QueryRequest request,
       List<String> tableDefinitions,
-      long timeoutMillis,
+      long maxMillis,
       CancellationToken cancellation) {
     Spool spool = spoolFactory.createSpool(request.user());
     Command command =
@@ -75,18 +89,20 @@ public final class LocalEvaluator {
               spool.append(batch);
             });
     Map<String, String> parameters = LocalSettings.toParameters(request.settings());
-    parameters.put("statement_timeout", Long.toString(Math.min(timeoutMillis, Integer.MAX_VALUE)));
+    QueryContext context =
+        CatalogRewriter.mayReadCatalog(request.query())
+            ? request.origin().context()
+            : QueryContext.EMPTY;
     Thread.startVirtualThread(() -> {
       try {
-        executeInUserSlot(
-            command,
-            parameters,
-            tableDefinitions,
-            CatalogRewriter.mayReadCatalog(request.query())
-                ? request.origin().context()
-                : QueryContext.EMPTY,
+        runInUserSlot(
             request.user(),
-            cancellation);
+            request.timeoutMillis() > 0 ? Math.min(request.timeoutMillis(), maxMillis) : maxMillis,
+            STATEMENT_TIMEOUT,
+            cancellation,
+            token ->
+                database.executeDirect(
+                    command, parameters, tableDefinitions, context, request.user(), token));
         spool.finish();
       } catch (RuntimeException failure) {
         spool.fail(QueryError.fromThrowable(failure));
@@ -104,10 +120,14 @@ public final class LocalEvaluator {
   }
 
   /** Runs a small query that reads no source, and returns each column as an array literal. */
-  List<String> readColumnArrays(QueryRequest request) {
+  List<String> readColumnArrays(QueryRequest request, long maxMillis) {
     List<Batch> batches = new ArrayList<>();
     try (RowStream rows =
-        startQuery(request, List.of(), CATALOG_TIMEOUT_MILLIS, new CancellationToken())) {
+        startQuery(
+            request,
+            List.of(),
+            Math.min(maxMillis, CATALOG_TIMEOUT_MILLIS),
+            new CancellationToken())) {
       rows.transferRows(
           Long.MAX_VALUE,
           (batch, _, _) -> {
@@ -134,13 +154,14 @@ public final class LocalEvaluator {
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE relkind IN ('r', 'v') AND nspname !~ '^(pg_|information_schema$)' AND has_table_privilege(c.oid, 'SELECT')\
         """;
-    return executeInUserSlot(
-            Command.of(sql),
-            LocalSettings.toParameters(settings),
-            List.of(),
-            QueryContext.EMPTY,
+    return runInUserSlot(
             user,
-            new CancellationToken())
+            CATALOG_TIMEOUT_MILLIS,
+            STATEMENT_TIMEOUT,
+            new CancellationToken(),
+            token ->
+                database.executeDirect(
+                    Command.of(sql), LocalSettings.toParameters(settings), user, token))
         .getFirstRow()
         .getString(0);
   }
@@ -179,12 +200,8 @@ public final class LocalEvaluator {
     List<String> texts = new ArrayList<>();
     for (int start = 0; start < values.size(); start += MAX_COLUMN_COUNT) {
       int end = Math.min(values.size(), start + MAX_COLUMN_COUNT);
-      String columns =
-          IntStream.rangeClosed(1, end - start)
-              .mapToObj(number -> "$" + number)
-              .collect(Collectors.joining(", "));
       Command command =
-          Command.of("SELECT " + columns)
+          Command.of(formatParameterSelect(end - start))
               .withParameterTypes(typeOids.subList(start, end))
               .withBinaryParameters();
       values.subList(start, end).forEach(command::withParameter);
@@ -197,54 +214,105 @@ public final class LocalEvaluator {
   /** Returns the binary format of each text value. */
   public List<byte[]> convertToBinary(
       ValueType type, List<String> values, SessionSettings settings) {
+    // In parts, because the hexadecimal text of a whole value may exceed the limit on a row.
     String sql =
-        "SELECT pg_catalog.encode(pg_catalog.record_send(ROW(value::%s)), 'hex')"
-                .formatted(type.name())
-            + " FROM pg_catalog.unnest($1::pg_catalog.text[]) AS value";
-    return executeCommand(Command.of(sql, ArrayLiterals.encodeStrings(values)), settings)
-        .getRows()
-        .stream()
-        .map(row ->
-            HexFormat.of().parseHex(row.getString(0).substring(2 * RECORD_HEADER_BYTE_COUNT)))
-        .toList();
+        """
+        SELECT start = $2, encode(substr(bytes, start, $3), 'hex')
+        FROM unnest($1::text[]) AS value, LATERAL (SELECT record_send(ROW(value::%s)) OFFSET 0) AS sent (bytes),
+          generate_series($2::int, greatest(length(bytes), $2), $3::int) AS start\
+        """
+            .formatted(type.name());
+    Command command =
+        Command.of(
+            sql,
+            ArrayLiterals.encodeStrings(values),
+            Integer.toString(RECORD_HEADER_BYTE_COUNT + 1),
+            Integer.toString(BINARY_PART_BYTE_COUNT));
+    List<List<byte[]>> parts = new ArrayList<>();
+    for (CommandResult.Row row : executeCommand(command, settings).getRows()) {
+      if (row.getBoolean(0)) {
+        parts.add(new ArrayList<>());
+      }
+      parts.getLast().add(HexFormat.of().parseHex(row.getString(1)));
+    }
+    return parts.stream().map(value -> Bytes.concat(value.toArray(byte[][]::new))).toList();
+  }
+
+  /**
+   * Returns {@code values}, which were printed under {@code oldSettings}, as {@code newSettings}
+   * print them.
+   */
+  List<@Nullable String> reformatValues(
+      int typeOid,
+      List<@Nullable String> values,
+      SessionSettings oldSettings,
+      SessionSettings newSettings) {
+    // Values are printed after the whole select list has been evaluated.
+    String assignments =
+        LocalSettings.toParameters(newSettings).entrySet().stream()
+            .map(entry ->
+                "set_config('%s', %s, true)"
+                    .formatted(entry.getKey(), SqlText.quoteLiteral(entry.getValue())))
+            .collect(Collectors.joining(", "));
+    List<@Nullable String> texts = new ArrayList<>();
+    for (List<@Nullable String> part : Lists.partition(values, MAX_COLUMN_COUNT)) {
+      Command command =
+          Command.of(
+                  formatParameterSelect(part.size()) + ", " + assignments,
+                  part.toArray(String[]::new))
+              .withParameterTypes(Collections.nCopies(part.size(), typeOid));
+      CommandResult.Row row = executeCommand(command, oldSettings).getFirstRow();
+      IntStream.range(0, part.size()).forEach(column -> texts.add(row.getNullableString(column)));
+    }
+    return texts;
+  }
+
+  private static String formatParameterSelect(int parameterCount) {
+    return IntStream.rangeClosed(1, parameterCount)
+        .mapToObj(number -> "$" + number)
+        .collect(Collectors.joining(", ", "SELECT ", ""));
   }
 
   /**
    * Runs a client's write of a temporary table. The timeout also bounds the disk space that it
    * takes.
+   *
+   * @param context null, unless the write needs the user's grants and these views
+   * @param timeoutMillis the session's {@code statement_timeout}, or 0 for none
    */
   <T> T runAndRollBack(
-      QueryContext context,
+      @Nullable QueryContext context,
       String user,
+      long timeoutMillis,
       CancellationToken cancellation,
-      Function<Function<List<Command>, List<CommandResult>>, T> action) {
-    try (var _ = slots.acquirePermit(user, cancellation)) {
-      return cancellation.runWithTimeout(
-          WRITE_TIMEOUT_MILLIS,
-          () ->
-              QueryError.of(
-                  SqlState.QUERY_CANCELED,
-                  "a write of a temporary table is limited to %d ms"
-                      .formatted(WRITE_TIMEOUT_MILLIS)),
-          token -> database.runAndRollBack(context, user, token, action));
-    }
+      Function<PipelineExecutor, T> action) {
+    boolean hasLowerTimeout = timeoutMillis > 0 && timeoutMillis < WRITE_TIMEOUT_MILLIS;
+    return runInUserSlot(
+        user,
+        hasLowerTimeout ? timeoutMillis : WRITE_TIMEOUT_MILLIS,
+        hasLowerTimeout ? STATEMENT_TIMEOUT : WRITE_TIMEOUT,
+        cancellation,
+        token ->
+            context == null
+                ? database.runAndRollBack(token, action)
+                : database.runAsUser(context, user, token, action));
   }
 
-  String getReaderRole(String user) {
-    return database.getReaderRole(user);
-  }
-
-  private CommandResult executeInUserSlot(
-      Command command,
-      Map<String, String> parameters,
-      List<String> tableDefinitions,
-      QueryContext context,
+  /** {@code timeoutMillis} includes the wait for the slot. */
+  private <T> T runInUserSlot(
       String user,
-      CancellationToken cancellation) {
-    try (var _ = slots.acquirePermit(user, cancellation)) {
-      return database.executeDirect(
-          command, parameters, tableDefinitions, context, user, cancellation);
-    }
+      long timeoutMillis,
+      QueryError timeoutError,
+      CancellationToken cancellation,
+      Function<CancellationToken, T> action) {
+    return cancellation.runWithTimeout(
+        timeoutMillis,
+        () -> timeoutError,
+        token -> {
+          try (var _ = slots.acquirePermit(user, token)) {
+            return action.apply(token);
+          }
+        });
   }
 
   private String queryValue(Command command, SessionSettings settings) {

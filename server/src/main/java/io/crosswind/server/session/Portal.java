@@ -27,6 +27,9 @@ public final class Portal {
   /** The number of savepoints that the session created before the portal. */
   long savepointCount;
 
+  /** The indexes of the columns that the query returns as the bytea of their binary format. */
+  List<Integer> byteaColumns = List.of();
+
   Portal(
       PreparedStatement prepared,
       List<@Nullable String> parameterValues,
@@ -47,6 +50,11 @@ public final class Portal {
   /** Returns the columns of the rows that the portal sends, those of COPY included. */
   public List<ResultColumn> getColumns() {
     return columns;
+  }
+
+  /** Returns the column {@code index} with the type that its values have in a batch. */
+  public ResultColumn getBatchColumn(int index) {
+    return byteaColumns.contains(index) ? BinaryColumnRewriter.BYTEA_COLUMN : columns.get(index);
   }
 
   public boolean isBinary(int column) {

@@ -3,8 +3,6 @@ package io.crosswind.server.session;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.server.batch.Batch;
-import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
@@ -17,6 +15,7 @@ import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.RunningQuery;
+import io.crosswind.server.query.Submitter;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
@@ -114,9 +113,7 @@ public final class QueryDispatcher {
                 pinViews(query, QueryContext.EMPTY),
                 parameterValues,
                 receivedNanos));
-    QueryReport report = queryService.submitQuery(request, idempotencyKey);
-    recordQuery("query", client, query, report.id());
-    return report;
+    return queryService.submitQuery(attachSubmitter("query", client, request), idempotencyKey);
   }
 
   /** Returns the report of a query that the client may see, after waiting for a final state. */
@@ -136,15 +133,13 @@ public final class QueryDispatcher {
 
   /** Returns the query that the client's user has submitted with {@code idempotencyKey}. */
   public Optional<QueryReport> findSubmission(Client client, String idempotencyKey) {
-    return queryService.findSubmission(client.userName(), idempotencyKey);
+    return queryService.findSubmission(accessControl.getUser(client).getOwnerKey(), idempotencyKey);
   }
 
   /** {@code report} must come from {@link #findReport}. */
   public Optional<ResultPage> readResultPage(
       Client client, QueryReport report, @Nullable String cursor) {
-    if (cursor == null) {
-      accessControl.recordEvent("read_result", client, Map.of("query_id", report.id()));
-    }
+
     return queryService.readResultPage(report.id(), cursor);
   }
 
@@ -211,17 +206,16 @@ public final class QueryDispatcher {
       Consumer<String> reporter) {
     QueryRequest authorized = requests.authorizeRequest(client, request);
     if (authorized.query().tables().isEmpty()) {
-      long maxMillis = config.get().limits().queryTimeoutMs();
-      long timeoutMillis =
-          request.timeoutMillis() > 0 ? Math.min(request.timeoutMillis(), maxMillis) : maxMillis;
+
       boolean listsTables = CatalogRewriter.mayReadCatalog(authorized.query());
       return evaluator.startQuery(
           authorized,
           listsTables ? temporaryTables.listDefinitions() : List.of(),
-          timeoutMillis,
+          config.get().limits().queryTimeoutMs(),
           cancellation);
     }
-    RunningQuery running = queryService.startQuery(authorized, cancellation);
+    RunningQuery running =
+        queryService.startQuery(attachSubmitter("query", client, authorized), cancellation);
     String estimate =
         "query_id=%s estimated_ms=%d".formatted(running.getId(), running.getEstimatedMillis());
     try {
@@ -229,33 +223,39 @@ public final class QueryDispatcher {
     } catch (RuntimeException disconnect) {
       running.close();
       throw disconnect;
-    } finally {
-      recordQuery("query", client, request.query(), running.getId());
     }
-    BatchSource rows =
+    Runnable endListener =
         () -> {
-          Batch batch = running.readBatch();
-          if (batch == null) {
-            QueryReport report = running.getReport();
-            reporter.accept(
-                "%s actual_ms=%d plan_switches=%d"
-                    .formatted(estimate, report.actualMs(), report.switches().size()));
-          }
-          return batch;
+          QueryReport report = running.getReport();
+          reporter.accept(
+              "%s actual_ms=%d plan_switches=%d"
+                  .formatted(estimate, report.actualMs(), report.switches().size()));
         };
-    return new RowStream(rows, cancellation, running::close);
+    return new RowStream(running, cancellation, running::close, endListener);
   }
 
   List<String> explainQuery(
       Client client, QueryRequest request, boolean isAnalyze, CancellationToken cancellation) {
     QueryRequest authorized = requests.authorizeRequest(client, request);
-    recordQuery(isAnalyze ? "explain_analyze" : "explain", client, request.query(), "");
-    return queryService.explainQuery(authorized, isAnalyze, cancellation);
+    if (!isAnalyze) {
+      recordQuery("explain", client, request.query(), "");
+    }
+    return queryService.explainQuery(
+        attachSubmitter("explain_analyze", client, authorized), isAnalyze, cancellation);
+  }
+
+  /** The coordinator records {@code event} once the query has an ID, before it saves the query. */
+  private QueryRequest attachSubmitter(String event, Client client, QueryRequest request) {
+    return request.withSubmitter(
+        new Submitter(
+            accessControl.getUser(client).describeAccess(request.query().relations()),
+            id -> recordQuery(event, client, request.query(), id)));
   }
 
   private List<QueryReport> listReports(User user, long maxCount) {
     return queryService.listReports(
-        user.isAdmin() ? null : user.name(), (int) Math.min(maxCount, MAX_LISTED_QUERY_COUNT));
+        user.isAdmin() ? null : user.getOwnerKey(),
+        (int) Math.min(maxCount, MAX_LISTED_QUERY_COUNT));
   }
 
   private void recordQuery(String event, Client client, AnalyzedQuery query, String id) {

@@ -304,6 +304,8 @@ final class RequestFactory {
     AnalyzedQuery rewritten =
         SettingsRewriter.rewriteQuery(
             rewriter.rewriteQuery(query), request.origin().context().parameters());
+    rewritten =
+        BinaryColumnRewriter.rewriteQuery(rewritten, request.origin().context().binaryColumns());
     if (rewriter.dependsOnRole() && !query.tables().isEmpty()) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -317,7 +319,8 @@ final class RequestFactory {
    * it, because stages do not run under the user's role.
    */
   private QueryRequest materializeCatalogQuery(QueryRequest request) {
-    List<String> arrays = evaluator.readColumnArrays(request);
+    List<String> arrays =
+        evaluator.readColumnArrays(request, config.get().limits().queryTimeoutMs());
     String columns =
         IntStream.rangeClosed(1, arrays.size())
             .mapToObj("unnest($%d::text[])"::formatted)

@@ -5,23 +5,45 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a running query, read in slices by one thread. Closing it cancels the query. */
 final class RowStream implements AutoCloseable {
+  /** How long a full slice waits for the end of the rows, so that the end is reported with it. */
+  private static final Duration END_TIMEOUT = Duration.ofMillis(100);
+
+  /** How long a query that may have delivered all its rows can still succeed after the close. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
   private final BatchSource source;
   private final CancellationToken cancellation;
   private final Runnable closeAction;
+  private final Runnable endListener;
+  private @Nullable CompletableFuture<Optional<Batch>> nextBatch;
   private @Nullable Batch batch;
   private int nextRow;
   private boolean isClosed;
   private boolean hasTransferredRows;
 
   RowStream(BatchSource source, CancellationToken cancellation, Runnable closeAction) {
+    this(source, cancellation, closeAction, () -> {});
+  }
+
+  /** {@code endListener} runs on the reading thread once {@code source} has no more rows. */
+  RowStream(
+      BatchSource source,
+      CancellationToken cancellation,
+      Runnable closeAction,
+      Runnable endListener) {
+    this.endListener = endListener;
     this.source = source;
     this.cancellation = cancellation;
     this.closeAction = closeAction;
@@ -42,11 +64,14 @@ final class RowStream implements AutoCloseable {
       while (rowCount < maxRowCount && !isClosed) {
         cancellation.throwIfCancelled();
         if (batch == null || nextRow == batch.rowCount()) {
-          batch = source.readBatch();
+          batch =
+              nextBatch == null ? source.readBatch() : cancellation.await(nextBatch).orElse(null);
+          nextBatch = null;
           nextRow = 0;
         }
         if (batch == null) {
           close();
+          endListener.run();
         } else {
           int startRow = nextRow;
           nextRow += (int) Math.min(batch.rowCount() - startRow, maxRowCount - rowCount);
@@ -55,6 +80,9 @@ final class RowStream implements AutoCloseable {
           rowCount += nextRow - startRow;
         }
       }
+      if (batch != null && nextRow == batch.rowCount() && nextBatch == null) {
+        readAhead();
+      }
     } catch (QueryException failure) {
       // A later read repeats the error, and never looks like the end of the rows.
       cancellation.cancel(failure.getError());
@@ -62,6 +90,25 @@ final class RowStream implements AutoCloseable {
       throw failure;
     }
     return rowCount;
+  }
+
+  /**
+   * A query succeeds only when its end is read, which a client with all its rows may never ask for.
+   */
+  private void readAhead() {
+    nextBatch =
+        CompletableFuture.supplyAsync(
+            () -> Optional.ofNullable(source.readBatch()), Thread::startVirtualThread);
+    if (cancellation.await(detectEnd(nextBatch, END_TIMEOUT))) {
+      close();
+      endListener.run();
+    }
+  }
+
+  private static CompletableFuture<Boolean> detectEnd(
+      CompletableFuture<Optional<Batch>> read, Duration timeout) {
+    return Timeouts.completeOnTimeout(
+        read.handle((next, failure) -> failure == null && next.isEmpty()), false, timeout);
   }
 
   /** Cancels {@code query} with the reason of {@code request}, until the registration is closed. */
@@ -83,7 +130,13 @@ final class RowStream implements AutoCloseable {
     if (!isClosed) {
       isClosed = true;
       batch = null;
-      closeAction.run();
+      if (nextBatch == null || nextBatch.isDone()) {
+        closeAction.run();
+      } else {
+        var _ =
+            detectEnd(nextBatch, CLOSE_TIMEOUT)
+                .thenRunAsync(closeAction, Thread::startVirtualThread);
+      }
     }
   }
 }

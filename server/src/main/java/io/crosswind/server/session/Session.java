@@ -3,6 +3,7 @@ package io.crosswind.server.session;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.lexer.SqlFragment;
@@ -157,10 +158,9 @@ public final class Session implements AutoCloseable {
                 .getRequests()
                 .analyzeQuery(client, text, parameterTypeOids, parameters, context, request);
     AnalyzedQuery query = analysis.apply(statement.query());
-    if (statement instanceof Statement.Copy copy
-        && copy.parentQuery() != null
-        && query.readsInheritanceParent()) {
-      query = analysis.apply(copy.parentQuery());
+    if (statement instanceof Statement.Copy copy) {
+      SqlFragment text = CopyParser.resolveQuery(copy, query, transaction.getTables());
+      query = text.equals(copy.query()) ? query : analysis.apply(text);
     }
     return new PreparedStatement(
         statement,
@@ -225,9 +225,17 @@ public final class Session implements AutoCloseable {
     if (prepared.query() != null) {
       allValues.addAll(transaction.getTables().formatArrays(prepared.getQuery().temporaryTables()));
     }
-    return addPortal(
-        name,
-        new Portal(prepared, allValues, parameters, columns, expandFormats(formats, columns)));
+    BitSet binaryColumns = expandFormats(formats, columns);
+    var portal = new Portal(prepared, allValues, parameters, columns, binaryColumns);
+    portal.byteaColumns =
+        prepared.statement() instanceof Statement.Fetch fetch
+            ? objects.getPortal(fetch.cursor()).byteaColumns
+            : BinaryColumnRewriter.selectColumns(columns, binaryColumns);
+    if (!portal.byteaColumns.stream().allMatch(portal::isBinary)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot fetch the row values of a binary cursor as text");
+    }
+    return addPortal(name, portal);
   }
 
   private Portal addPortal(String name, Portal portal) {
@@ -243,10 +251,19 @@ public final class Session implements AutoCloseable {
    * @param isFinalRead whether the portal is certain to be closed before another execution
    */
   public Optional<String> executePortal(
-      Portal portal, long maxRowCount, boolean isFinalRead, RowSink sink, CopySource copySource) {
+      Portal portal,
+      long maxRowCount,
+      boolean isFinalRead,
+      RowSink clientSink,
+      CopySource copySource) {
     request.throwIfCancelled();
     Statement statement = portal.getStatement();
     transaction.requireNotFailed(statement);
+    SessionSettings settings = getParameters().toSettings();
+    RowSink sink =
+        settings.toStageParameters().equals(portal.getSettings().toStageParameters())
+            ? clientSink
+            : new ReformattingSink(clientSink, portal, settings, dispatcher.getEvaluator());
     Optional<String> commandTag =
         switch (statement) {
           case Statement.Select _ -> executeSelect(portal, maxRowCount, isFinalRead, sink);
@@ -392,7 +409,7 @@ public final class Session implements AutoCloseable {
             client,
             portal.parameters,
             query,
-            portal.prepared.context(),
+            portal.prepared.context().withBinaryColumns(portal.byteaColumns),
             portal.parameterValues,
             receivedNanos);
     List<String> skippedSources = created.origin().skippedSources();
@@ -427,15 +444,12 @@ public final class Session implements AutoCloseable {
   private Portal openCursor(
       String name, PreparedStatement select, Portal origin, boolean isBinary) {
     List<ResultColumn> columns = select.getQuery().columns();
+    BitSet binaryColumns = expandFormats(List.of(isBinary), columns);
     Portal cursor =
         addPortal(
             name,
-            new Portal(
-                select,
-                origin.parameterValues,
-                origin.parameters,
-                columns,
-                expandFormats(List.of(isBinary), columns)));
+            new Portal(select, origin.parameterValues, origin.parameters, columns, binaryColumns));
+    cursor.byteaColumns = BinaryColumnRewriter.selectColumns(columns, binaryColumns);
     try {
       cursor.rows = openRows(cursor);
     } catch (QueryException failure) {

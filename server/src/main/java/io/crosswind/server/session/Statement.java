@@ -148,8 +148,13 @@ public sealed interface Statement {
 
   record Explain(SqlFragment query, boolean isAnalyze) implements WithQuery {}
 
-  /** {@code parentQuery} replaces {@code query} if COPY names a table with inheritance children. */
-  record Copy(SqlFragment query, @Nullable SqlFragment parentQuery, CopyOptions options)
+  /**
+   * COPY TO.
+   *
+   * @param table the quoted name of the table; null for a query
+   * @param columns the column list; empty if there is none
+   */
+  record Copy(SqlFragment query, @Nullable String table, List<String> columns, CopyOptions options)
       implements WithQuery {}
 
   record Declare(SqlFragment query, String cursor, boolean isBinary, boolean isHeld)

@@ -8,6 +8,7 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.local.LocalSettings;
+import io.crosswind.server.local.PipelineExecutor;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -15,10 +16,8 @@ import io.crosswind.server.query.QueryContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,8 +103,9 @@ record TableEditor(
     boolean keepsRows = effect == Effect.ADDS_ROWS && !table.schema().hasUniqueKey();
     List<Command> commands = loadTable(keepsRows ? table.withRows(ConstantRows.EMPTY) : table);
     return evaluator.runAndRollBack(
-        QueryContext.EMPTY,
+        null,
         user,
+        parameters.getTimeoutMillis(),
         cancellation,
         pipeline -> {
           List<String> commandTags = executeClientCommands(commands, executions, pipeline);
@@ -129,15 +129,14 @@ record TableEditor(
       TemporaryTables otherTables,
       @Nullable QueryContext likeContext) {
     List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
-    if (likeContext != null) {
-      commands.add(LocalSettings.createCommand(Map.of("role", evaluator.getReaderRole(user))));
-    }
+
     otherTables.listDefinitions().forEach(definition -> commands.add(Command.of(definition)));
     commands.addAll(loadTable(table));
     TemporaryTable changed =
         evaluator.runAndRollBack(
-            Objects.requireNonNullElse(likeContext, QueryContext.EMPTY),
+            likeContext,
             user,
+            parameters.getTimeoutMillis(),
             cancellation,
             pipeline -> {
               executeClientCommands(commands, List.of(Command.of(sql)), pipeline);
@@ -167,20 +166,25 @@ record TableEditor(
 
   private CommandResult executeCommands(List<Command> commands) {
     return evaluator.runAndRollBack(
-        QueryContext.EMPTY, user, cancellation, pipeline -> pipeline.apply(commands).getLast());
+        null,
+        user,
+        parameters.getTimeoutMillis(),
+        cancellation,
+        pipeline -> pipeline.executePipeline(commands).getLast());
   }
 
   /** Returns the tags of {@code executions}. Deferred constraints are checked at their end. */
   private static List<String> executeClientCommands(
-      List<Command> setup,
-      List<Command> executions,
-      Function<List<Command>, List<CommandResult>> pipeline) {
+      List<Command> setup, List<Command> executions, PipelineExecutor pipeline) {
     List<Command> commands = new ArrayList<>(setup);
     commands.addAll(executions);
     commands.add(Command.of("SET CONSTRAINTS ALL IMMEDIATE"));
-    commands.add(Command.of("SET LOCAL statement_timeout = 0"));
+
     commands.add(createDefinitionSettings());
-    return pipeline.apply(commands).subList(setup.size(), setup.size() + executions.size()).stream()
+    return pipeline
+        .executePipeline(commands)
+        .subList(setup.size(), setup.size() + executions.size())
+        .stream()
         .map(CommandResult::tag)
         .toList();
   }
@@ -215,16 +219,14 @@ record TableEditor(
         "search_path",
         TemporaryTables.SCHEMA
             + (settings.searchPath().isBlank() ? "" : ", " + settings.searchPath()));
-    values.put("statement_timeout", Long.toString(parameters.getTimeoutMillis()));
+
     values.put("application_name", parameters.values().getOrDefault("application_name", ""));
     commands.add(LocalSettings.createCommand(values));
     return commands;
   }
 
   private static TemporaryTable readTable(
-      TemporaryTableSchema schema,
-      Statement.CommitAction onCommit,
-      Function<List<Command>, List<CommandResult>> pipeline) {
+      TemporaryTableSchema schema, Statement.CommitAction onCommit, PipelineExecutor pipeline) {
     QueryContext.TableDefinition definition = schema.definition();
     var select =
         new StringJoiner(
@@ -248,7 +250,7 @@ record TableEditor(
                         + sequence,
                     sequence)));
     List<String> sequenceStatements =
-        pipeline.apply(commands).stream()
+        pipeline.executePipeline(commands).stream()
             .skip(1)
             .map(result -> result.getFirstRow().getString(0))
             .toList();

@@ -4,12 +4,12 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.local.LocalSettings;
+import io.crosswind.server.local.PipelineExecutor;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -85,11 +85,10 @@ record TemporaryTableSchema(
   }
 
   /** Reads the table {@code name} through {@code pipeline}, which must print portable values. */
-  static TemporaryTableSchema readSchema(
-      String name, Function<List<Command>, List<CommandResult>> pipeline) {
+  static TemporaryTableSchema readSchema(String name, PipelineExecutor pipeline) {
     String table = TemporaryTable.formatSqlName(name);
     List<CommandResult> results =
-        pipeline.apply(
+        pipeline.executePipeline(
             Stream.of(COLUMNS_SQL, SEQUENCES_SQL, CONSTRAINTS_SQL)
                 .map(sql -> Command.of(sql, table))
                 .toList());

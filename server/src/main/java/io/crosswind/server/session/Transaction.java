@@ -102,7 +102,8 @@ final class Transaction {
         values.views().listAbsentNames(),
         values.tables().listMentionedTables(sql),
         isInsert,
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
   /** Counts every savepoint since the session started. */

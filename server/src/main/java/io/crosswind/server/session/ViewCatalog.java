@@ -182,7 +182,8 @@ public final class ViewCatalog {
         List.copyOf(droppedNames),
         context.temporaryTables(),
         context.isInsert(),
-        context.parameters());
+        context.parameters(),
+        context.binaryColumns());
   }
 
   /** Returns the saved views that {@code query} reads at any depth. */

@@ -163,6 +163,8 @@ class ProtocolEquivalenceTest {
         "x::date, x::timestamp, x::timestamptz FROM unnest('{infinity,-infinity,4713-01-01 BC,0001-02-29 BC,294276-12-30,1883-01-01 1:2:3.5}'::text[]) x",
         "'é'::text, 'a'::char(3), 'b'::varchar, 'c'::name, 'd'::\"char\", '{\"a\": 1}'::json, '[1]'::jsonb, '\\x00ff'::bytea",
         "unnest('{1 day,NULL,-1 year 2 seconds}'::interval[]), '12:00+02'::timetz, '10.0.0.1/8'::inet, B'101', '[1,5)'::int4range",
+        "(1, 'a'::text), NULL::record, 1397::regproc",
+        "id, (id, amount), (SELECT array_agg((c.id, name) ORDER BY c.id) FROM customers c WHERE c.id < 3) FROM orders WHERE id < 4 ORDER BY amount DESC",
         "'{{1,NULL},{3,4}}'::int[], ARRAY['a\"b', 'NULL', '']::text[], md5('')::uuid, box '(0,0),(1,1)', '{}'::numeric[]"
       })
   void encodesBinaryValuesLikePostgres(String selectList) throws IOException {

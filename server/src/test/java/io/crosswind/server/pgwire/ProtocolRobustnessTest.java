@@ -3,11 +3,13 @@ package io.crosswind.server.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.session.StatementParser;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -171,6 +173,80 @@ class ProtocolRobustnessTest {
       TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
     }
     TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
+  }
+
+  @Test
+  void cancelsQueryOfDisconnectedClientWithFullPipeline() throws IOException {
+    TestCluster cluster = TestCluster.getOpen();
+    TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
+    try (RawClient client = logIn()) {
+      client.addMessage('Q', "SELECT * FROM sales.slow_rows");
+      for (int index = 0; index < 500; index++) {
+        client.addMessage('Q', "SELECT 1");
+      }
+      client.sendBytes(new byte[0]);
+      TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
+    }
+    TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
+  }
+
+  @Test
+  void excludesPauseWithinPipelineFromStatementTimeout() throws Exception {
+    try (RawClient client = logIn()) {
+      client
+          .addParse("", "SET statement_timeout = '3s'")
+          .addBind("", "", false)
+          .addMessage('E', "", 0)
+          .sendBytes(new byte[0]);
+      Thread.sleep(3500);
+      client.addParse("", "SELECT count(*) FROM customers").addBind("", "", false);
+
+      assertThat(client.addMessage('E', "", 0).synchronize()).contains("C SELECT 1<00>");
+    }
+  }
+
+  @Test
+  void succeedsQueryWhoseLastRowFillsTheRowLimit() throws Exception {
+    try (RawClient client = logIn();
+        var api = new ApiClient(TestCluster.getOpen(), 0, "reader", "")) {
+      client.runQuery("BEGIN");
+      client
+          .addParse("", "SELECT count(*) FROM customers")
+          .addBind("", "", false)
+          .addMessage('E', "", 1)
+          .synchronize();
+      String id = client.getNotices().getFirst().replaceAll("query_id=| .*", "");
+
+      TestPostgres.waitUntil(() -> api.getPath("/v1/queries/" + id).body().contains("succeeded"));
+    }
+  }
+
+  @Test
+  void appliesStatementTimeoutToSourceFreeQueryThatWaitsForSlot() throws Exception {
+    List<RawClient> sleepers = new ArrayList<>();
+    try (RawClient client = logIn();
+        Connection observer = TestCluster.getOpen().connect(0, "observer")) {
+      client.runQuery("SET statement_timeout = 200");
+      while (sleepers.size() < 14) {
+        sleepers.add(logIn());
+        sleepers
+            .getLast()
+            .addMessage('Q', "SELECT pg_sleep(60) FROM pg_am LIMIT 1")
+            .sendBytes(new byte[0]);
+      }
+      while (TestCluster.queryRows(
+                  observer, "SELECT FROM pg_locks WHERE relation = 'pg_am'::regclass")
+              .size()
+          < 12) {
+        Thread.sleep(10);
+      }
+
+      assertThat(client.runQuery("SELECT 1")).contains("E ERROR 57014 ");
+    } finally {
+      for (RawClient sleeper : sleepers) {
+        sleeper.close();
+      }
+    }
   }
 
   @Test

@@ -99,7 +99,7 @@ final class RawClient implements AutoCloseable {
       String body = new String(input.readNBytes(input.readInt() - 4), StandardCharsets.ISO_8859_1);
       if (type == 'N' && body.contains("query_id=")) {
         notices.add(getField(body, 'M'));
-      } else {
+      } else if (type != 'S' || !body.startsWith("server_encoding")) {
         responses.add((char) type + " " + renderBody((char) type, body));
       }
       if (type == 'Z') {

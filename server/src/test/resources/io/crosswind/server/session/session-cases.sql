@@ -15,11 +15,13 @@ INSERT INTO refunds VALUES (0, 1, 30, 3); INSERT INTO payments VALUES (1, 9);
 CREATE VIEW visible_staff AS SELECT id FROM staff WHERE department IS DISTINCT FROM 'executive' AND pg_sleep(0) IS NOT NULL
 CREATE VIEW without_table AS SELECT nullif('A'::citext, 'a')
 SET search_path = crm
+SELECT * FROM public.visible_staff ORDER BY 1
 TABLE public.without_table
 
 -- current_schema and regclass follow the session's path.
 SET search_path = public, pg_catalog
 SELECT current_schema, current_schemas(true), current_setting('search_path')
+SELECT current_schema, count(*) FROM staff
 SET search_path = pg_temp, public
 SELECT current_schema LIKE 'pg_temp%'
 SET search_path = pg_catalog
@@ -203,3 +205,17 @@ SOURCE ALTER TABLE invoices ADD due date
 BEGIN
 DECLARE batch CURSOR FOR TABLE invoices
 FETCH batch
+
+-- FETCH prints its rows under the current settings.
+BEGIN
+DECLARE batch CURSOR FOR SELECT id, nullif(ordered_at, '2024-03-01 03:00+00'), id * interval '1 day', 'abc'::bytea FROM orders WHERE id < 5 ORDER BY 1
+FETCH batch
+SET TimeZone = 'Asia/Tokyo'
+SET IntervalStyle = iso_8601
+SET bytea_output = escape
+FETCH 2 batch
+
+-- 'now' inside a range or an array is the query's now().
+SET TimeZone = 'Asia/Tokyo'
+SELECT tstzrange '[now,now]' @> now(), ('{now}'::timestamp[])[1] = localtimestamp, count(*) FROM staff
+SELECT tstzrange '[now,now]' @> now(), ('{now}'::time[])[1] = localtime

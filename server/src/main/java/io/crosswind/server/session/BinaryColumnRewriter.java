@@ -1,0 +1,98 @@
+package io.crosswind.server.session;
+
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar.Call;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ResultColumn;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Makes a query compute the binary format of the result columns whose text cannot be parsed back.
+ * All other columns are converted from their text.
+ */
+final class BinaryColumnRewriter {
+  static final ResultColumn BYTEA_COLUMN =
+      new ResultColumn("?column?", ValueType.of("bytea"), 17, (short) -1, -1);
+
+  private static final Map<String, String> SEND_FUNCTIONS =
+      Map.of(
+          "record",
+          "record_send",
+          "record[]",
+          "array_send",
+          "regproc",
+          "regprocsend",
+          "regproc[]",
+          "array_send",
+          "regoper",
+          "regopersend",
+          "regoper[]",
+          "array_send");
+
+  private BinaryColumnRewriter() {}
+
+  /** Returns the indexes among {@code binaryColumns} that need the rewrite. */
+  static List<Integer> selectColumns(List<ResultColumn> columns, BitSet binaryColumns) {
+    return binaryColumns.stream()
+        .filter(index -> SEND_FUNCTIONS.containsKey(columns.get(index).type().name()))
+        .boxed()
+        .toList();
+  }
+
+  static AnalyzedQuery rewriteQuery(AnalyzedQuery query, List<Integer> columnIndexes) {
+    if (columnIndexes.isEmpty()) {
+      return query;
+    }
+    var allocator = new VariableAllocator(query.nextVariableId());
+    List<ResultColumn> columns = new ArrayList<>(query.columns());
+    List<Assignment> assignments = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      Variable column = query.relation().columns().get(index);
+      String function = SEND_FUNCTIONS.get(columns.get(index).type().name());
+      if (function == null || !columnIndexes.contains(index)) {
+        assignments.add(Assignment.ofIdentity(column));
+      } else {
+        var routine =
+            new Routine(
+                Routine.Syntax.FUNCTION,
+                function,
+                function,
+                List.of(column.type().name()),
+                Volatility.STABLE,
+                true);
+        assignments.add(
+            new Assignment(
+                allocator.createVariable(BYTEA_COLUMN.type()),
+                new Call(routine, List.of(column), BYTEA_COLUMN.type())));
+        columns.set(index, BYTEA_COLUMN);
+      }
+    }
+    return new AnalyzedQuery(
+        query.sql(),
+        addProjection(query.relation(), assignments),
+        allocator.getNextId(),
+        columns,
+        query.parameterTypeOids(),
+        query.parameterTypes(),
+        query.tables(),
+        query.relations(),
+        query.catalog(),
+        query.temporaryTables());
+  }
+
+  private static Relation addProjection(Relation relation, List<Assignment> assignments) {
+    return relation instanceof Relation.With with
+        ? new Relation.With(
+            with.tableId(), with.definition(), addProjection(with.body(), assignments))
+        : new Relation.Project(relation, assignments, false);
+  }
+}
