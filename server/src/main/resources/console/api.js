@@ -34,13 +34,13 @@ export function isTransient(error) {
 }
 
 /** Repeats an idempotent request after transient errors, each of which `onRetry` receives. */
-export async function retryRequest(sendRequest, onRetry) {
+export async function retryRequest(sendRequest, onRetry, maxRetryMs = MAX_RETRY_MS) {
   const startMs = performance.now();
   while (true) {
     try {
       return await sendRequest();
     } catch (error) {
-      if (!isTransient(error) || performance.now() - startMs > MAX_RETRY_MS) {
+      if (!isTransient(error) || performance.now() - startMs > maxRetryMs) {
         throw error;
       }
       onRetry(error);

@@ -26,20 +26,14 @@ function getRegion(site, cluster) {
   return (cluster.nodes.find((node) => node.id === site) ?? cluster.servers.find((server) => server.name === site))?.region;
 }
 
-/** Names the slowest link on the way through `sites`. */
+/** Names the regions on the way through `sites`. */
 function describeRoute(sites, cluster) {
   const regions = [...new Set(sites.map((site) => getRegion(site, cluster)).filter(Boolean))];
   if (regions.length < 2) {
     return regions.length === 1 ? `within ${regions[0]}` : "";
   }
-  const getBandwidth = ([from, to]) => findLink(from, to, cluster)?.mbit_s ?? Infinity;
-  const hops = regions.slice(1).map((to, index) => [regions[index], to]);
-  const [from, to] = hops.reduce((left, right) => (getBandwidth(right) < getBandwidth(left) ? right : left));
-  return `between ${from} and ${to}`;
-}
-
-function findLink(fromRegion, toRegion, cluster) {
-  return cluster.links.find((link) => link.from_region === fromRegion && link.to_region === toRegion);
+  const relays = regions.slice(1, -1);
+  return `between ${regions[0]} and ${regions.at(-1)}${relays.length > 0 ? ` through ${relays.join(" and ")}` : ""}`;
 }
 
 /** Returns a stage's time as consecutive segments. */
@@ -72,13 +66,18 @@ function findCriticalPath(stages) {
   return path;
 }
 
-/** Returns when the stages were sent: the earliest start, less the way to that stage's node. */
-function estimateDispatchMs(query, cluster) {
-  const getOneWayMs = (stage) => {
-    const [from, to] = [getRegion(query.node, cluster), getRegion(stage.node, cluster)];
-    return from === to ? 0 : (findLink(from, to, cluster)?.rtt_ms ?? 0) / 2;
-  };
-  return Math.max(0, Math.min(...query.stages.map((stage) => stage.start_ms - getOneWayMs(stage))));
+function locateSegment({ cause, stage }, receiverNode, cluster) {
+  return cause === "network" ? describeRoute([stage.site, stage.node, stage.relay, receiverNode], cluster) : `at ${stage.site}`;
+}
+
+/** Names where the abandoned stages spent the longest time before the switch at `switchMs`. */
+function locateReplacedWork(query, cluster, switchMs) {
+  const getDurationMs = (segment) => Math.min(segment.endMs, switchMs) - segment.startMs;
+  const [longest] = query.stages
+    .filter((stage) => !stage.is_in_final_plan)
+    .flatMap(listSegments)
+    .toSorted((left, right) => getDurationMs(right) - getDurationMs(left));
+  return longest ? locateSegment(longest, query.node, cluster) : "";
 }
 
 /**
@@ -97,17 +96,21 @@ function attributeTime(query, cluster, path, elapsedMs) {
     }
     coveredMs += durationMs;
   };
-  addInterval("planning", estimateDispatchMs(query, cluster));
+  addInterval("planning", Math.min(...query.stages.map((stage) => stage.dispatch_ms ?? stage.start_ms)));
   path.toReversed().forEach((stage, index, stages) => {
     const [senderNode, receiverNode] = [stages[index - 1]?.node ?? query.node, stages[index + 1]?.node ?? query.node];
-    addInterval("replaced", query.switches.findLast((planSwitch) => planSwitch.at_ms <= stage.start_ms)?.at_ms ?? 0);
+    const switchMs = query.switches.findLast((planSwitch) => planSwitch.at_ms <= stage.start_ms)?.at_ms ?? 0;
+    addInterval("replaced", switchMs, locateReplacedWork(query, cluster, switchMs));
     addInterval("network", stage.start_ms, describeRoute([senderNode, stage.node], cluster));
-    for (const { cause, endMs } of listSegments(stage)) {
-      const route = [stage.site, stage.node, receiverNode];
-      addInterval(cause, endMs, cause === "network" ? describeRoute(route, cluster) : `at ${stage.site}`);
+    for (const segment of listSegments(stage)) {
+      addInterval(segment.cause, segment.endMs, locateSegment(segment, receiverNode, cluster));
     }
   });
-  addInterval(isFinal(query) ? "delivery" : "pending", elapsedMs);
+  if (isFinal(query)) {
+    addInterval("delivery", elapsedMs, `on the link from ${query.node} to the result's second node or the SQL client`);
+  } else {
+    addInterval("pending", elapsedMs);
+  }
   return [...totals.values()];
 }
 
@@ -115,8 +118,10 @@ function createVerdict(totals, elapsedMs) {
   const largest = totals.reduce((left, right) => (right.totalMs > left.totalMs ? right : left));
   const percent = Math.round((100 * largest.totalMs) / elapsedMs);
   const location = largest.location ? `, mostly ${largest.location}` : "";
+  const replaced = totals.find((total) => total.cause === "replaced" && total !== largest && total.location);
+  const replacedNote = replaced ? `, after ${formatDuration(replaced.totalMs)} of replaced work ${replaced.location}` : "";
   return [
-    createHtml("p", { class: "verdict" }, `${percent}% of the time: ${CAUSE_LABELS[largest.cause]}${location}`),
+    createHtml("p", { class: "verdict" }, `${percent}% of the time: ${CAUSE_LABELS[largest.cause]}${location}${replacedNote}`),
     createHtml(
       "div",
       { class: "breakdown" },

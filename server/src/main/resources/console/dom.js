@@ -7,7 +7,12 @@ function populateElement(element, attributes, children) {
     } else if (name === "onSelect") {
       element.tabIndex = 0;
       element.onclick = value;
-      element.onkeydown = (event) => event.key === "Enter" && value();
+      // A handler that returns false cancels the key's default action.
+      element.onkeydown = (event) => {
+        if (event.key === "Enter") {
+          value();
+        }
+      };
     } else {
       element.setAttribute(name, value);
     }
@@ -99,5 +104,5 @@ export function formatDuration(milliseconds) {
 }
 
 export function formatCount(count) {
-  return Math.round(count).toLocaleString("en-US");
+  return count === null ? "hidden" : Math.round(count).toLocaleString("en-US");
 }

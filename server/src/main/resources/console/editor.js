@@ -5,6 +5,7 @@ import { createHtml, formatCount, formatDuration, updateContent } from "./dom.js
 
 /** A submission may wait for analysis, planning and a new leader. */
 const SUBMIT_TIMEOUT_MS = 60000;
+const MAX_CAPTION_LENGTH = 300;
 
 const [sqlBox, runButton, cancelButton, progressBar] = ["sql", "run", "cancel", "progress"].map((id) =>
   document.getElementById(id),
@@ -13,6 +14,27 @@ const [sqlBox, runButton, cancelButton, progressBar] = ["sql", "run", "cancel", 
 /** The text that a saved query also holds. Any other text is a draft, which a selection keeps. */
 let savedSql = "";
 let selectedId = null;
+
+/** The text of the selected query, and the latest submission with the comments that the server trims. */
+let selectedSql = null;
+let submission = {};
+
+/** Names the query of the status and the rows, unless the SQL box holds it. */
+function showResultCaption() {
+  const isInBox = selectedSql === null || selectedSql === sqlBox.value;
+  updateContent("result-sql", isInBox ? "" : `Selected query, which is not the text above: ${selectedSql.slice(0, MAX_CAPTION_LENGTH)}`);
+}
+
+function storeEditorState() {
+  sessionStorage.setItem("editor", JSON.stringify({ text: sqlBox.value, savedSql, submission }));
+}
+
+function restoreEditorState() {
+  const state = JSON.parse(sessionStorage.getItem("editor"));
+  if (state && performance.getEntriesByType("navigation")[0].type !== "navigate") {
+    ({ text: sqlBox.value, savedSql, submission } = state);
+  }
+}
 
 function showStatus(text, className = "") {
   updateContent("run-status", createHtml("span", { class: className }, text));
@@ -33,8 +55,10 @@ function showSubmissionError(error, sql) {
   const lines = prefix.split("\n");
   showStatus(`Line ${lines.length}, column ${[...lines.at(-1)].length + 1}: ${error.message}`, "error");
   if (sqlBox.value === sql) {
-    sqlBox.focus();
+    // Only a new focus scrolls to the caret.
+    sqlBox.blur();
     sqlBox.setSelectionRange(prefix.length, prefix.length);
+    sqlBox.focus();
   }
 }
 
@@ -52,7 +76,7 @@ async function submitQuery(selectQuery) {
   runButton.disabled = true;
   try {
     const { id } = await retryRequest(() => fetchJson("/v1/queries", request, SUBMIT_TIMEOUT_MS), showRetry);
-    savedSql = sql;
+    submission = { id, sql };
     selectQuery(id);
   } catch (error) {
     showSubmissionError(error, sql);
@@ -70,16 +94,18 @@ export function showQueryInEditor(query) {
   const isNewSelection = (query?.id ?? null) !== selectedId;
   selectedId = query?.id ?? null;
   cancelButton.disabled = !query || isFinal(query);
+  selectedSql = query && (query.id === submission.id ? submission.sql : query.sql.replace(/\r\n?/g, "\n"));
+  if (query && isNewSelection && [savedSql, "", selectedSql].includes(sqlBox.value)) {
+    sqlBox.value = selectedSql;
+    savedSql = selectedSql.trim().replace(/\s*;$/, "") === query.sql || query.id !== submission.id ? selectedSql : "";
+  }
+  showResultCaption();
   if (!query) {
     progressBar.value = 0;
     if (location.hash || (isNewSelection && !runButton.disabled)) {
       showStatus("");
     }
     return;
-  }
-  if (isNewSelection && [savedSql, ""].includes(sqlBox.value)) {
-    sqlBox.value = query.sql;
-    savedSql = sqlBox.value;
   }
   progressBar.value = query.progress ?? 0;
   if (!isFinal(query)) {
@@ -93,14 +119,19 @@ export function showQueryInEditor(query) {
 
 export function insertSql(text) {
   sqlBox.setRangeText(text, sqlBox.selectionStart, sqlBox.selectionEnd, "end");
+  showResultCaption();
   sqlBox.focus();
 }
 
 export function initializeEditor(selectQuery) {
-  runButton.addEventListener("click", () => submitQuery(selectQuery));
+  restoreEditorState();
+  addEventListener("pagehide", storeEditorState);
+  sqlBox.addEventListener("input", showResultCaption);
+  // `detail` counts the clicks of a double click.
+  runButton.addEventListener("click", (event) => event.detail <= 1 && submitQuery(selectQuery));
   cancelButton.addEventListener("click", cancelQuery);
   sqlBox.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) {
       runButton.click();
     }
   });

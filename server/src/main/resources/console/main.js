@@ -25,7 +25,12 @@ function getSelectedId() {
 }
 
 function selectQuery(id) {
-  location.hash = id;
+  // The empty selection during a submission leaves no entry in the history.
+  if (location.hash) {
+    location.hash = id;
+  } else {
+    location.replace(`#${id}`);
+  }
 }
 
 function sleep(milliseconds) {
@@ -72,7 +77,7 @@ async function refreshOverview() {
   try {
     cluster = await fetchJson("/v1/cluster");
     renderCluster();
-    ({ queries } = await fetchJson(`/v1/queries?limit=${LISTED_QUERY_COUNT}`));
+    ({ queries } = await fetchJson(`/v1/queries?limit=${LISTED_QUERY_COUNT}&unfinished=true`));
     // A row that moved between press and release would lose the click.
     if (!isPointerDown) {
       renderQueries();

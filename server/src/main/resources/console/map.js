@@ -15,6 +15,7 @@ const SEVERITIES = ["good", "warning", "bad"];
 
 /** Bandwidth is measured by transfers, so that of an idle link grows old. */
 const MAX_FRESH_AGE_MS = 30000;
+const MIN_SHOWN_AGE_MS = 3000;
 
 function getSeverity(value, [warning, bad]) {
   return [warning, bad].filter((threshold) => (bad > warning ? value >= threshold : value <= threshold)).length;
@@ -67,7 +68,7 @@ function listLinkLabels(link) {
     return ["down"];
   }
   const labels = [`${formatCount(link.rtt_ms)} ms`, `${link.mbit_s.toFixed(link.mbit_s < 10 ? 1 : 0)} Mbit/s`];
-  return isStale(link) ? [...labels, `${formatDuration(link.bandwidth_age_ms)} ago`] : labels;
+  return link.bandwidth_age_ms > MIN_SHOWN_AGE_MS ? [...labels, `${formatDuration(link.bandwidth_age_ms)} ago`] : labels;
 }
 
 function drawLink(link, positions) {

@@ -17,12 +17,22 @@ const [pager, previousButton, nextButton, downloadLink] = ["pager", "previous-ro
  */
 let result = null;
 
+function showMessage(text) {
+  updateContent("result", createRow("td", [createHtml("td", { class: "null" }, text)]));
+}
+
 /** Returns the page that holds row `rowIndex`, which is at most one past the known pages. */
 async function loadPage(state, rowIndex) {
   const start = state.pageStarts.findLast((pageStart) => pageStart.rowIndex <= rowIndex);
   if (state.page?.start !== start) {
     const path = `${getQueryPath(state.query.id)}/results${start.cursor ? `?cursor=${encodeURIComponent(start.cursor)}` : ""}`;
-    const page = await retryRequest(() => fetchJson(path, {}, PAGE_TIMEOUT_MS), () => {});
+    const showRetry = (error) => {
+      if (state !== result) {
+        throw error;
+      }
+      showMessage(`${error.message} Retrying.`);
+    };
+    const page = await retryRequest(() => fetchJson(path, {}, PAGE_TIMEOUT_MS), showRetry, Infinity);
     if (page.next_cursor && start === state.pageStarts.at(-1)) {
       state.pageStarts.push({ cursor: page.next_cursor, rowIndex: start.rowIndex + page.rows.length });
     }
@@ -35,9 +45,10 @@ function createCell(value) {
   if (value === null) {
     return createHtml("td", { class: "null" }, "NULL");
   }
-  const omittedCount = value.length - MAX_SHOWN_VALUE_LENGTH;
+  const characters = [...value];
+  const omittedCount = characters.length - MAX_SHOWN_VALUE_LENGTH;
   const note = omittedCount > 0 ? createHtml("span", { class: "null" }, ` … ${formatCount(omittedCount)} more characters`) : [];
-  return createHtml("td", {}, value.slice(0, MAX_SHOWN_VALUE_LENGTH), note);
+  return createHtml("td", {}, characters.slice(0, MAX_SHOWN_VALUE_LENGTH).join(""), note);
 }
 
 async function showRows(firstIndex) {
@@ -67,7 +78,7 @@ async function showRows(firstIndex) {
     }
   } catch (error) {
     if (state === result) {
-      updateContent("result", createRow("td", [createHtml("td", { class: "null" }, error.message)]));
+      showMessage(error.message);
     }
   }
   state.isLoading = false;
@@ -76,6 +87,7 @@ async function showRows(firstIndex) {
 /** Shows the rows of `query` if it has succeeded, and otherwise none. */
 export function showResultOf(query) {
   updateContent("result");
+  updateContent("download-error");
   pager.hidden = true;
   result = query?.state === "succeeded" ? { query, pageStarts: [{ cursor: null, rowIndex: 0 }] } : null;
   if (result) {
@@ -84,5 +96,19 @@ export function showResultOf(query) {
   }
 }
 
+/** A browser saves an error response as a file, so the first page is read before the download. */
+async function startDownload(event) {
+  event.preventDefault();
+  const link = createHtml("a", { href: downloadLink.href, download: "" });
+  updateContent("download-error");
+  try {
+    await fetchJson(`${getQueryPath(result.query.id)}/results`, {}, PAGE_TIMEOUT_MS);
+    link.click();
+  } catch (error) {
+    updateContent("download-error", error.message);
+  }
+}
+
+downloadLink.addEventListener("click", startDownload);
 previousButton.addEventListener("click", () => showRows(result.firstIndex - VIEW_ROW_COUNT));
 nextButton.addEventListener("click", () => showRows(result.firstIndex + VIEW_ROW_COUNT));

@@ -60,8 +60,8 @@ public interface QueryLog {
   Optional<SavedQuery> findSubmission(String user, String key);
 
   /**
-   * Blocks. Returns the newest queries of {@code user}, or of all users if it is null. They have no
-   * stages and truncated SQL.
+   * Blocks. Returns the newest queries of {@code user}, or of all users if it is null, followed by
+   * older unfinished ones. They have no stages and truncated SQL.
    */
   List<QueryReport> listRecentReports(@Nullable String user, int maxCount);
 

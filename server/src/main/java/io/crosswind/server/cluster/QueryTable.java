@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +79,7 @@ final class QueryTable {
   private final ReportArchive archive;
   private final Map<String, Row> rows = new ConcurrentHashMap<>();
   private final Deque<String> orderedIds = new ArrayDeque<>();
-  private final Map<String, LoggedQuery> unfinishedQueries = new LinkedHashMap<>();
+  private final SequencedMap<String, LoggedQuery> unfinishedQueries = new LinkedHashMap<>();
   private final Map<IdempotencyKey, String> idsByKey = new ConcurrentHashMap<>();
   private final Map<String, Deque<String>> orderedIdsByUser = new HashMap<>();
   private LogUsage usage = new LogUsage();
@@ -127,10 +129,18 @@ final class QueryTable {
     return List.copyOf(unfinishedQueries.values());
   }
 
-  /** A null {@code user} selects every user's queries. */
+  /** See {@link QueryLog#listRecentReports}. A null {@code user} selects every user's queries. */
   List<String> listRecentIds(@Nullable String user, int maxCount) {
     Deque<String> ids = user == null ? orderedIds : orderedIdsByUser.get(user);
-    return ids == null ? List.of() : ids.reversed().stream().limit(maxCount).toList();
+    if (ids == null) {
+      return List.of();
+    }
+    Stream<String> unfinishedIds =
+        unfinishedQueries.reversed().keySet().stream()
+            .filter(id -> user == null || getRow(id).user().equals(user));
+    return Stream.concat(ids.reversed().stream().limit(maxCount), unfinishedIds.limit(maxCount))
+        .distinct()
+        .toList();
   }
 
   void putQuery(LoggedQuery query) {

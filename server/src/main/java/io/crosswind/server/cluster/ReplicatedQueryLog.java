@@ -19,11 +19,14 @@ import io.micrometer.core.instrument.Timer;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -195,12 +198,26 @@ final class ReplicatedQueryLog implements QueryLog {
             .toList();
     boolean isAccepted =
         !otherNodes.isEmpty()
-            && commitUntilClosed(TakeoverScheduler.createClaim(report, otherNodes, membership))
+            && commitUntilClosed(
+                    TakeoverScheduler.createClaim(report, selectSuccessors(otherNodes), membership))
                 .isAccepted();
     if (isAccepted) {
       unfinishedSaves.remove(report.id());
     }
     return isAccepted;
+  }
+
+  /** A node that stays available could get the query back, so such nodes pass it around a ring. */
+  private List<NodeConfig> selectSuccessors(List<NodeConfig> otherNodes) {
+    if (membership.findDrainReason().isPresent()) {
+      return otherNodes;
+    }
+    NavigableSet<NodeConfig> ring =
+        new TreeSet<>(Comparator.comparing(NodeConfig::region).thenComparing(NodeConfig::id));
+    ring.addAll(otherNodes);
+    return List.of(
+        Objects.requireNonNullElse(
+            ring.higher(membership.getConfig().getNode(membership.getLocalNode())), ring.first()));
   }
 
   @Override

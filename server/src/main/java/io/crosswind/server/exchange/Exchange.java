@@ -120,4 +120,7 @@ public interface Exchange {
 
   /** Returns the state of the direct link to {@code node}, at most one heartbeat interval old. */
   LinkCounters getLinkCounters(String node);
+
+  /** Returns the time since {@code node} last acknowledged any byte of a bulk message. */
+  long getBulkSilenceNanos(String node);
 }

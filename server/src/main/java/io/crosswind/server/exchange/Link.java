@@ -86,6 +86,10 @@ final class Link {
     return counters;
   }
 
+  long getBulkSilenceNanos() {
+    return meter.getBulkSilenceNanos();
+  }
+
   int getMinRttMillis() {
     return isResponsive() ? minRttMillis : Integer.MAX_VALUE;
   }

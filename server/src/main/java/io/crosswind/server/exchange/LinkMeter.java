@@ -22,6 +22,7 @@ final class LinkMeter {
   private long controlByteCount;
   private long bulkByteCount;
   private long pollNanos = System.nanoTime();
+  private volatile long bulkAckNanos = pollNanos;
   private double bulkBytesPerSecond;
 
   LinkMeter(String node) {
@@ -72,6 +73,11 @@ final class LinkMeter {
     return lastLossNanos != 0 && System.nanoTime() - lastLossNanos < LOSS_MEMORY_NANOS;
   }
 
+  /** Returns the time since TCP last acknowledged bytes of a bulk connection. Thread-safe. */
+  long getBulkSilenceNanos() {
+    return System.nanoTime() - bulkAckNanos;
+  }
+
   long getUnackedByteCount() {
     return unackedByteCount;
   }
@@ -109,6 +115,9 @@ final class LinkMeter {
     long nowNanos = System.nanoTime();
     bulkBytesPerSecond = ackedByteCount * 1e9 / (nowNanos - pollNanos);
     pollNanos = nowNanos;
+    if (ackedByteCount > 0) {
+      bulkAckNanos = nowNanos;
+    }
     Lane control = lanes[Lane.CONTROL];
     return new LinkCounters(
         control != null,

@@ -218,6 +218,12 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   @Override
+  public long getBulkSilenceNanos(String node) {
+    Link link = transport.findLink(node);
+    return link == null ? Long.MAX_VALUE : link.getBulkSilenceNanos();
+  }
+
+  @Override
   public void close() {
     transport.close();
   }

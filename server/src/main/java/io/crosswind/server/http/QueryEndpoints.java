@@ -40,6 +40,7 @@ final class QueryEndpoints {
   private static final long MAX_WAIT_MILLIS = 600_000;
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
   private static final int DEFAULT_LIST_LENGTH = 100;
+  private static final int MAX_LIST_LENGTH = 1_000;
   private static final List<String> FORMATS = List.of("json", "csv", "csv_raw");
 
   private static final long PAGE_HEAP_BYTE_COUNT = 64 << 20;
@@ -105,11 +106,10 @@ final class QueryEndpoints {
   }
 
   void listQueries(Context context) {
+    long limit = Math.min(MAX_LIST_LENGTH, readCount(context, "limit", DEFAULT_LIST_LENGTH));
     List<ObjectNode> queries =
-        dispatcher
-            .listReports(
-                RequestGuard.getClient(context), readCount(context, "limit", DEFAULT_LIST_LENGTH))
-            .stream()
+        dispatcher.listReports(RequestGuard.getClient(context), limit).stream()
+            .limit("true".equals(context.queryParam("unfinished")) ? Long.MAX_VALUE : limit)
             .map(ApiJson::formatSummary)
             .toList();
     context.json(Map.of("queries", queries));

@@ -1,6 +1,7 @@
 package io.crosswind.server.query;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stage of a query, estimated against actual. Times are milliseconds.
@@ -8,6 +9,8 @@ import java.util.List;
  * @param startMs when its inputs were complete, from the query's submission
  * @param bytes the compressed bytes of its output that were sent to other nodes
  * @param isInFinalPlan false if a plan switch abandoned the stage
+ * @param dispatchMs when the coordinator sent the stage to its node; null in reports of 0.2.0
+ * @param relay the node through which the last of its output passed, or null
  */
 public record StageReport(
     int id,
@@ -25,7 +28,9 @@ public record StageReport(
     double sourceMs,
     double networkMs,
     long bytes,
-    boolean isInFinalPlan) {
+    boolean isInFinalPlan,
+    @Nullable Double dispatchMs,
+    @Nullable String relay) {
   /** Returns {@code sourceMs} unless the stage ran on a node. */
   public double computeSourceServerMillis() {
     return site.equals(node) ? 0 : sourceMs;
@@ -50,6 +55,8 @@ public record StageReport(
         sourceMs,
         networkMs,
         bytes,
-        isStillInFinalPlan);
+        isStillInFinalPlan,
+        dispatchMs,
+        relay);
   }
 }

@@ -84,7 +84,9 @@ class CommandBatcherTest {
                     0,
                     0,
                     0,
-                    true))
+                    true,
+                    null,
+                    null))
             .toList();
     var report =
         new QueryReport(

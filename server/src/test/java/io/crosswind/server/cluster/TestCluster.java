@@ -51,7 +51,24 @@ public final class TestCluster implements AutoCloseable {
   public static QueryReport createReport(String id, String node, int attempt, QueryState state) {
     StageReport stage =
         new StageReport(
-            1, "crm", node, "SELECT 2", List.of(), "finished", 1, 1, 1, 1, 0, 0, 1, 0, 9, true);
+            1,
+            "crm",
+            node,
+            "SELECT 2",
+            List.of(),
+            "finished",
+            1,
+            1,
+            1,
+            1,
+            0,
+            0,
+            1,
+            0,
+            9,
+            true,
+            null,
+            null);
     return new QueryReport(
         id,
         "analyst",

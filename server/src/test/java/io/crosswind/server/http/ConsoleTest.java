@@ -201,6 +201,107 @@ class ConsoleTest {
   }
 
   @Test
+  void keepsCommentsAfterRunAndDraftAfterReload() {
+    String sql = "-- before\nSELECT name FROM customers WHERE id = 7\n-- after";
+    runSql(sql);
+    waitForText("result", "customer 7");
+    assertThat(browser.findElement(By.id("sql")).getDomProperty("value")).isEqualTo(sql);
+
+    browser.findElement(By.id("sql")).sendKeys(" edited");
+    browser.navigate().refresh();
+    waitForText("result", "customer 7");
+    assertThat(browser.findElement(By.id("sql")).getDomProperty("value"))
+        .isEqualTo(sql + " edited");
+  }
+
+  @Test
+  void keepsInvalidSqlAfterReloadAndScrollsToItsError() {
+    String sql = "SELECT ,," + "\n".repeat(60);
+    runSql(sql);
+    waitForText("run-status", "Line 1,");
+    assertThat(Integer.parseInt(browser.findElement(By.id("sql")).getDomProperty("scrollTop")))
+        .isLessThan(20);
+
+    browser.navigate().refresh();
+    waitForText("cluster-summary", "nodes up");
+    assertThat(browser.findElement(By.id("sql")).getDomProperty("value")).isEqualTo(sql);
+  }
+
+  @Test
+  void namesTheQueryOfRowsBelowOtherSqlAndLetsTheFocusLeaveARow() {
+    runSql("SELECT name FROM customers WHERE id = 9");
+    waitForText("result", "customer 9");
+    waitForText("queries", "id = 9");
+    By row = By.cssSelector("#queries tr[data-key='%s']".formatted(getSelectedId()));
+    runSql("SELEC 1");
+    waitForText("run-status", "(");
+
+    browser.findElement(row).sendKeys(Keys.ENTER, Keys.TAB);
+    waitForText("result", "customer 9");
+    assertThat(browser.switchTo().activeElement()).isNotEqualTo(browser.findElement(row));
+    assertThat(getText("editor-panel")).contains("WHERE id = 9");
+  }
+
+  @Test
+  void submitsOnceForADoubleClickAndGoesBackToThePreviousQuery() {
+    runSql("SELECT 'first run' FROM customers LIMIT 1");
+    waitForText("result", "first run");
+    browser.executeScript(
+        "document.getElementById('run').dispatchEvent(new MouseEvent('click', { detail: 2 }))");
+    runSql("SELECT 'second run' FROM customers LIMIT 1");
+    waitForText("result", "second run");
+    waitForText("queries", "second run");
+    assertThat(getText("queries")).containsOnlyOnce("first run");
+
+    browser.navigate().back();
+    waitForText("result", "first run");
+  }
+
+  @Test
+  void explainsAnUnreachableResultAndShowsItAfterALongOutage() {
+    browser.executeScript(
+        """
+        const send = fetch;
+        const error = { sqlstate: "57P03", message: "holders are unreachable" };
+        window.isOutage = true;
+        window.fetch = async (url, options) =>
+          isOutage && url.pathname.endsWith("/results") ? Response.json({ error }, { status: 503 }) : send(url, options);
+        let clockMs = 0;
+        performance.now = () => (clockMs += 100000);
+        """);
+    runSql("SELECT 'recovered' FROM customers LIMIT 1");
+    waitForText("result", "holders are unreachable");
+    browser.executeScript("isOutage = false");
+    waitForText("result", "recovered");
+
+    browser.executeScript("isOutage = true");
+    clickElement("download");
+    waitForText("download-error", "holders are unreachable");
+  }
+
+  @Test
+  void attributesTimeFromTheReportAloneAndNamesRelayAndReplacedServer() {
+    Object verdict =
+        browser.executeScript(
+            """
+            const stage = { id: 2, site: "db", node: "n1", relay: "n2", inputs: [], is_in_final_plan: true, dispatch_ms: 200, start_ms: 300, queue_ms: 0, source_ms: 0, network_ms: 700, actual_ms: 700 };
+            const replaced = { ...stage, id: 1, site: "slow", is_in_final_plan: false, dispatch_ms: 10, start_ms: 100, source_ms: 900, network_ms: 0 };
+            const query = { id: "q", node: "n0", state: "succeeded", elapsed_ms: 1000, stages: [replaced, stage], switches: [{ at_ms: 200 }] };
+            const nodes = [{ id: "n0", region: "us" }, { id: "n1", region: "eu" }, { id: "n2", region: "ap" }];
+            return import("/console/detail.js").then(({ renderDetail }) => {
+              renderDetail(query, { nodes, servers: [{ name: "db", region: "eu" }], links: [{ from_region: "us", to_region: "eu", rtt_ms: 40 }] });
+              return document.getElementById("verdict").textContent;
+            });
+            """);
+
+    assertThat(verdict)
+        .asString()
+        .startsWith(
+            "80% of the time: network, mostly between eu and us through ap, after 190 ms of replaced work at slow")
+        .contains("planning 10 ms");
+  }
+
+  @Test
   void browsesGrantedTablesAndColumns() {
     waitForText("tables", "sales.orders");
     assertThat(getText("tables")).doesNotContain("salaries");

@@ -149,7 +149,13 @@ record ExecutionSummary(
         roundMillis((progress.executionSeconds() - progress.networkSeconds()) * 1e3),
         roundMillis(progress.networkSeconds() * 1e3 + transferMillis),
         wireByteCount,
-        isInPlan);
+        isInPlan,
+        null,
+        entry.outputs.stream()
+            .map(stream -> stream.getStatus().lastRelay())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null));
   }
 
   private static double roundMillis(double millis) {

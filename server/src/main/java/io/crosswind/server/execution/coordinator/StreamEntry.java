@@ -31,7 +31,8 @@ final class StreamEntry {
               newStatus.wireByteCount(),
               newStatus.isComplete(),
               newStatus.lastChunkNanos() - clockOffsetNanos,
-              newStatus.routeChange());
+              newStatus.routeChange(),
+              newStatus.lastRelay());
     }
   }
 

@@ -31,6 +31,7 @@ public final class InboundStream {
   private long lastChunkNanos;
   private boolean isComplete;
   private volatile @Nullable RouteChange routeChange;
+  private volatile @Nullable String lastRelay;
 
   private record EarlyChunk(StreamChunk chunk, @Nullable List<Batch> decodedBatches) {}
 
@@ -45,6 +46,7 @@ public final class InboundStream {
 
   /** Accepts chunks in any order and any number of times. A failure reaches the spool's readers. */
   public void receiveChunk(StreamChunk chunk) {
+    lastRelay = chunk.relay();
     if (routeChange == null) {
       routeChange = chunk.routeChange();
     }
@@ -70,7 +72,13 @@ public final class InboundStream {
   public synchronized StreamStatus getStatus() {
     isComplete |= spool.isFinished();
     return new StreamStatus(
-        streamId, spool.getByteCount(), wireByteCount, isComplete, lastChunkNanos, routeChange);
+        streamId,
+        spool.getByteCount(),
+        wireByteCount,
+        isComplete,
+        lastChunkNanos,
+        routeChange,
+        lastRelay);
   }
 
   /** Frees the rows. The status stays as it was. */

@@ -48,6 +48,7 @@ final class SendWindow {
 
   private static final int MAX_BACKOFF_EXPONENT = 2;
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long SLOW_LINK_STALL_TIMEOUT_NANOS = Duration.ofMinutes(2).toNanos();
 
   /** A route that has delivered nothing for this long has failed, even if it is fixed. */
   private static final long ROUTE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
@@ -60,6 +61,9 @@ final class SendWindow {
     boolean isSilent(@Nullable String relay);
 
     long getRoundTripNanos(@Nullable String relay);
+
+    /** Returns the time since the first link of the route last delivered any byte. */
+    long getSilenceNanos(@Nullable String relay);
 
     void handleFailure();
 
@@ -195,8 +199,22 @@ final class SendWindow {
 
   /** Returns whether an execution has unacknowledged chunks and the target has long been silent. */
   synchronized boolean isStalled(long executionId) {
-    return nanoClock.getAsLong() - lastProgressNanos > STALL_TIMEOUT_NANOS
-        && unacknowledged.keySet().stream().anyMatch(id -> id.executionId() == executionId);
+    long nowNanos = nanoClock.getAsLong();
+    return nowNanos - lastProgressNanos > STALL_TIMEOUT_NANOS
+        && unacknowledged.values().stream()
+            .anyMatch(pending ->
+                pending.chunk.getId().executionId() == executionId
+                    && Math.min(nowNanos - pending.firstSentNanos, nowNanos - lastProgressNanos)
+                        > getStallTimeoutNanos(pending));
+  }
+
+  /** One chunk may need longer than the usual timeout on a link that still delivers bytes. */
+  private static long getStallTimeoutNanos(PendingChunk pending) {
+    return pending.copies.stream()
+            .anyMatch(
+                copy -> pending.flow.link.getSilenceNanos(copy.route.relay) < STALL_TIMEOUT_NANOS)
+        ? SLOW_LINK_STALL_TIMEOUT_NANOS
+        : STALL_TIMEOUT_NANOS;
   }
 
   /** Also forgets the chunks of executions that have been released. */

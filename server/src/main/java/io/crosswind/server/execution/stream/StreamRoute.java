@@ -74,6 +74,11 @@ final class StreamRoute implements SendWindow.Link {
   }
 
   @Override
+  public long getSilenceNanos(@Nullable String relay) {
+    return exchange.getBulkSilenceNanos(relay == null ? node : relay);
+  }
+
+  @Override
   public void handleFailure() {
     isFixed = false;
     assumedRouter = null;

@@ -11,4 +11,15 @@ public record StreamStatus(
     long wireByteCount,
     boolean isComplete,
     long lastChunkNanos,
-    @Nullable RouteChange routeChange) {}
+    @Nullable RouteChange routeChange,
+    @Nullable String lastRelay) {
+  public StreamStatus(
+      int streamId,
+      long textByteCount,
+      long wireByteCount,
+      boolean isComplete,
+      long lastChunkNanos,
+      @Nullable RouteChange routeChange) {
+    this(streamId, textByteCount, wireByteCount, isComplete, lastChunkNanos, routeChange, null);
+  }
+}

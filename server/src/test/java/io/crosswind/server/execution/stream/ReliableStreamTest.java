@@ -45,6 +45,12 @@ class ReliableStreamTest {
     String relay;
     boolean isDirectLinkSilent;
     boolean hasFailed;
+    long silenceNanos = Long.MAX_VALUE;
+
+    @Override
+    public long getSilenceNanos(String chosenRelay) {
+      return silenceNanos;
+    }
 
     @Override
     public Transmission sendChunk(StreamChunk chunk, String chosenRelay, boolean isShortStream) {
