@@ -196,6 +196,41 @@ class ClusterStateTest {
         .containsExactly(4_096, 8);
   }
 
+  @Test
+  void repliesWithoutViewsOrQueries() {
+    ClusterState state = createState();
+    var view = new SavedView("v", "ana", "x".repeat(50_000));
+    SavedQuery query = createQuery("q0", "n0", "key");
+    state.executeCommand(
+        new Command.Save(
+            query.withReport(
+                Reports.replaceContent(query.report(), view.sql(), List.of()), List.of()),
+            7));
+
+    for (Command command :
+        List.of(
+            new Command.ReplaceView("v", null, view),
+            new Command.Save(createQuery("q1", "n0", "key"), 7))) {
+      assertThat(state.applyCommand(ClusterState.encodeCommand(command)).length).isLessThan(100);
+    }
+  }
+
+  @Test
+  void listsOlderUnfinishedQueriesAfterTheNewest() {
+    ClusterState state = createState();
+    state.executeCommand(new Command.Save(createQuery("running", "n0", null), 7));
+    saveFinishedQuery(state, "older", "analyst", "SELECT 1");
+    saveFinishedQuery(state, "newest", "analyst", "SELECT 1");
+    saveFinishedQuery(state, "other", "bob", "SELECT 1");
+
+    assertThat(state.listRecentReports("analyst", 1))
+        .extracting(QueryReport::id)
+        .containsExactly("newest", "running");
+    assertThat(state.listRecentReports("bob", 1))
+        .extracting(QueryReport::id)
+        .containsExactly("other");
+  }
+
   private static void saveFinishedQuery(ClusterState state, String id, String user, String sql) {
     var report =
         new QueryReport(

@@ -8,24 +8,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -262,6 +269,75 @@ class ClusterTest {
       Files.delete(probe);
       await().atMost(TIMEOUT).until(() -> membership.findGateway("crm").equals(Optional.of("n0")));
     }
+  }
+
+  @Test
+  void handsAQueryToThreeDifferentNodes() throws IOException {
+    TestConfigs.createConfig(directory, 3, "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    Files.writeString(file, Files.readString(file).replace("r1", "r0"));
+    try (var cluster = new TestCluster(directory, ConfigLoader.loadConfig(file))) {
+      QueryReport report =
+          cluster.getLog("n0").saveQuery(createQuery("q", "n0", null)).join().report();
+      for (int count : List.of(1, 2)) {
+        assertThat(cluster.getLog(report.node()).handOverQuery(report)).isTrue();
+        await().atMost(TIMEOUT).until(() -> cluster.listTakeovers().size() == count);
+        report = cluster.listTakeovers().getLast().report();
+      }
+
+      assertThat(cluster.listTakeovers())
+          .extracting(query -> query.report().node())
+          .containsExactly("n1", "n2");
+    }
+  }
+
+  @Test
+  void movesAServerFromTheGatewayWhoseLoginItRejects() throws IOException {
+    try (var server = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
+        var cluster =
+            new TestCluster(
+                directory,
+                TestConfigs.createConfig(
+                    directory, 2, SOURCES.replace(":1/", ":" + server.getLocalPort() + "/")))) {
+      Cluster gateway = cluster.getNode("n0").cluster();
+      awaitGateway(gateway, "n0");
+      gateway.setLoginCheck(_ -> {
+        throw new QueryException(SqlState.INVALID_PASSWORD, "password authentication failed");
+      });
+      gateway.watchGateway(() -> new GatewayActivity(Set.of("crm"), Map.of()));
+      cluster.getNode("n1").cluster().watchGateway(() -> new GatewayActivity(Set.of(), Map.of()));
+
+      awaitGateway(gateway, "n1");
+    }
+  }
+
+  @Test
+  void keepsAServerAtADrainingGatewayUntilItsEarlierSnapshotsEnd() throws IOException {
+    try (var cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 2, SOURCES))) {
+      Cluster gateway = cluster.getNode("n0").cluster();
+      awaitGateway(gateway, "n0");
+      var ageMillis = new AtomicLong(60_000);
+      gateway.watchGateway(() -> new GatewayActivity(Set.of(), Map.of("crm", ageMillis.get())));
+      var membership = (GossipMembership) gateway.getMembership();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> membership.findSnapshotStartNanos("n0", "crm").isPresent());
+
+      gateway.beginDrain();
+      await()
+          .during(Duration.ofSeconds(3))
+          .atMost(Duration.ofSeconds(10))
+          .until(() -> membership.findGateway("crm").equals(Optional.of("n0")));
+      ageMillis.set(0);
+      awaitGateway(gateway, "n1");
+    }
+  }
+
+  private static void awaitGateway(Cluster cluster, String expectedNode) {
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.getMembership().findGateway("crm").equals(Optional.of(expectedNode)));
   }
 
   @Test

@@ -17,8 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -202,17 +205,26 @@ class LogRecoveryTest {
   }
 
   @Test
-  void compactsLargeEntriesAndSendsTheSnapshotAsSoonAsAVoterReturns() throws IOException {
+  void compactsLargeEntriesAndSyncsTheSnapshotAsSoonAsAVoterReturns() throws IOException {
     startCluster(3);
     saveOnAllVoters("first");
     stopNodes("n2");
     compactLog();
 
-    startNodes("n2");
-    await()
-        .atMost(Duration.ofSeconds(30))
-        .ignoreExceptions()
-        .until(() -> !listFiles("n2", "snapshot[.]\\d+_\\d\\d+").isEmpty());
+    Set<String> syncedPaths = ConcurrentHashMap.newKeySet();
+    try (var recording = new RecordingStream()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.onEvent(
+          "jdk.FileForce", event -> syncedPaths.add(String.valueOf(event.getString("path"))));
+      recording.startAsync();
+      startNodes("n2");
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> cluster.getNode("n2").cluster().countLocalQueries() > LARGE_QUERY_COUNT);
+      recording.stop();
+    }
+    assertThat(syncedPaths)
+        .anyMatch(path -> path.matches(".*/n2/query-log/.*/tmp/.*/snapshot[.][0-9_]+"));
   }
 
   @Test

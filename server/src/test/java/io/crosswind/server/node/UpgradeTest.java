@@ -1,17 +1,25 @@
 package io.crosswind.server.node;
 
+import static io.crosswind.server.node.TestCluster.queryRows;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.crosswind.server.http.ApiClient;
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.security.Client;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,10 +34,20 @@ import org.junit.jupiter.params.provider.ValueSource;
  *
  * <p>That build's submission times were shifted to the year 2095. A takeover counts the query
  * timeout from the submission, so the running query would otherwise time out.
+ *
+ * <p>The directory of 0.2.0 has a join instead of the plan switches, saved views in its snapshot
+ * and its log, and a users file. Its times are in the past, as if this node's clock were ahead.
  */
 class UpgradeTest {
+  private static final String ARCHIVE_WITH_VIEWS = "/data_directory_0.2.0.zip";
+
   @ParameterizedTest
-  @ValueSource(strings = {"/data_directory_0.1.0.zip", "/data_directory_0.1.0_final.zip"})
+  @ValueSource(
+      strings = {
+        "/data_directory_0.1.0.zip",
+        "/data_directory_0.1.0_final.zip",
+        ARCHIVE_WITH_VIEWS
+      })
   void servesReportsAndResultsOfEarlierReleaseAndFinishesItsRunningQuery(String archiveName)
       throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
@@ -59,9 +77,35 @@ class UpgradeTest {
               .as(client.getPath(path).body())
               .hasToString("[[\"2024-03-01 10:00:00+09\"]]");
         }
+        if (archiveName.equals(ARCHIVE_WITH_VIEWS)) {
+          assertViews(cluster);
+          assertUsers(cluster.getDirectory());
+        }
         cluster.stopNode(0);
       }
     }
+  }
+
+  private static void assertViews(TestCluster cluster) throws SQLException {
+    try (Connection connection = cluster.connect(0, "analyst")) {
+      for (String prefix : List.of("snapshot", "log")) {
+        assertThat(queryRows(connection, "TABLE %s_total".formatted(prefix))).containsExactly("6");
+        assertThatThrownBy(() -> queryRows(connection, "TABLE %s_dropped".formatted(prefix)))
+            .hasMessageContaining("does not exist");
+        assertThatThrownBy(() -> queryRows(connection, "DROP VIEW %s_base".formatted(prefix)))
+            .hasMessageContaining("depends on it");
+      }
+    }
+  }
+
+  private static void assertUsers(Path directory) {
+    var accessControl =
+        new AccessControl(directory.resolve("users.yaml"), directory.resolve("audit.log"), Set::of);
+    Client client = accessControl.createClient("analyst", "sql", "127.0.0.1");
+    accessControl.verifyPassword(client, TestCluster.PASSWORD);
+    assertThat(accessControl.getUser(client).grants())
+        .hasToString("[public.orders, public.customers]");
+    assertThat(accessControl.getUser(client).getOwnerKey()).isEqualTo("analyst");
   }
 
   private static String resubmitQuery(ApiClient client, String idempotencyKey) throws IOException {

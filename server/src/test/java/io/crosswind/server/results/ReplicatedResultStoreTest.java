@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.cluster.TestCluster;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
 import java.io.IOException;
@@ -141,6 +145,33 @@ class ReplicatedResultStoreTest {
       cluster.startNode("n0");
       assertThat(readValues(cluster.getNode("n0").results(), holders)).containsExactly("value");
     }
+  }
+
+  @Test
+  void allowsALargePageTheTimeThatASlowLinkNeeds() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 1, "sources: []");
+    List<Duration> timeouts = new ArrayList<>();
+    Exchange exchange =
+        Reflection.newProxy(
+            Exchange.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("call")) {
+                timeouts.add((Duration) arguments[3]);
+              }
+              return CompletableFuture.failedFuture(new QueryException("08006", "no answer"));
+            });
+    try (var cluster = new TestCluster(directory, config);
+        var store =
+            new ReplicatedResultStore(
+                config,
+                directory.resolve("other"),
+                exchange,
+                cluster.getNode("n0").cluster().getMembership())) {
+      assertThatThrownBy(() -> store.readPage("q", 1, List.of(), "4"))
+          .hasMessageContaining("unreachable");
+    }
+
+    assertThat(timeouts.getFirst()).isGreaterThan(Duration.ofSeconds(16_000_000 / 50_000));
   }
 
   private TestCluster startCluster(int nodeCount) throws IOException {

@@ -65,7 +65,7 @@ final class SnapshotFiles {
   /** Returns the last entry of the newest snapshot, or null. Throws if that snapshot is damaged. */
   static @Nullable TermIndex verifyDirectory(Path directory) throws IOException {
     NavigableMap<TermIndex, Path> snapshots = new TreeMap<>();
-    for (Path path : MoreFiles.listFiles(directory)) {
+    for (Path path : MoreFiles.listFiles(Files.createDirectories(directory))) {
       if (SimpleStateMachineStorage.SNAPSHOT_REGEX
           .matcher(path.getFileName().toString())
           .matches()) {

@@ -7,16 +7,20 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.io.Closer;
 import com.google.common.primitives.Ints;
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.TcpExchange;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -219,6 +223,64 @@ class RaftVoterTest {
               voters.stream()
                   .map(RaftVoter::getState)
                   .anyMatch(state -> state.followedLeader() != null && !state.isElectionPending()));
+    }
+  }
+
+  @Test
+  void keepsItsLeadershipWhileASnapshotChunkIsInTransit() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    List<String> nodes = List.of("n0", "n1");
+    var chunkSent = new CompletableFuture<Boolean>();
+    try (Closer closer = Closer.create()) {
+      List<RaftVoter> voters = new ArrayList<>();
+      for (String node : nodes) {
+        var exchange = new TcpExchange(config, node);
+        closer.register(exchange::close);
+        Exchange stallingExchange =
+            Reflection.newProxy(
+                Exchange.class,
+                (_, method, arguments) -> {
+                  if (method.getName().equals("call")
+                      && arguments[1].toString().contains("INSTALL_SNAPSHOT")) {
+                    chunkSent.complete(true);
+                    return new CompletableFuture<>();
+                  }
+                  return method.invoke(exchange, arguments);
+                });
+        var counter = new CommandCounter();
+        counter.writeAllowed.countDown();
+        var voter =
+            new RaftVoter(
+                node,
+                directory.resolve(node),
+                stallingExchange,
+                counter,
+                new PermissivePolicy(),
+                () -> {});
+        closer.register(voter::stop);
+        exchange.start();
+        voter.start(nodes, voters.size());
+        voters.add(voter);
+      }
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> voters.stream().anyMatch(voter -> voter.getState().leaderTerm() > 0));
+      voters.sort(Comparator.comparingLong(voter -> voter.getState().leaderTerm()));
+      RaftVoter follower = voters.getFirst();
+      RaftVoter leader = voters.getLast();
+      for (int index = 0; index < 64; index++) {
+        leader.commitCommand(new byte[1 << 20]);
+        leader.maintainLog();
+      }
+      follower.stop();
+      follower.deleteStorage();
+      follower.start(List.of(), 1);
+      assertThat(chunkSent).succeedsWithin(TIMEOUT);
+
+      await()
+          .during(Duration.ofSeconds(6))
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> leader.getState().leaderTerm() > 0);
     }
   }
 

@@ -360,6 +360,16 @@ class ReliableStreamTest {
     assertThat(window.isStalled(1)).isFalse();
   }
 
+  @Test
+  void waitsLongerForAChunkWhileItsLinkDeliversBytes() {
+    link.silenceNanos = 0;
+    var _ = window.sendChunk(createChunk(0, CHUNK_BYTES), false, flow);
+    advanceClock(1_200);
+    assertThat(window.isStalled(1)).isFalse();
+    advanceClock(1);
+    assertThat(window.isStalled(1)).isTrue();
+  }
+
   private void advanceClock(int tickCount) {
     for (int tick = 0; tick < tickCount; tick++) {
       nowNanos.addAndGet(TICK_NANOS);
